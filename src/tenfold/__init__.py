@@ -1,0 +1,1 @@
+"""Tenfold: encrypted, erasure-coded storage for files that keep changing."""

@@ -1,0 +1,39 @@
+"""The errors that callers see, each with the command line's exit code."""
+
+
+class TenfoldError(Exception):
+    """Any failure that Tenfold reports."""
+
+    exit_code = 1
+
+
+class BadInputError(TenfoldError, ValueError):
+    """An argument, cap or settings file is wrong. Nothing was changed."""
+
+    exit_code = 2
+
+
+class UnavailableError(TenfoldError):
+    """Too few servers answered. An edit that fails this way was not applied."""
+
+    exit_code = 3
+
+
+class NotFoundError(UnavailableError):
+    """The file was deleted, or its holders have never had it."""
+
+
+class RefusedError(TenfoldError):
+    """The cap or the servers do not allow this. An edit that fails this way was not applied."""
+
+    exit_code = 4
+
+
+class ConflictError(RefusedError):
+    """The file is no longer at the version that a conditional edit named."""
+
+
+class OutcomeUnknownError(TenfoldError):
+    """The edit reached some servers but was not confirmed. It is applied once or not at all."""
+
+    exit_code = 5

@@ -1,0 +1,1 @@
+"""The share format: pure functions, no I/O."""
