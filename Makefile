@@ -1,5 +1,29 @@
-.PHONY: setup
+PYTHON ?= python3
+BIN := .venv/bin
+SOURCES := pyproject.toml $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*.h)
 
-setup:
-	python3 -m venv .venv
-	.venv/bin/pip install --quiet --editable ".[dev]"
+.PHONY: setup demo test lint clean
+
+setup: .venv/ready
+
+.venv/ready: $(SOURCES)
+	PYTHON=$(PYTHON) scripts/install-system-packages build
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable ".[dev]"
+	touch $@
+
+demo: setup
+	PATH="$(CURDIR)/$(BIN):$$PATH" scripts/demo
+
+test: setup
+	scripts/install-system-packages test
+	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
+
+lint: setup
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports --no-logo
+
+clean:
+	rm -rf .venv build dist src/*.egg-info src/tenfold/*/*.so

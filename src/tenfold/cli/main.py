@@ -1,0 +1,88 @@
+"""Finds the command, runs it, and turns any failure into one line and an exit code.
+
+Only the module of the command that was asked for is imported, because start-up is most of a small save's time.
+A command `name` in module `group` is the function `tenfold.cli.group.add_name(parser)`. It declares the arguments and
+calls `parser.set_defaults(run=handler)`. The handler takes the parsed arguments, may be a coroutine function, and
+returns an exit code, or None for 0.
+"""
+
+import argparse
+import importlib
+import os
+import signal
+import sys
+from collections.abc import Coroutine, Sequence
+from typing import NoReturn
+
+from tenfold.errors import BadInputError, TenfoldError
+
+COMMANDS: dict[str, tuple[str, str]] = {
+    # command: (module, summary)
+}
+
+WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError)
+
+
+class Parser(argparse.ArgumentParser):
+    """Reports wrong usage like any other bad input."""
+
+    def error(self, message: str) -> NoReturn:
+        raise BadInputError(f"{message} (see '{self.prog} --help')")
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    try:
+        code = _run(_parse(sys.argv[1:] if argv is None else argv))
+        sys.stdout.flush()
+        return code
+    except TenfoldError as error:
+        return _fail(str(error), error.exit_code)
+    except BrokenPipeError:
+        # The reader of our output left, as `head` does. Python would otherwise complain when it flushes at exit.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return TenfoldError.exit_code
+    except OSError as error:
+        kind = BadInputError if isinstance(error, WRONG_PATH_ERRORS) else TenfoldError
+        where = f"{error.filename}: " if error.filename else ""
+        return _fail(f"{where}{error.strerror or error}", kind.exit_code)
+    except KeyboardInterrupt:
+        return _fail("interrupted", 128 + signal.SIGINT)
+
+
+def _parse(argv: Sequence[str]) -> argparse.Namespace:
+    if argv and argv[0] in COMMANDS:
+        name = argv[0]
+        group, summary = COMMANDS[name]
+        parser = Parser(prog=f"tenfold {name}", description=summary)
+        getattr(importlib.import_module(f"tenfold.cli.{group}"), f"add_{name}")(parser)
+        return parser.parse_args(argv[1:])
+    if argv and argv[0].partition("=")[0] == "--home":
+        at = 1 if "=" in argv[0] else 2
+        if len(argv) > at and argv[at] in COMMANDS:
+            return _parse([*argv[at:], *argv[:at]])
+    overview = Parser(prog="tenfold", description="Encrypted storage for files that keep changing.")
+    overview.add_argument("--version", action="version", version=_version())
+    commands = overview.add_subparsers(metavar="COMMAND", required=True)
+    for name, (_, summary) in COMMANDS.items():
+        commands.add_parser(name, help=summary)
+    return overview.parse_args(argv)
+
+
+def _version() -> str:
+    from importlib.metadata import version
+
+    return f"tenfold {version('tenfold')}"
+
+
+def _run(arguments: argparse.Namespace) -> int:
+    result = arguments.run(arguments)
+    if isinstance(result, Coroutine):
+        import uvloop
+
+        result = uvloop.run(result)
+    return int(result or 0)
+
+
+def _fail(message: str, exit_code: int) -> int:
+    print("tenfold:", " ".join(message.splitlines()), file=sys.stderr)
+    return exit_code
