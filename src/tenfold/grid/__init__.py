@@ -1,0 +1,1 @@
+"""A grid on one machine: a cooperative, one member, and a process for each server."""

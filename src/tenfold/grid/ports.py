@@ -1,0 +1,69 @@
+"""Ports that a stopped server can get back.
+
+They lie below the range that the kernel hands to outgoing connections. A stopped server does not hold its port, so
+grids also note their ports in a folder that all of a user's grids share: a link named for the port leads to the grid.
+"""
+
+import os
+import random
+import socket
+import tempfile
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+from tenfold.errors import TenfoldError
+from tenfold.folders.private import locked, make_private_folder
+
+LOOPBACK = "127.0.0.1"
+PORTS = range(10_000, 32_768)
+
+
+def reserve_new(grid: Path, count: int) -> list[int]:
+    ports: list[int] = []
+    with locked(notes := _notes()):
+        for port in random.SystemRandom().sample(PORTS, len(PORTS)):
+            if not (notes / str(port)).exists() and _is_free(port):
+                ports.append(port)
+                if len(ports) == count:
+                    _note(notes, grid, ports)
+                    return ports
+    raise TenfoldError(f"this machine has only {len(ports)} free ports between {PORTS[0]} and {PORTS[-1]}")
+
+
+def reserve_again(grid: Path, ports: Collection[int]) -> list[int]:
+    """Takes back the ports of a grid that was down. Returns those that something else has taken meanwhile."""
+    with locked(notes := _notes()):
+        lost = [port for port in ports if not _is_open_to(notes / str(port), grid) or not _is_free(port)]
+        _note(notes, grid, set(ports).difference(lost))
+    return lost
+
+
+def release(grid: Path, ports: Iterable[int]) -> None:
+    with locked(notes := _notes()):
+        for port in ports:
+            if _is_open_to(note := notes / str(port), grid):
+                note.unlink(missing_ok=True)
+
+
+def _notes() -> Path:
+    notes = Path(tempfile.gettempdir(), f"tenfold-ports-{os.getuid()}")
+    make_private_folder(notes)
+    return notes
+
+
+def _is_open_to(note: Path, grid: Path) -> bool:
+    return not note.exists() or note.samefile(grid)
+
+
+def _note(notes: Path, grid: Path, ports: Iterable[int]) -> None:
+    for port in ports:
+        (notes / str(port)).unlink(missing_ok=True)
+        (notes / str(port)).symlink_to(grid)
+
+
+def _is_free(port: int) -> bool:
+    try:
+        socket.create_server((LOOPBACK, port)).close()
+    except OSError:
+        return False
+    return True

@@ -1,0 +1,25 @@
+"""Fixtures that any test may use."""
+
+import contextlib
+import itertools
+import shutil
+
+import pytest
+
+from tests.live_grid import LiveGrid
+
+
+@pytest.fixture
+def make_grid(tmp_path):
+    """`make_grid(count=10)` starts a grid that the test may harm. It is stopped afterwards."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as grids:
+        yield lambda count=10: grids.enter_context(LiveGrid(tmp_path / f"grid{next(numbers)}", count))
+
+
+@pytest.fixture(scope="session")
+def shared_grid(tmp_path_factory):
+    """Ten servers for the tests that do them no harm."""
+    with LiveGrid(tmp_path_factory.mktemp("shared") / "grid") as grid:
+        yield grid
+    shutil.rmtree(grid.folder)
