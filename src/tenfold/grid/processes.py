@@ -63,7 +63,7 @@ def stop(folders: Sequence[Path]) -> None:
         raise TenfoldError(f"the server in {folders[0]} outlived SIGKILL; its disk may be hung")
 
 
-def wait_until_stopped(folders: Sequence[Path], timeout_s: float) -> list[Path]:
+def wait_until_stopped(folders: Sequence[Path], timeout_s: float) -> Sequence[Path]:
     """Returns the servers that still run."""
     deadline = time.monotonic() + timeout_s
     while (folders := [folder for folder in folders if running_pid(folder)]) and time.monotonic() < deadline:
