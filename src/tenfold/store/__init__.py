@@ -1,0 +1,1 @@
+"""A server's disk. docs/store.md explains how the parts fit together."""

@@ -1,0 +1,154 @@
+"""Everything that the store asks of the operating system: one flat folder of files."""
+
+import asyncio
+import fcntl
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Protocol, TypeVar
+
+from tenfold.store.errors import StoreError
+
+T = TypeVar("T")
+
+MAX_OPEN_FILES = 128
+MAX_THREADS = 6
+
+
+class Disk(Protocol):
+    """A folder. Calls block and raise OSError; once the store is open it makes the slow ones inside `run`.
+
+    A power cut may keep any part of the writes and truncations since a file's last `sync`, and any of the
+    creations and removals since the last `sync_folder`.
+    """
+
+    def names(self) -> list[str]:
+        """The files, sorted."""
+
+    def size(self, name: str) -> int: ...
+
+    def read(self, name: str, offset: int, length: int) -> bytes:
+        """Short at the end of the file. A missing file raises FileNotFoundError."""
+
+    def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
+        """All `length` bytes if that needs no waiting, or else None. Never raises."""
+
+    def write(self, name: str, offset: int, data: bytes) -> None:
+        """Creates the file if need be. ENOSPC may leave a part written."""
+
+    def truncate(self, name: str, size: int) -> None:
+        """Shortens a file."""
+
+    def sync(self, name: str) -> None: ...
+
+    def remove(self, name: str) -> None: ...
+
+    def sync_folder(self) -> None: ...
+
+    def free_bytes(self) -> int: ...
+
+    def random(self, length: int) -> bytes:
+        """Unpredictable bytes, to tell this store's log from anything else."""
+
+    async def run(self, work: Callable[[], T]) -> T:
+        """Does blocking work off the event loop. Several may be in flight, and finish in any order."""
+
+    def close(self) -> None: ...
+
+
+class _Descriptor:
+    """Closed with its last reference, so that eviction cannot take it from under another thread."""
+
+    def __init__(self, number: int) -> None:
+        self.number = number
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        close(self.number)
+
+
+class FolderDisk:
+    """A real folder, locked against a second server until `close`."""
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path)
+        try:
+            self.path.mkdir(parents=True, exist_ok=True)
+            self._folder = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        except OSError as error:
+            raise StoreError(f"cannot open the data folder {self.path}: {error.strerror}") from error
+        try:
+            fcntl.flock(self._folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            os.close(self._folder)
+            raise StoreError(f"another server is using the data folder {self.path}") from error
+        self._open: dict[str, _Descriptor] = {}
+        self._threads = ThreadPoolExecutor(MAX_THREADS, "disk")
+
+    def __str__(self) -> str:
+        return str(self.path)
+
+    def _descriptor(self, name: str, flags: int = 0) -> _Descriptor:
+        descriptor = self._open.get(name)
+        if descriptor is None:
+            descriptor = _Descriptor(os.open(name, os.O_RDWR | flags, 0o600, dir_fd=self._folder))
+            for oldest in list(self._open)[:-MAX_OPEN_FILES]:
+                self._open.pop(oldest, None)
+            self._open[name] = descriptor
+        return descriptor
+
+    def names(self) -> list[str]:
+        return sorted(os.listdir(self._folder))
+
+    def size(self, name: str) -> int:
+        return os.stat(name, dir_fd=self._folder).st_size
+
+    def read(self, name: str, offset: int, length: int) -> bytes:
+        descriptor = self._descriptor(name)
+        return os.pread(descriptor.number, length, offset)
+
+    def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
+        descriptor = self._open.get(name)
+        if descriptor is None or not hasattr(os, "RWF_NOWAIT"):
+            return None
+        buffer = bytearray(length)
+        try:
+            return bytes(buffer) if os.preadv(descriptor.number, [buffer], offset, os.RWF_NOWAIT) == length else None
+        except OSError:
+            return None
+
+    def write(self, name: str, offset: int, data: bytes) -> None:
+        descriptor = self._descriptor(name, os.O_CREAT)
+        done = os.pwrite(descriptor.number, data, offset)
+        while done < len(data):
+            done += os.pwrite(descriptor.number, data[done:], offset + done)
+
+    def truncate(self, name: str, size: int) -> None:
+        descriptor = self._descriptor(name)
+        os.ftruncate(descriptor.number, size)
+
+    def sync(self, name: str) -> None:
+        descriptor = self._descriptor(name)
+        os.fdatasync(descriptor.number)
+
+    def remove(self, name: str) -> None:
+        os.unlink(name, dir_fd=self._folder)
+        self._open.pop(name, None)
+
+    def sync_folder(self) -> None:
+        os.fsync(self._folder)
+
+    def free_bytes(self) -> int:
+        space = os.fstatvfs(self._folder)
+        return space.f_bavail * space.f_frsize
+
+    def random(self, length: int) -> bytes:
+        return os.urandom(length)
+
+    async def run(self, work: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._threads, work)
+
+    def close(self) -> None:
+        self._threads.shutdown()
+        self._open.clear()
+        os.close(self._folder)

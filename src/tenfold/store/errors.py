@@ -1,0 +1,19 @@
+"""What can go wrong with a store."""
+
+from tenfold.errors import RefusedError, TenfoldError
+
+
+class StoreError(TenfoldError):
+    """The store cannot be opened, or has stopped."""
+
+
+class ForgottenError(StoreError):
+    """Rot destroyed the record of what some file held. Open the store again: it comes up fresh, with the rest."""
+
+
+class DamagedError(TenfoldError):
+    """Stored bytes are missing or fail their checksum."""
+
+
+class DiskFullError(RefusedError):
+    """The disk, or the part of it that the volunteer gave, is full. Nothing was changed."""
