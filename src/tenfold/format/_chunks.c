@@ -1,0 +1,307 @@
+/* The per-chunk loops behind chunks.py: sealing, 3-of-10 coding and hashing.
+ * The cipher and the hash are OpenSSL's. docs/format.md specifies every byte. */
+
+#define PY_SSIZE_T_CLEAN
+#define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init costs half of EVP_Digest on one-block inputs. */
+#include <Python.h>
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+#if defined(__x86_64__)
+#include <immintrin.h>
+#endif
+
+typedef unsigned char u8;
+
+enum {
+    NEEDED = 3,
+    TOTAL = 10,
+    KEY = 32,
+    HASH = 32,
+    CHUNK = 4096,
+    SALT = 25,
+    TAG = 16,
+    SEALED = SALT + CHUNK + TAG,
+    PIECE = SEALED / NEEDED,
+    SHORT_HASH = 24,
+    DEPTH = 4,
+    RECORD = PIECE + DEPTH * SHORT_HASH,
+    /* A coded chunk is the sealed chunk, the 22 nodes of its piece tree by level, and its leaf. */
+    LEAF_AT = SEALED + 22 * SHORT_HASH,
+    CODED = LEAF_AT + HASH,
+    /* Below this many input bytes, handing the GIL over costs more than the work. */
+    THREADED = 65536,
+};
+static const int LEVEL_AT[DEPTH] = {0, 10, 16, 20};
+static const int LEVEL_NODES[DEPTH] = {10, 5, 3, 2};
+
+/* ---- GF(2^8), modulo x^8 + x^4 + x^3 + x^2 + 1 ---- */
+
+static u8 MUL[256][256], HIGH[256][16], INVERSE[256], MATRIX[TOTAL][NEEDED];
+
+static void make_tables(void) {
+    for (int a = 0; a < 256; a++) {
+        for (int b = 1; b < 256; b++) {
+            int half = MUL[a][b >> 1];
+            MUL[a][b] = (u8)((half << 1) ^ (half & 0x80 ? 0x11d : 0) ^ (b & 1 ? a : 0));
+            if (MUL[a][b] == 1) INVERSE[a] = (u8)b;
+        }
+        for (int b = 0; b < 16; b++) HIGH[a][b] = MUL[a][b << 4];
+    }
+    for (int row = 0; row < TOTAL; row++)
+        for (int column = 0; column < NEEDED; column++)
+            MATRIX[row][column] = row < NEEDED ? row == column : INVERSE[row ^ column];
+}
+
+#if defined(__x86_64__)
+__attribute__((target("avx2"))) static size_t combine_avx2(u8 *out, const u8 *row, const u8 **in, size_t length) {
+    const __m256i nibble = _mm256_set1_epi8(15);
+    __m256i low[NEEDED], high[NEEDED];
+    for (int j = 0; j < NEEDED; j++) {
+        low[j] = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)MUL[row[j]]));
+        high[j] = _mm256_broadcastsi128_si256(_mm_loadu_si128((const __m128i *)HIGH[row[j]]));
+    }
+    size_t at = 0;
+    for (; at + 32 <= length; at += 32) {
+        __m256i sum = _mm256_setzero_si256();
+        for (int j = 0; j < NEEDED; j++) {
+            __m256i x = _mm256_loadu_si256((const __m256i *)(in[j] + at));
+            sum ^= _mm256_shuffle_epi8(low[j], x & nibble);
+            sum ^= _mm256_shuffle_epi8(high[j], _mm256_srli_epi64(x, 4) & nibble);
+        }
+        _mm256_storeu_si256((__m256i *)(out + at), sum);
+    }
+    return at;
+}
+#endif
+
+/* out = row[0] * in[0] + row[1] * in[1] + row[2] * in[2], byte by byte. */
+static void combine(u8 *out, const u8 *row, const u8 **in, size_t length) {
+    size_t at = 0;
+#if defined(__x86_64__)
+    if (__builtin_cpu_supports("avx2")) at = combine_avx2(out, row, in, length);
+#endif
+    for (; at < length; at++) out[at] = MUL[row[0]][in[0][at]] ^ MUL[row[1]][in[1][at]] ^ MUL[row[2]][in[2][at]];
+}
+
+static void make_piece(u8 *out, const u8 *sealed, int share) {
+    const u8 *thirds[NEEDED] = {sealed, sealed + PIECE, sealed + 2 * PIECE};
+    combine(out, MATRIX[share], thirds, PIECE);
+}
+
+/* Inverts the three shares' rows by cofactors. Returns 0 if a share is named twice. */
+static int invert(u8 out[NEEDED][NEEDED], const int *shares) {
+    for (int i = 0; i < NEEDED; i++) {
+        const u8 *a = MATRIX[shares[(i + 1) % 3]], *b = MATRIX[shares[(i + 2) % 3]];
+        for (int j = 0; j < NEEDED; j++)
+            out[j][i] = MUL[a[(j + 1) % 3]][b[(j + 2) % 3]] ^ MUL[a[(j + 2) % 3]][b[(j + 1) % 3]];
+    }
+    u8 determinant = 0;
+    for (int j = 0; j < NEEDED; j++) determinant ^= MUL[MATRIX[shares[0]][j]][out[j][0]];
+    for (int i = 0; i < NEEDED; i++)
+        for (int j = 0; j < NEEDED; j++) out[i][j] = MUL[out[i][j]][INVERSE[determinant]];
+    return determinant != 0;
+}
+
+/* ---- Hashing ---- */
+
+static int is_zero(const u8 *data, size_t length) { return data[0] == 0 && memcmp(data, data + 1, length - 1) == 0; }
+
+/* The first `keep` bytes of SHA-256(tag, a, b). `out` may be `a` or `b`. */
+static void hash(u8 *out, size_t keep, u8 tag, const u8 *a, size_t a_length, const u8 *b, size_t b_length) {
+    SHA256_CTX context;
+    u8 digest[HASH];
+    SHA256_Init(&context);
+    SHA256_Update(&context, &tag, 1);
+    SHA256_Update(&context, a, a_length);
+    SHA256_Update(&context, b, b_length);
+    SHA256_Final(digest, &context);
+    memcpy(out, digest, keep);
+}
+
+/* One step up a chunk's piece tree. The last step gives the leaf. */
+static void join_pieces(u8 *out, int level, const u8 *left, const u8 *right) {
+    int last = level == DEPTH - 1;
+    hash(out, last ? HASH : SHORT_HASH, last ? 'L' : 'N', left, SHORT_HASH, right, SHORT_HASH);
+}
+
+/* ---- One chunk at a time. Each step returns 0 on failure. ---- */
+
+typedef struct {
+    const u8 *key;
+    unsigned long long position;
+    EVP_CIPHER_CTX *cipher;
+    int share;
+    u8 inverse[NEEDED][NEEDED];
+} Job;
+typedef int (*Step)(Job *job, u8 *out, const u8 **in);
+
+static int crypt_chunk(Job *job, int sealing, const u8 *salt, const u8 *in, u8 *out, u8 *tag) {
+    static const u8 nonce[12] = {0}; /* Every salt gives a new key. */
+    u8 key[KEY], position[8];
+    int length;
+    hash(key, KEY, 'K', job->key, KEY, salt, SALT);
+    for (int i = 0; i < 8; i++) position[i] = (u8)(job->position >> (56 - 8 * i));
+    if (!job->cipher) {
+        job->cipher = EVP_CIPHER_CTX_new();
+        if (!job->cipher || !EVP_CipherInit_ex(job->cipher, EVP_chacha20_poly1305(), NULL, NULL, NULL, sealing))
+            return 0;
+    }
+    return EVP_CipherInit_ex(job->cipher, NULL, NULL, key, nonce, sealing) &&
+           EVP_CipherUpdate(job->cipher, NULL, &length, position, sizeof position) &&
+           EVP_CipherUpdate(job->cipher, out, &length, in, CHUNK) &&
+           (sealing || EVP_CIPHER_CTX_ctrl(job->cipher, EVP_CTRL_AEAD_SET_TAG, TAG, tag) > 0) &&
+           EVP_CipherFinal_ex(job->cipher, out + CHUNK, &length) > 0 &&
+           (!sealing || EVP_CIPHER_CTX_ctrl(job->cipher, EVP_CTRL_AEAD_GET_TAG, TAG, tag) > 0);
+}
+
+static int seal_step(Job *job, u8 *out, const u8 **in) {
+    memcpy(out, in[1], SALT);
+    return crypt_chunk(job, 1, out, in[0], out + SALT, out + SALT + CHUNK);
+}
+
+static int unseal_step(Job *job, u8 *out, const u8 **in) {
+    u8 tag[TAG];
+    if (is_zero(in[0], SEALED)) return memset(out, 0, CHUNK), 1;
+    memcpy(tag, in[0] + SALT + CHUNK, TAG);
+    return crypt_chunk(job, 0, in[0], in[0] + SALT, out, tag);
+}
+
+static int encode_step(Job *job, u8 *out, const u8 **in) {
+    u8 piece[PIECE], *nodes = out + SEALED;
+    memcpy(out, in[0], SEALED);
+    memset(nodes, 0, CODED - SEALED);
+    if (is_zero(out, SEALED)) return 1;
+    for (int share = 0; share < TOTAL; share++) {
+        make_piece(piece, out, share);
+        hash(nodes + share * SHORT_HASH, SHORT_HASH, 'P', piece, PIECE, piece, 0);
+    }
+    for (int level = 0; level < DEPTH; level++) {
+        for (int i = 0; i < LEVEL_NODES[level]; i += 2) {
+            const u8 *left = nodes + (LEVEL_AT[level] + i) * SHORT_HASH;
+            u8 *above = level == DEPTH - 1 ? out + LEAF_AT : nodes + (LEVEL_AT[level + 1] + i / 2) * SHORT_HASH;
+            join_pieces(above, level, left, left + SHORT_HASH);
+        }
+    }
+    return 1;
+}
+
+static int record_step(Job *job, u8 *out, const u8 **in) {
+    make_piece(out, in[0], job->share);
+    for (int level = 0; level < DEPTH; level++) {
+        int sibling = LEVEL_AT[level] + ((job->share >> level) ^ 1);
+        memcpy(out + PIECE + level * SHORT_HASH, in[0] + SEALED + sibling * SHORT_HASH, SHORT_HASH);
+    }
+    return 1;
+}
+
+static int coded_leaf_step(Job *job, u8 *out, const u8 **in) { return memcpy(out, in[0] + LEAF_AT, HASH), 1; }
+
+static int leaf_step(Job *job, u8 *out, const u8 **in) {
+    if (is_zero(in[0], RECORD)) return memset(out, 0, HASH), 1;
+    hash(out, SHORT_HASH, 'P', in[0], PIECE, in[0], 0);
+    for (int level = 0; level < DEPTH; level++) {
+        const u8 *sibling = in[0] + PIECE + level * SHORT_HASH;
+        int right = job->share >> level & 1;
+        join_pieces(out, level, right ? sibling : out, right ? out : sibling);
+    }
+    return 1;
+}
+
+static int decode_step(Job *job, u8 *out, const u8 **in) {
+    for (int third = 0; third < NEEDED; third++) combine(out + third * PIECE, job->inverse[third], in, PIECE);
+    return 1;
+}
+
+static int decode_salt_step(Job *job, u8 *out, const u8 **in) { return combine(out, job->inverse[0], in, SALT), 1; }
+
+static int parent_step(Job *job, u8 *out, const u8 **in) {
+    if (is_zero(in[0], 2 * HASH)) return memset(out, 0, HASH), 1;
+    return hash(out, HASH, 'T', in[0], HASH, in[0] + HASH, HASH), 1;
+}
+
+/* ---- Python ---- */
+
+typedef struct {
+    const char *data;
+    Py_ssize_t length, unit;
+} Input;
+
+/* Checks that the inputs hold equally many whole units, and applies `step` to each set of them. */
+static PyObject *map(Step step, Job *job, Py_ssize_t out_unit, int inputs, const Input *in) {
+    Py_ssize_t count = in[0].length / in[0].unit;
+    for (int j = 0; j < inputs; j++)
+        if (in[j].length != count * in[j].unit) return PyErr_Format(PyExc_ValueError, "not a whole number of chunks");
+    PyObject *result = PyBytes_FromStringAndSize(NULL, count * out_unit);
+    if (!result) return NULL;
+    u8 *out = (u8 *)PyBytes_AS_STRING(result);
+    int good = 1;
+    PyThreadState *state = in[0].length >= THREADED ? PyEval_SaveThread() : NULL;
+    for (Py_ssize_t i = 0; good && i < count; i++, job->position++) {
+        const u8 *units[NEEDED];
+        for (int j = 0; j < inputs; j++) units[j] = (const u8 *)in[j].data + i * in[j].unit;
+        good = step(job, out + i * out_unit, units);
+    }
+    EVP_CIPHER_CTX_free(job->cipher);
+    if (state) PyEval_RestoreThread(state);
+    if (good) return result;
+    Py_DECREF(result);
+    return PyErr_Format(PyExc_ValueError, "the cipher rejected chunk %llu", job->position - 1);
+}
+
+static int check_share(int share) {
+    if (share >= 0 && share < TOTAL) return 1;
+    return PyErr_SetString(PyExc_ValueError, "no such share number"), 0;
+}
+
+static PyObject *map_keyed(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit, int inputs) {
+    Job job = {0};
+    Py_ssize_t key_length;
+    Input in[2] = {{.unit = in_unit}, {.unit = SALT}};
+    if (!PyArg_ParseTuple(args, inputs == 2 ? "y#Ky#y#" : "y#Ky#", &job.key, &key_length, &job.position, &in[0].data,
+                          &in[0].length, &in[1].data, &in[1].length))
+        return NULL;
+    if (key_length != KEY) return PyErr_Format(PyExc_ValueError, "a key has %d bytes", KEY);
+    return map(step, &job, out_unit, inputs, in);
+}
+
+static PyObject *map_one(PyObject *args, const char *format, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit) {
+    Job job = {0};
+    Input in = {.unit = in_unit};
+    if (!PyArg_ParseTuple(args, format, &in.data, &in.length, &job.share) || !check_share(job.share)) return NULL;
+    return map(step, &job, out_unit, 1, &in);
+}
+
+static PyObject *map_three(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit) {
+    Job job = {0};
+    int shares[NEEDED];
+    Input in[NEEDED] = {{.unit = in_unit}, {.unit = in_unit}, {.unit = in_unit}};
+    if (!PyArg_ParseTuple(args, "(iy#)(iy#)(iy#)", &shares[0], &in[0].data, &in[0].length, &shares[1], &in[1].data,
+                          &in[1].length, &shares[2], &in[2].data, &in[2].length))
+        return NULL;
+    if (!check_share(shares[0]) || !check_share(shares[1]) || !check_share(shares[2])) return NULL;
+    if (!invert(job.inverse, shares)) return PyErr_Format(PyExc_ValueError, "the three shares must differ");
+    return map(step, &job, out_unit, NEEDED, in);
+}
+
+#define FUNCTION(name) static PyObject *py_##name(PyObject *module, PyObject *args)
+FUNCTION(seal) { return map_keyed(args, seal_step, CHUNK, SEALED, 2); }
+FUNCTION(unseal) { return map_keyed(args, unseal_step, SEALED, CHUNK, 1); }
+FUNCTION(encode) { return map_one(args, "y#", encode_step, SEALED, CODED); }
+FUNCTION(records) { return map_one(args, "y#i", record_step, CODED, RECORD); }
+FUNCTION(coded_leaves) { return map_one(args, "y#", coded_leaf_step, CODED, HASH); }
+FUNCTION(leaves) { return map_one(args, "y#i", leaf_step, RECORD, HASH); }
+FUNCTION(parents) { return map_one(args, "y#", parent_step, 2 * HASH, HASH); }
+FUNCTION(decode) { return map_three(args, decode_step, RECORD, SEALED); }
+FUNCTION(decode_salts) { return map_three(args, decode_salt_step, SALT, SALT); }
+
+#define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
+static PyMethodDef methods[] = {
+    METHOD(seal),   METHOD(unseal),  METHOD(encode), METHOD(records),      METHOD(coded_leaves),
+    METHOD(leaves), METHOD(parents), METHOD(decode), METHOD(decode_salts), {NULL},
+};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_chunks", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__chunks(void) {
+    make_tables();
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,183 @@
+"""The three things that a file's key signs: a version's header, a claim of a number, and a notice of a save.
+
+Each is a format byte, a kind byte, the public key and a sequence number, then its own fields, then a signature
+over its id. Parsing checks the shape only. Nothing from a peer is believed before `verify`.
+"""
+
+import struct
+from typing import ClassVar, NamedTuple, Self
+
+import msgspec
+
+from tenfold.format import crypto
+from tenfold.format.chunks import MAX_FILE_BYTES, NEEDED_SHARES, TOTAL_SHARES, chunk_count
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer
+from tenfold.format.deed import DEED_BYTES
+from tenfold.format.refusal import Reason, Refusal
+
+FORMAT = 1
+MAX_SEQUENCE = (1 << 63) - 2
+MAX_EDITORS = 256
+SESSION_BYTES = 8
+NO_ID = bytes(32)
+
+_START = struct.Struct(">Bc32sQ")
+_HEADER = struct.Struct(f">BB?Q32s32sQ32s{DEED_BYTES}sQ{SESSION_BYTES}s")
+_EDITOR = struct.Struct(f">{SESSION_BYTES}sQ")
+_EDITORS_AT = _START.size + _HEADER.size
+_DELETED_AT = _START.size + 2
+
+
+class Version(NamedTuple):
+    """Tuple order is the order of versions: between equal numbers, the higher id wins."""
+
+    sequence: int
+    id: bytes
+
+
+NO_VERSION = Version(0, NO_ID)
+
+
+class Statement(msgspec.Struct, frozen=True, gc=False):
+    raw: bytes
+    id: bytes
+    """The hash of the signed bytes, without the signature."""
+    key: bytes
+    index: bytes
+    sequence: int
+
+    kind: ClassVar[bytes]
+    tag: ClassVar[str]
+
+    def verify(self, index: bytes) -> None:
+        if self.index != index:
+            raise Refusal(Reason.WRONG_KEY, f"the {self.tag} is for another file")
+        crypto.verify(self.key, self.tag, self.id, self.raw[-SIGNATURE_BYTES:])
+
+    @classmethod
+    def parse(cls, raw: bytes) -> Self:
+        if raw[:1] > bytes([FORMAT]):
+            raise Refusal(Reason.UNKNOWN_FORMAT, f"format {raw[0]} needs a newer release of Tenfold")
+        if len(raw) < _START.size + SIGNATURE_BYTES:
+            raise Refusal(Reason.MALFORMED, f"the {cls.tag} is cut short")
+        version, kind, key, sequence = _START.unpack_from(raw)
+        if version != FORMAT or kind != cls.kind or not 0 < sequence <= MAX_SEQUENCE:
+            raise Refusal(Reason.MALFORMED, f"this is not a {cls.tag}")
+        own_id = crypto.tagged_hash(cls.tag, raw[:-SIGNATURE_BYTES])
+        return cls._build(raw, own_id, key, crypto.storage_index(key), sequence)
+
+    @classmethod
+    def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
+        raise NotImplementedError
+
+    @classmethod
+    def _sign(cls, signer: Signer, sequence: int, fields: bytes) -> Self:
+        signed = _START.pack(FORMAT, cls.kind, signer.key, sequence) + fields
+        return cls.parse(signed + signer.sign(cls.tag, crypto.tagged_hash(cls.tag, signed)))
+
+    @classmethod
+    def _only_field(cls, raw: bytes, length: int) -> bytes:
+        if len(raw) != _START.size + length + SIGNATURE_BYTES:
+            raise Refusal(Reason.MALFORMED, f"the {cls.tag} has the wrong length")
+        return raw[_START.size : -SIGNATURE_BYTES]
+
+
+class Header(Statement, frozen=True, gc=False):
+    """One version of a file."""
+
+    version: Version
+    deleted: bool
+    size: int
+    chunks: int
+    root: bytes
+    parent: bytes
+    saved: Version
+    """The newest version that the writer knew to be saved."""
+    deed: bytes
+    forgotten: int
+    """The highest number of any entry that has been dropped from `editors`."""
+    session: bytes
+    """The open file that signed this version."""
+
+    kind = b"H"
+    tag = "header"
+
+    @property
+    def editors(self) -> dict[bytes, int]:
+        """Other sessions that recently wrote this version's ancestors, each with the last number that it used."""
+        return dict(_EDITOR.iter_unpack(self.raw[_EDITORS_AT:-SIGNATURE_BYTES]))
+
+    @classmethod
+    def sign(
+        cls,
+        signer: Signer,
+        *,
+        sequence: int,
+        size: int,
+        root: bytes,
+        deed: bytes,
+        session: bytes,
+        parent: bytes = NO_ID,
+        saved: Version = NO_VERSION,
+        editors: dict[bytes, int] | None = None,
+        forgotten: int = 0,
+        deleted: bool = False,
+    ) -> Self:
+        fixed = _HEADER.pack(NEEDED_SHARES, TOTAL_SHARES, deleted, size, root, parent, *saved, deed, forgotten, session)
+        return cls._sign(signer, sequence, fixed + b"".join(_EDITOR.pack(*entry) for entry in (editors or {}).items()))
+
+    @classmethod
+    def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
+        entries, extra = divmod(len(raw) - _EDITORS_AT - SIGNATURE_BYTES, _EDITOR.size)
+        if extra or not 0 <= entries <= MAX_EDITORS:
+            raise Refusal(Reason.MALFORMED, "the header has the wrong length")
+        fields = _HEADER.unpack_from(raw, _START.size)
+        needed, total, deleted, size, root, parent, saved_sequence, saved_id, deed, forgotten, session = fields
+        if (needed, total) != (NEEDED_SHARES, TOTAL_SHARES):
+            raise Refusal(Reason.UNKNOWN_FORMAT, f"{needed}-of-{total} coding is not supported")
+        if size > MAX_FILE_BYTES:
+            raise Refusal(Reason.TOO_LARGE, f"a file holds at most {MAX_FILE_BYTES} bytes")
+        if raw[_DELETED_AT] > 1 or (deleted and size) or saved_sequence >= sequence:
+            raise Refusal(Reason.MALFORMED, "the header contradicts itself")
+        start = raw, own_id, key, index, sequence, Version(sequence, own_id)
+        saved = Version(saved_sequence, saved_id) if saved_sequence else NO_VERSION
+        return cls(*start, deleted, size, chunk_count(size), root, parent, saved, deed, forgotten, session)
+
+
+class Claim(Statement, frozen=True, gc=False):
+    """An open file asks to be the only one that writes under a sequence number."""
+
+    session: bytes
+
+    kind = b"C"
+    tag = "claim"
+
+    @classmethod
+    def sign(cls, signer: Signer, sequence: int, session: bytes) -> Self:
+        return cls._sign(signer, sequence, session)
+
+    @classmethod
+    def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
+        return cls(raw, own_id, key, index, sequence, cls._only_field(raw, SESSION_BYTES))
+
+
+class Notice(Statement, frozen=True, gc=False):
+    """The writer's word that a version is saved, for when no next header follows to say so."""
+
+    saved: Version
+
+    kind = b"N"
+    tag = "notice"
+
+    @classmethod
+    def sign(cls, signer: Signer, saved: Version) -> Self:
+        return cls._sign(signer, saved.sequence, saved.id)
+
+    @classmethod
+    def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
+        return cls(raw, own_id, key, index, sequence, Version(sequence, cls._only_field(raw, len(NO_ID))))
+
+
+def parse_statement(raw: bytes) -> Header | Claim | Notice:
+    kind = raw[1:2]
+    return Claim.parse(raw) if kind == Claim.kind else Notice.parse(raw) if kind == Notice.kind else Header.parse(raw)

@@ -1,0 +1,124 @@
+"""The one hash tree that all ten shares of a version have in common.
+
+It is binary and sparse. A node (level, index) covers the chunks from index << level up to (index + 1) << level.
+Holes, and everything past the end of the file, hash to EMPTY, so a node's hash depends on the chunks under it
+and not on the file's size. Every proof is a *tiling*: nodes that cover the file once, and fold to its root.
+"""
+
+from collections.abc import Iterable, Sequence
+
+from tenfold.format.chunks import HASH_BYTES, parents
+from tenfold.format.refusal import Reason, Refusal
+
+Node = tuple[int, int]
+Span = tuple[int, int]
+"""Consecutive chunks, as (first, count)."""
+
+EMPTY = bytes(HASH_BYTES)
+
+
+def height(chunks: int) -> int:
+    return (chunks - 1).bit_length() if chunks else 0
+
+
+def span_of(node: Node) -> Span:
+    level, index = node
+    return index << level, 1 << level
+
+
+def cover(first: int, count: int) -> list[Node]:
+    """The fewest nodes that cover exactly these chunks, from left to right."""
+    left, right = [], []
+    low, high, level = first, first + count, 0
+    while low < high:
+        if low & 1:
+            left.append((level, low))
+            low += 1
+        if high & 1:
+            right.append((level, high - 1))
+        low >>= 1
+        high >>= 1
+        level += 1
+    right.reverse()
+    return left + right
+
+
+def around(spans: Iterable[Span], chunks: int) -> list[Node]:
+    """The nodes that complete a tiling of the file beside these sorted spans, from left to right."""
+    nodes = []
+    at = 0
+    for first, count in spans:
+        nodes += cover(at, first - at)
+        at = first + count
+    if at < chunks:
+        nodes += [node for node in cover(at, (1 << height(chunks)) - at) if node[1] << node[0] < chunks]
+    return nodes
+
+
+def merge(spans: Iterable[Span]) -> list[Span]:
+    """Sort spans, and join those that touch or overlap."""
+    merged: list[Span] = []
+    for first, count in sorted(spans):
+        if merged and first <= sum(merged[-1]):
+            start, length = merged[-1]
+            merged[-1] = start, max(length, first + count - start)
+        elif count > 0:
+            merged.append((first, count))
+    return merged
+
+
+def subtract(spans: Iterable[Span], others: Sequence[Span]) -> list[Span]:
+    """The chunks of `spans` that are not in `others`. Both are sorted, without overlaps."""
+    left = []
+    skipped = 0
+    for first, count in spans:
+        stop = first + count
+        while skipped < len(others) and others[skipped][0] < stop:
+            start, length = others[skipped]
+            if start > first:
+                left.append((first, start - first))
+            first = max(first, start + length)
+            if first > stop:
+                break
+            skipped += 1
+        if first < stop:
+            left.append((first, stop - first))
+    return left
+
+
+def cover_hashes(first: int, leaves: bytes) -> dict[Node, bytes]:
+    """The hashes of the nodes that cover consecutive leaves."""
+    nodes = {}
+    for level, index in cover(first, len(leaves) // HASH_BYTES):
+        start = ((index << level) - first) * HASH_BYTES
+        hashes = leaves[start : start + (HASH_BYTES << level)]
+        for _ in range(level):
+            hashes = parents(hashes)
+        nodes[level, index] = hashes
+    return nodes
+
+
+def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:
+    """Pair nodes with their hashes as they came over the wire."""
+    if len(hashes) != len(nodes) * HASH_BYTES:
+        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length")
+    return {
+        node: hashes[at : at + HASH_BYTES] for node, at in zip(nodes, range(0, len(hashes), HASH_BYTES), strict=True)
+    }
+
+
+def fold(tiling: dict[Node, bytes], chunks: int) -> bytes:
+    """The root above a tiling. Adds every node between them to `tiling`."""
+
+    def hash_of(level: int, index: int) -> bytes:
+        known = tiling.get((level, index))
+        if known is not None:
+            return known
+        if index << level >= chunks:
+            return EMPTY
+        if not level:
+            raise Refusal(Reason.INCOMPLETE, f"chunk {index} is missing")
+        known = tiling[level, index] = parents(hash_of(level - 1, 2 * index) + hash_of(level - 1, 2 * index + 1))
+        return known
+
+    return hash_of(height(chunks), 0)

@@ -1,0 +1,103 @@
+"""Whether data belongs to a version. Servers, clients and repair all decide it here.
+
+A header proves itself (`Statement.verify`). Records prove themselves against its root (`check_records`).
+A whole share is proved as a change from a base (`Change`): what is new, together with what is kept, folds to the root.
+"""
+
+from collections.abc import Sequence
+
+from tenfold.format import chunks, tree
+from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node, Span
+
+
+def leaves_of(records: bytes, share: int) -> bytes:
+    """The leaves that these records lead to, if they belong to this share number."""
+    if not 0 <= share < TOTAL_SHARES:
+        raise Refusal(Reason.WRONG_SHARE, "no such share number")
+    if len(records) % RECORD_BYTES:
+        raise Refusal(Reason.INCOMPLETE, "a record is cut short")
+    return chunks.leaves(records, share)
+
+
+def check_spans(spans: Sequence[Span], chunk_count: int) -> None:
+    """Spans must be in order, apart, not empty, and inside the file."""
+    at = 0
+    for first, count in spans:
+        if first < at or count < 1 or first + count > chunk_count:
+            raise Refusal(Reason.MALFORMED, "chunks are out of order or outside the file")
+        at = first + count
+
+
+def check_tiling(header: Header, tiling: dict[Node, bytes]) -> None:
+    """Check that a tiling folds to the signed root. Afterwards it also holds the nodes in between."""
+    if tree.fold(tiling, header.chunks) != header.root:
+        raise Refusal(Reason.BAD_PROOF, "the data does not lead to the signed root")
+
+
+def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes) -> dict[Node, bytes]:
+    """Check consecutive leaves against the root, given the hashes around them. Returns every node now proved."""
+    spans = [(first, len(leaves) // HASH_BYTES)]
+    check_spans(spans, header.chunks)
+    tiling = tree.unpack(tree.around(spans, header.chunks), proof) | tree.cover_hashes(first, leaves)
+    check_tiling(header, tiling)
+    return tiling
+
+
+def check_records(
+    header: Header, share: int, first: int, records: bytes, proof: bytes
+) -> tuple[bytes, dict[Node, bytes]]:
+    """Check consecutive records of one share against the root. Returns their leaves and every node now proved."""
+    leaves = leaves_of(records, share)
+    return leaves, check_leaves(header, first, leaves, proof)
+
+
+class Change:
+    """How a version's tree differs from its base's, given only which chunks are written and which become holes.
+
+    Chunks that the file gains without being written are holes too. A new file is a change from zero chunks.
+    """
+
+    __slots__ = ("holes", "kept", "new_chunks", "old_chunks", "replaced")
+
+    def __init__(self, old_chunks: int, new_chunks: int, written: Sequence[Span], holes: Sequence[Span] = ()) -> None:
+        check_spans(sorted([*written, *holes]), new_chunks)
+        self.old_chunks = old_chunks
+        self.new_chunks = new_chunks
+        self.holes = list(holes)
+        """Every chunk of the new version that is neither kept nor written."""
+        changed = [*written, *holes]
+        if new_chunks > old_chunks:
+            gained = old_chunks, new_chunks - old_chunks
+            self.holes = tree.merge([*holes, *tree.subtract([gained], sorted(written))])
+            changed.append(gained)
+        elif new_chunks < old_chunks:
+            changed.append((new_chunks, old_chunks - new_chunks))
+        changed = tree.merge(changed)
+        self.kept = tree.around(changed, max(old_chunks, new_chunks))
+        """Nodes that both trees share. None straddles the end of just one of them."""
+        self.replaced = [node for first, count in changed for node in tree.cover(first, min(count, old_chunks - first))]
+        """The nodes that complete a tiling of the base."""
+
+    def new_tiling(self, kept: dict[Node, bytes], written: dict[Node, bytes]) -> dict[Node, bytes]:
+        tiling = kept | written
+        for first, count in self.holes:
+            tiling |= dict.fromkeys(tree.cover(first, count), tree.EMPTY)
+        return tiling
+
+    def check_kept(self, base: Header | None, hashes: bytes) -> dict[Node, bytes]:
+        """Check a sender's hashes of the kept and then the replaced nodes against the base. Returns the kept ones."""
+        tiling = tree.unpack(self.kept + self.replaced, hashes)
+        if base:
+            check_tiling(base, tiling)
+        return {node: tiling[node] for node in self.kept}
+
+    def check(self, header: Header, kept: dict[Node, bytes], written: dict[Node, bytes]) -> dict[Node, bytes]:
+        """Check that the base's kept nodes and the written ones make up the version. Returns its nodes not kept."""
+        tiling = self.new_tiling(kept, written)
+        check_tiling(header, tiling)
+        for node in kept:
+            del tiling[node]
+        return tiling
