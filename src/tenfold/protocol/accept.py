@@ -1,0 +1,99 @@
+"""Why a server keeps, drops or acknowledges a version, and when it grants a claim.
+
+Every statement passed in has been verified. Each function returns the next state and leaves the old one alone.
+
+1. A share is kept only if it is newer than any ever held, or is the same again.
+2. An older version is dropped only once its writer has signed that a newer one is saved.
+3. A claim is granted only above every number already promised. Holding version n promises n + 1 to its session.
+4. A version is acknowledged only while nothing higher is known or promised.
+"""
+
+from msgspec.structs import replace
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Claim, Header, Notice, Statement
+from tenfold.protocol.state import Copy, FileState
+
+
+def check_newer(state: FileState, header: Header) -> None:
+    if header.version < state.high:
+        raise Refusal(Reason.STALE, "this server has held a newer version")
+
+
+def with_copy(state: FileState, copy: Copy) -> FileState:
+    """Keep a whole, validated share."""
+    header = copy.header
+    if state.find(header.id, copy.share):
+        return state
+    check_newer(state, header)
+    claim = state.claim if state.claim and state.claim.sequence > header.sequence else None
+    doubts = tuple(doubt for doubt in state.doubts if doubt.id != header.id)
+    return _pruned(FileState((*state.copies, copy), doubts, claim, state.notice, header.version))
+
+
+def with_notice(state: FileState, notice: Notice | Header) -> FileState:
+    """Learn that a version is saved."""
+    return _pruned(replace(state, notice=notice)) if notice.saved > state.floor() else state
+
+
+def with_doubt(state: FileState, header: Header) -> FileState:
+    """Learn of a version without getting its share. From now on this server does not deny it."""
+    if header.version < state.floor() or any(known.id == header.id for known in state.headers()):
+        return state
+    doubts = tuple(sorted((*state.doubts, header), key=lambda doubt: doubt.version))
+    return _pruned(replace(state, doubts=doubts))
+
+
+def without_doubt(state: FileState, header: Header) -> FileState:
+    """Forget a version that has been shown never to have been saved, but not what it said of older ones."""
+    return with_notice(replace(state, doubts=tuple(doubt for doubt in state.doubts if doubt.id != header.id)), header)
+
+
+def without_share(state: FileState, share: int, version_id: bytes | None = None) -> FileState:
+    """Give up or lose a share, of one version or of all. Having lost a version is not denying it."""
+    gone = [copy for copy in state.copies if copy.share == share and version_id in (None, copy.header.id)]
+    state = replace(state, copies=tuple(copy for copy in state.copies if copy not in gone))
+    for copy in reversed(gone):
+        state = with_doubt(state, copy.header)
+    return state
+
+
+def _pruned(state: FileState) -> FileState:
+    floor = state.floor()
+    # The newest copy of a share stays even below the floor: catching up from it moves only what changed.
+    newest = {copy.share: copy for copy in state.copies}
+    copies = tuple(copy for copy in state.copies if copy.header.version >= floor or newest[copy.share] is copy)
+    doubts = tuple(doubt for doubt in state.doubts if doubt.version >= floor)
+    notice = state.notice if state.notice and state.notice.saved == floor else None
+    return FileState(copies, doubts, state.claim, notice, state.high)
+
+
+def highest(state: FileState) -> Statement | None:
+    """The signed statement with the highest number, which tells a rival what to beat."""
+    known = [statement for statement in (state.claim, state.newest(), state.notice) if statement]
+    return max(known, key=lambda statement: statement.sequence, default=None)
+
+
+def may_grant(state: FileState, claim: Claim) -> bool:
+    newest = state.newest()
+    written = max(state.high.sequence, state.floor().sequence, newest.sequence if newest else 0)
+    if state.claim and state.claim.id == claim.id:
+        return claim.sequence > written
+    return claim.sequence > max(written + 1, state.claim.sequence if state.claim else 0)
+
+
+def with_claim(state: FileState, claim: Claim) -> FileState:
+    """Hold the higher claim. Only `may_grant` says whether its sender may be told that it was granted."""
+    held = max(state.high.sequence, state.claim.sequence if state.claim else 0)
+    return replace(state, claim=claim) if claim.sequence > held else state
+
+
+def acknowledges(state: FileState, header: Header, share: int) -> bool:
+    newest = state.newest()
+    return (
+        newest is not None
+        and newest.id == header.id
+        and state.find(header.id, share) is not None
+        and header.version >= max(state.high, state.floor())
+        and not (state.claim and state.claim.sequence > header.sequence)
+    )

@@ -1,0 +1,113 @@
+"""What one server knows about one file. `accept.py` has the rules that change it."""
+
+import hashlib
+from collections.abc import Iterator
+from typing import Self
+
+import msgspec
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.deed import owner_of
+from tenfold.format.statements import NO_VERSION, Claim, Header, Notice, Version, parse_statement
+
+FILE_OVERHEAD_BYTES = 2048
+"""Charged for every file and version besides its records, so that empty ones are not free."""
+
+
+class Copy(msgspec.Struct, frozen=True, gc=False):
+    """One whole share of one version."""
+
+    header: Header
+    share: int
+    added_chunks: int
+    """How many of its chunks it does not have in common with its base."""
+
+
+class _Stored(msgspec.Struct, array_like=True):
+    copies: list[tuple[bytes, int, int]]
+    doubts: list[bytes]
+    claim: bytes
+    notice: bytes
+    high: Version
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(_Stored).decode
+
+
+class FileState(msgspec.Struct, frozen=True, gc=False):
+    copies: tuple[Copy, ...] = ()
+    """Oldest first."""
+    doubts: tuple[Header, ...] = ()
+    """Versions that this server knows of but holds no share of: adopted on joining, lost to rot, or handed over."""
+    claim: Claim | None = None
+    notice: Notice | Header | None = None
+    """A statement that a version is saved, when no header above says as much."""
+    high: Version = NO_VERSION
+    """The newest version that this server has ever held a share of."""
+
+    @property
+    def head(self) -> Header | None:
+        return self.copies[-1].header if self.copies else None
+
+    def headers(self) -> Iterator[Header]:
+        for copy in self.copies:
+            yield copy.header
+        yield from self.doubts
+
+    def newest(self) -> Header | None:
+        """The newest version known here, held or not."""
+        return max(self.headers(), key=lambda header: header.version) if self.doubts else self.head
+
+    def floor(self) -> Version:
+        """The newest version that a signed statement shows to be saved."""
+        floor = self.notice.saved if self.notice else NO_VERSION
+        for header in self.headers():
+            if header.saved > floor:
+                floor = header.saved
+        return floor
+
+    def find(self, version_id: bytes, share: int) -> Header | None:
+        for copy in reversed(self.copies):
+            if copy.header.id == version_id and copy.share == share:
+                return copy.header
+        return None
+
+    def fingerprint(self) -> int:
+        """128 bits that are equal on two holders with nothing to learn from each other, and 0 for an unknown file."""
+        if not (self.copies or self.doubts or self.claim or self.notice):
+            return 0
+        floor = self.floor()
+        parts = [floor.id, self.claim.id if self.claim else b""]
+        parts += [b"c" + copy.header.id for copy in self.copies if copy.header.version >= floor]
+        parts += [b"d" + header.id for header in self.doubts]
+        return int.from_bytes(hashlib.sha256(b"".join(dict.fromkeys(parts))).digest()[:16])
+
+    def charges(self) -> dict[bytes, int]:
+        """Bytes of this server's disk, by the member who pays: the oldest copy in full, and what later ones added."""
+        charges: dict[bytes, int] = {}
+        shares = set()
+        for copy in self.copies:
+            chunks = copy.added_chunks if copy.share in shares else copy.header.chunks
+            shares.add(copy.share)
+            owner = owner_of(copy.header.deed).key
+            charges[owner] = charges.get(owner, 0) + chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        return charges
+
+    def encode(self) -> bytes:
+        copies = [(copy.header.raw, copy.share, copy.added_chunks) for copy in self.copies]
+        claim, notice = (statement.raw if statement else b"" for statement in (self.claim, self.notice))
+        return _encode(_Stored(copies, [header.raw for header in self.doubts], claim, notice, self.high))
+
+    @classmethod
+    def decode(cls, raw: bytes) -> Self:
+        """Undo `encode`. The caller vouches for the bytes: no signature is checked."""
+        stored = _decode(raw)
+        notice = parse_statement(stored.notice) if stored.notice else None
+        return cls(
+            tuple(Copy(Header.parse(header), share, added) for header, share, added in stored.copies),
+            tuple(Header.parse(header) for header in stored.doubts),
+            Claim.parse(stored.claim) if stored.claim else None,
+            None if isinstance(notice, Claim) else notice,
+            stored.high,
+        )
