@@ -1,0 +1,22 @@
+"""The two halves of a connection: ordered frames, each a request number and a body."""
+
+from typing import Protocol
+
+
+class Receiver(Protocol):
+    def on_frame(self, number: int, body: bytes) -> None: ...
+
+    def on_close(self) -> None:
+        """Called once, and never from inside `Host.dial` or a method of the channel."""
+
+
+class Channel(Protocol):
+    def send(self, number: int, body: bytes) -> None:
+        """Queue a frame. Does nothing once the channel is closed."""
+
+    def close(self) -> None: ...
+
+    def unsent_bytes(self) -> int: ...
+
+    def limit_frames(self, max_bytes: int) -> None:
+        """Close the connection if the peer announces a longer frame."""

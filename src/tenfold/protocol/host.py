@@ -1,0 +1,44 @@
+"""Everything ambient: clocks, randomness, threads and the network. A simulation substitutes its own `Host`."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from typing import Protocol, TypeVar
+
+from tenfold.net import tls
+from tenfold.net.channel import Channel, Receiver
+from tenfold.protocol.roster import Identity, ServerEntry
+
+T = TypeVar("T")
+
+# Linux's monotonic clock stops while the machine is suspended; macOS has no CLOCK_BOOTTIME and its clock goes on.
+_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+
+
+class Listener(Protocol):
+    def close(self) -> None: ...
+
+
+class Host:
+    def __init__(self) -> None:
+        self.random: random.Random = random.SystemRandom()
+
+    def now(self) -> float:
+        """Seconds on a clock that never steps and that counts through suspension."""
+        return time.clock_gettime(_CLOCK)
+
+    def wall_us(self) -> int:
+        """The time of day. Only a hint: no promise depends on it."""
+        return time.time_ns() // 1000
+
+    async def offload(self, function: Callable[[], T]) -> T:
+        """Run something slow off the event loop."""
+        return await asyncio.get_running_loop().run_in_executor(None, function)
+
+    def dial(self, server: ServerEntry, receiver: Receiver) -> Channel:
+        """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""
+        return tls.dial(server, receiver)
+
+    async def listen(self, address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Listener:
+        return await tls.listen(address, identity, accept)

@@ -1,0 +1,185 @@
+"""Requests to one server. A link connects on demand, and what it holds for a silent server is bounded."""
+
+import asyncio
+from collections.abc import Callable
+
+from tenfold.format.refusal import Refusal
+from tenfold.net.channel import Channel
+from tenfold.net.host import Host
+from tenfold.protocol import messages
+from tenfold.protocol.messages import Hello, Message, Refused
+from tenfold.protocol.roster import Identity, ServerEntry
+
+OnReply = Callable[[Message | None], None]
+"""Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
+
+MAX_REQUESTS = 1024
+MAX_UNSENT_BYTES = 16 << 20
+QUIET_S = 1.0
+QUIET_REQUESTS = 32
+"""A server that has said nothing for QUIET_S is sent no more than this many requests."""
+DEAD_S = 30.0
+IDLE_S = 600.0
+REDIAL_S = (0.02, 1.0)
+
+
+class Link:
+    def __init__(self, host: Host, identity: Identity, server: ServerEntry) -> None:
+        self.server = server
+        self.round_trip_s = 0.0
+        """A running mean over prompt requests; 0 before the first."""
+        self.rejection: Refused | None = None
+        """Why the server turned the last connection away."""
+        self._host = host
+        self._identity = identity
+        self._channel: Channel | None = None
+        self._waiting: dict[int, tuple[OnReply, float | None]] = {}
+        self._number = 0
+        self._prompt = 0
+        self._heard_at = 0.0
+        self._dial_at = 0.0
+        self._redial_s = REDIAL_S[0]
+        self._timer: asyncio.TimerHandle | None = None
+        self._closed = False
+
+    @property
+    def backlog(self) -> int:
+        """Unanswered requests, not counting patient ones."""
+        return self._prompt
+
+    @property
+    def down(self) -> bool:
+        """The last connection failed, and none has worked since."""
+        return self._redial_s > REDIAL_S[0]
+
+    def silent_s(self) -> float:
+        """How long the server has owed an answer without giving any."""
+        return self._host.now() - self._heard_at if self._prompt else 0.0
+
+    def send(self, request: Message | bytes, on_reply: OnReply, *, patient: bool = False) -> None:
+        """Send a request, which may be encoded already. `on_reply` is called once, later.
+
+        A server may sit on a `patient` request without seeming slow.
+        """
+        now = self._host.now()
+        channel = self._channel or self._dial(now)
+        waiting = len(self._waiting)
+        if not channel or (waiting >= QUIET_REQUESTS and self._congested(channel)):
+            asyncio.get_running_loop().call_soon(on_reply, None)
+            return
+        if not patient:
+            if not self._prompt:
+                self._heard_at = now
+            self._prompt += 1
+        self._number = self._number % 0xFFFFFFFF + 1
+        self._waiting[self._number] = on_reply, None if patient else now
+        channel.send(self._number, request if isinstance(request, bytes) else messages.encode(request))
+
+    async def ask(self, request: Message, timeout_s: float, *, patient: bool = False) -> Message | None:
+        """The reply, or None if the connection fails or the time runs out."""
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[Message | None] = loop.create_future()
+
+        def settle(reply: Message | None) -> None:
+            if not future.done():
+                future.set_result(reply)
+
+        self.send(request, settle, patient=patient)
+        timer = loop.call_later(timeout_s, settle, None)
+        try:
+            return await future
+        finally:
+            timer.cancel()
+
+    def close(self) -> None:
+        self._closed = True
+        self.reset()
+
+    def reset(self) -> None:
+        """Drop the connection. The next request makes a new one."""
+        if self._channel:
+            self._channel.close()
+
+    def on_frame(self, number: int, body: bytes) -> None:
+        try:
+            reply = messages.decode_reply(body)
+        except Refusal:
+            self.reset()
+            return
+        if not number:
+            self.rejection = reply if isinstance(reply, Refused) else None
+            self.reset()
+            return
+        entry = self._waiting.pop(number, None)
+        if not entry:
+            self.reset()
+            return
+        on_reply, sent_at = entry
+        self._heard_at = self._host.now()
+        self._redial_s = REDIAL_S[0]
+        self.rejection = None
+        if sent_at is not None:
+            self._prompt -= 1
+            sample = self._heard_at - sent_at
+            self.round_trip_s += (sample - self.round_trip_s) / 8 if self.round_trip_s else sample
+        on_reply(reply)
+
+    def on_close(self) -> None:
+        self._channel = None
+        if self._timer:
+            self._timer.cancel()
+        waiting, self._waiting, self._prompt = self._waiting, {}, 0
+        if waiting:
+            self._dial_at = self._host.now() + self._redial_s
+            self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
+        for on_reply, _ in waiting.values():
+            on_reply(None)
+
+    def _congested(self, channel: Channel) -> bool:
+        return (
+            len(self._waiting) >= MAX_REQUESTS or self.silent_s() > QUIET_S or channel.unsent_bytes() > MAX_UNSENT_BYTES
+        )
+
+    def _dial(self, now: float) -> Channel | None:
+        if self._closed or now < self._dial_at:
+            return None
+        self._channel = self._host.dial(self.server, self)
+        self._heard_at = now
+        signature = self._identity.signer.sign("hello", self.server.key)
+        self._channel.send(0, messages.encode(Hello(messages.PROTOCOL, self._identity.admission.raw, signature)))
+        self._watch()
+        return self._channel
+
+    def _watch(self) -> None:
+        quiet_s = self._host.now() - self._heard_at
+        if quiet_s > (DEAD_S if self._prompt else IDLE_S):
+            self.reset()
+        else:
+            self._timer = asyncio.get_running_loop().call_later(DEAD_S / 2, self._watch)
+
+
+class Links:
+    """One link to each server in use."""
+
+    def __init__(self, host: Host, identity: Identity) -> None:
+        self._host = host
+        self._identity = identity
+        self._links: dict[bytes, Link] = {}
+        self._closed = False
+
+    def to(self, server: ServerEntry) -> Link:
+        link = self._links.get(server.key)
+        if not link:
+            link = self._links[server.key] = Link(self._host, self._identity, server)
+            if self._closed:
+                link.close()
+        elif link.server is not server:
+            if link.server.address != server.address:
+                link.reset()
+            link.server = server
+        return link
+
+    def close(self) -> None:
+        self._closed = True
+        for link in self._links.values():
+            link.close()

@@ -1,0 +1,215 @@
+"""Everything that crosses a connection. docs/protocol.md says what each message means.
+
+A frame's body is one MessagePack array: the message's name, then its fields in order. New fields go at the end,
+with a default; a receiver ignores fields that it does not know.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+
+PROTOCOL = 1
+MAX_FRAME_BYTES = 2 << 20
+MAX_RUN_CHUNKS = 256
+"""The most chunks that one message carries."""
+MAX_NODES = 8192
+MAX_SPANS = 1 << 16
+MAX_TURN_MS = 60_000
+
+Hash = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+Share = Annotated[int, msgspec.Meta(ge=0, lt=TOTAL_SHARES)]
+Chunk = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNKS)]
+RunLength = Annotated[int, msgspec.Meta(ge=0, le=MAX_RUN_CHUNKS)]
+Spans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_SPANS)]
+Level = Annotated[int, msgspec.Meta(ge=0, le=20)]
+
+
+class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    pass
+
+
+class Hello(Message):
+    """A connection's first frame. The signature covers the server's key, so no other server can replay it."""
+
+    protocol: int
+    admission: bytes
+    signature: bytes
+
+
+class Standing(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """What a server says of its place among a file's holders, with every answer that may count toward a quorum."""
+
+    witness: bool
+
+
+# ---- Requests ----
+
+
+class Look(Message):
+    """Which versions does the server know? Also send `count` chunks of its head from `first`, or from its last chunk."""
+
+    index: Hash
+    first: Chunk | None = 0
+    count: RunLength = 0
+
+
+class Propose(Message):
+    """Grant this claim, and hold rivals off for `turn_ms` or until its write arrives. Otherwise like Look."""
+
+    claim: bytes
+    turn_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TURN_MS)]
+    first: Chunk | None = 0
+    count: RunLength = 0
+
+
+class Withdraw(Message):
+    """This connection's session no longer needs its turn."""
+
+    index: Hash
+    session: bytes
+
+
+class Write(Message):
+    """A new version as a change from a base. `hashes` holds `Change.kept`, then `Change.replaced`."""
+
+    header: bytes
+    base: Hash | None
+    share: Share
+    runs: Annotated[list[tuple[Chunk, bytes]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
+    holes: Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
+    hashes: bytes
+
+
+class Part(Message):
+    """Records for a later Commit. With `leaves` in place of `records`, it reuses a part sent before."""
+
+    header: bytes
+    share: Share
+    first: Chunk
+    records: bytes
+    proof: bytes
+    leaves: bytes = b""
+
+
+class Commit(Message):
+    """A new version made of a base, these holes, and the parts sent for it."""
+
+    header: bytes
+    base: Hash | None
+    share: Share
+    holes: Spans
+
+
+class Announce(Message):
+    notice: bytes
+
+
+class Fetch(Message):
+    """Records of one version with their proof, or with `salts` just the start of each record."""
+
+    index: Hash
+    version: Hash
+    share: Share
+    first: Chunk
+    count: RunLength
+    salts: bool = False
+
+
+class GetHashes(Message):
+    index: Hash
+    version: Hash
+    share: Share
+    nodes: Annotated[list[tuple[Level, Chunk]], msgspec.Meta(max_length=MAX_NODES)]
+
+
+class Pin(Message):
+    """Keep this version readable for a while, and say which shares of it are here."""
+
+    index: Hash
+    version: Hash
+
+
+class Watch(Message):
+    """Answer once the file's state differs from the report that had this stamp, or after a while."""
+
+    index: Hash
+    stamp: int
+
+
+# ---- Replies ----
+
+
+class Done(Message):
+    pass
+
+
+class Refused(Message):
+    reason: str
+    """A `Reason`, or one from a later release."""
+    detail: str = ""
+    highest: bytes = b""
+    """With STALE, the signed statement that has the highest number."""
+
+
+class Records(Message):
+    first: Chunk
+    records: bytes
+    proof: bytes
+
+
+class Report(Message):
+    """Answers Look and Propose. `data` is from the last of `copies`."""
+
+    standing: Standing
+    copies: list[tuple[bytes, Share]]
+    doubts: list[bytes]
+    claim: bytes
+    notice: bytes
+    stamp: int
+    granted: bool = False
+    data: Records | None = None
+
+
+class Stored(Message):
+    """The share is on disk. Only with `acknowledged` does that count toward a save."""
+
+    standing: Standing
+    acknowledged: bool
+    highest: bytes = b""
+    contended: bool = False
+    """Another session is waiting for its turn."""
+    watched: bool = False
+
+
+class Hashes(Message):
+    hashes: bytes
+
+
+class Pinned(Message):
+    shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
+
+
+Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch
+Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+class _Decoder:
+    def __init__(self, kinds: object) -> None:
+        self._decode = msgspec.msgpack.Decoder(kinds).decode
+
+    def __call__(self, body: bytes) -> Message:
+        try:
+            message: Message = self._decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise Refusal(Reason.MALFORMED, str(error)[:200]) from None
+        return message
+
+
+decode_hello = _Decoder(Hello)
+decode_request = _Decoder(Request)
+decode_reply = _Decoder(Reply)

@@ -1,0 +1,123 @@
+"""Why a reader, or a writer choosing its base, trusts one version.
+
+Once a version is saved, at most three witnesses are ignorant of it. So among four or more witnesses, take the
+versions that they name, newest first:
+
+- three distinct shares are within reach: that is the one;
+- seven witnesses deny it: it was not saved, try the next;
+- more answers may still come: wait;
+- four witnesses deny it, and nothing shows it saved: try the next;
+- otherwise the file is unavailable, unless more shares of that version turn up.
+
+Seven answers outvote three liars and four outvote none, so four are settled for only when no more will come.
+"""
+
+import enum
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
+from tenfold.protocol.messages import Report
+
+WRITE_QUORUM = 7
+READ_QUORUM = 4
+
+
+class Answer(msgspec.Struct, gc=False):
+    """One server's report, with every statement in it verified."""
+
+    server: bytes
+    counts: bool
+    """Whether its denials count: it is a witness and, for a writer, granted the claim."""
+    copies: list[tuple[Header, int]]
+    known: dict[Version, Header]
+    floor: Version
+    claimed: int
+
+    @classmethod
+    def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
+        def header(raw: bytes) -> Header:
+            statement = verified(raw)
+            if not isinstance(statement, Header):
+                raise Refusal(Reason.MALFORMED, "this is not a header")
+            return statement
+
+        copies = [(header(raw), share) for raw, share in report.copies]
+        known = {header.version: header for header, _ in copies}
+        for raw in report.doubts:
+            doubt = header(raw)
+            known[doubt.version] = doubt
+        floors = [header.saved for header in known.values()]
+        if report.notice:
+            floors.append(getattr(verified(report.notice), "saved", NO_VERSION))
+        claim = verified(report.claim) if report.claim else None
+        claimed = claim.sequence if isinstance(claim, Claim) else 0
+        return cls(server, counts, copies, known, max(floors, default=NO_VERSION), claimed)
+
+    def highest(self) -> int:
+        return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
+
+
+class Verdict(enum.Enum):
+    WAIT = enum.auto()
+    FOUND = enum.auto()
+    SHORT = enum.auto()
+    """The version cannot be passed over, but these answers do not show three shares of it."""
+    ABSENT = enum.auto()
+    UNAVAILABLE = enum.auto()
+
+
+class Choice(msgspec.Struct, gc=False):
+    verdict: Verdict
+    header: Header | None = None
+    floor: Version = NO_VERSION
+
+
+def sources(answers: Sequence[Answer], version: Version) -> list[tuple[bytes, int]]:
+    """Each (server, share number) that offers a version."""
+    return [(answer.server, share) for answer in answers for header, share in answer.copies if header.id == version.id]
+
+
+def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION, writing: bool = False) -> Choice:
+    """Pick the version to read or build on. `more` says that answers may still come; `floor` is known to be saved.
+
+    A writer passes over a version that seven deny even if three offer it, since those three may be liars.
+    """
+    witnesses = [answer for answer in answers if answer.counts]
+    if len(witnesses) < (WRITE_QUORUM if more else READ_QUORUM):
+        return Choice(Verdict.WAIT if more else Verdict.UNAVAILABLE)
+    known: dict[Version, Header] = {}
+    for answer in answers:
+        known |= answer.known
+        floor = max(floor, answer.floor)
+    for version in sorted(known, reverse=True):
+        if version < floor:
+            break
+        denials = 0 if version == floor else sum(version not in witness.known for witness in witnesses)
+        if writing and denials >= WRITE_QUORUM:
+            continue
+        if len({share for _, share in sources(answers, version)}) >= NEEDED_SHARES:
+            return Choice(Verdict.FOUND, known[version], floor)
+        if denials >= WRITE_QUORUM:
+            continue
+        if more:
+            return Choice(Verdict.WAIT)
+        if denials < READ_QUORUM:
+            return Choice(Verdict.SHORT, known[version], floor)
+    if more:
+        return Choice(Verdict.WAIT)
+    return Choice(Verdict.ABSENT if floor == NO_VERSION else Verdict.UNAVAILABLE)
+
+
+def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> bool:
+    """Whether every later version will descend from this one.
+
+    That holds if it is known to be saved, or if seven witnesses would acknowledge it now.
+    """
+    return header.version == floor or WRITE_QUORUM <= sum(
+        answer.counts and answer.highest() == header.sequence and bool(answer.copies) and answer.copies[-1][0] == header
+        for answer in answers
+    )
