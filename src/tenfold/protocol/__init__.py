@@ -1,1 +1,1 @@
-"""Framed, authenticated connections, and the surroundings that a simulation replaces."""
+"""The protocol's messages and rules: pure, with no I/O and no clock."""

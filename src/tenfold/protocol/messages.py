@@ -42,15 +42,18 @@ class Hello(Message):
 class Standing(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """What a server says of its place among a file's holders, with every answer that may count toward a quorum."""
 
+    slot: int
     witness: bool
+    stamp: int
 
 
-# ---- Requests ----
+# ---- Requests. A `stamp` names the sender's view of who holds the file. ----
 
 
 class Look(Message):
-    """Which versions does the server know? Also send `count` chunks of its head from `first`, or from its last chunk."""
+    """Which versions does the server know? Also send `count` chunks of its head from `first`, or its last chunk."""
 
+    stamp: int
     index: Hash
     first: Chunk | None = 0
     count: RunLength = 0
@@ -59,6 +62,7 @@ class Look(Message):
 class Propose(Message):
     """Grant this claim, and hold rivals off for `turn_ms` or until its write arrives. Otherwise like Look."""
 
+    stamp: int
     claim: bytes
     turn_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TURN_MS)]
     first: Chunk | None = 0
@@ -75,6 +79,7 @@ class Withdraw(Message):
 class Write(Message):
     """A new version as a change from a base. `hashes` holds `Change.kept`, then `Change.replaced`."""
 
+    stamp: int
     header: bytes
     base: Hash | None
     share: Share
@@ -97,6 +102,7 @@ class Part(Message):
 class Commit(Message):
     """A new version made of a base, these holes, and the parts sent for it."""
 
+    stamp: int
     header: bytes
     base: Hash | None
     share: Share
@@ -133,10 +139,10 @@ class Pin(Message):
 
 
 class Watch(Message):
-    """Answer once the file's state differs from the report that had this stamp, or after a while."""
+    """Answer once the file's state differs from the report that had this mark, or after a while."""
 
     index: Hash
-    stamp: int
+    mark: int
 
 
 # ---- Replies ----
@@ -168,7 +174,7 @@ class Report(Message):
     doubts: list[bytes]
     claim: bytes
     notice: bytes
-    stamp: int
+    mark: int
     granted: bool = False
     data: Records | None = None
 

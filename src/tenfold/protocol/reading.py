@@ -117,7 +117,6 @@ def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> boo
 
     That holds if it is known to be saved, or if seven witnesses would acknowledge it now.
     """
-    return header.version == floor or WRITE_QUORUM <= sum(
-        answer.counts and answer.highest() == header.sequence and bool(answer.copies) and answer.copies[-1][0] == header
-        for answer in answers
-    )
+    alone = [answer for answer in answers if answer.counts and answer.highest() == header.sequence]
+    heads = [answer.copies[-1][0] for answer in alone if answer.copies]
+    return header.version == floor or heads.count(header) >= WRITE_QUORUM

@@ -1,0 +1,1 @@
+"""Framed, authenticated connections, and the surroundings that a simulation replaces."""
