@@ -1,8 +1,9 @@
 """Arguments that several commands share."""
 
 import argparse
-import os
 from pathlib import Path
+
+from tenfold.folders.device import default_home
 
 
 def folder(text: str) -> Path:
@@ -14,7 +15,7 @@ def add_home(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--home",
         type=folder,
-        default=os.environ.get("TENFOLD_HOME") or "~/.tenfold",
+        default=default_home().absolute(),
         metavar="FOLDER",
         help="this device's folder (default: $TENFOLD_HOME, or ~/.tenfold)",
     )

@@ -12,21 +12,28 @@ def make_private_folder(path: Path) -> None:
     path.chmod(0o700)
 
 
-def write_private(path: Path, data: bytes, *, durable: bool = True) -> None:
-    """Replaces the file in one step. With `durable`, it is on disk when this returns."""
+def write_private(path: Path, data: bytes) -> None:
+    """Replaces the file in one step. It is on disk when this returns."""
     scratch = path.with_name(f".{path.name}.{os.urandom(6).hex()}")
     try:
         with open(os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.write(data)
-            if durable:
-                file.flush()
-                os.fsync(file.fileno())
+            file.flush()
+            os.fsync(file.fileno())
         scratch.replace(path)
     finally:
         scratch.unlink(missing_ok=True)
-    if durable:
-        with _opened(path.parent) as folder:
-            os.fsync(folder)
+    _sync_folder(path.parent)
+
+
+def remove_durably(path: Path) -> None:
+    path.unlink(missing_ok=True)
+    _sync_folder(path.parent)
+
+
+def _sync_folder(path: Path) -> None:
+    with _opened(path) as folder:
+        os.fsync(folder)
 
 
 @contextmanager

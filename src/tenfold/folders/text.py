@@ -1,0 +1,36 @@
+"""Text that people write: files, names and addresses."""
+
+import re
+import unicodedata
+from pathlib import Path
+
+from tenfold.errors import BadInputError
+
+MAX_NAME_LENGTH = 80
+
+_ADDRESS = re.compile(r"(\[[0-9a-fA-F:.]+\]|[A-Za-z0-9_][A-Za-z0-9._-]{0,252}) ?: ?([0-9]{1,5})")
+
+
+def read_text(path: Path) -> str:
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+    except UnicodeDecodeError:
+        text = "\0"
+    if "\0" in text:
+        raise BadInputError(f"{path} is not UTF-8 text; save it with the encoding UTF-8")
+    return text
+
+
+def parse_name(text: str) -> str:
+    """The name of a member, a server or a zone, with its spaces and its Unicode form made regular."""
+    name = " ".join(unicodedata.normalize("NFC", text).split())
+    if not 0 < len(name) <= MAX_NAME_LENGTH or any(unicodedata.category(letter) in ("Cc", "Cs") for letter in name):
+        raise BadInputError(f"{text!r} is not a name: that is 1 to {MAX_NAME_LENGTH} printable characters")
+    return name
+
+
+def parse_address(text: str) -> str:
+    match = _ADDRESS.fullmatch(text.strip())
+    if not match or not 0 < int(match[2]) < 1 << 16:
+        raise BadInputError(f"{text!r} is not HOST:PORT, such as barn.example.org:7310 or [2001:db8::1]:7310")
+    return f"{match[1].lower()}:{int(match[2])}"
