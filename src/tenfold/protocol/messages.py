@@ -10,6 +10,9 @@ import msgspec
 
 from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.group_messages import GroupReply, GroupRequest
+from tenfold.protocol.message import Message as Message
+from tenfold.protocol.view import Standing as Standing
 
 PROTOCOL = 1
 MAX_FRAME_BYTES = 2 << 20
@@ -27,24 +30,12 @@ Spans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_SPANS)]
 Level = Annotated[int, msgspec.Meta(ge=0, le=20)]
 
 
-class Message(msgspec.Struct, array_like=True, tag=True, gc=False):
-    pass
-
-
 class Hello(Message):
     """A connection's first frame. The signature covers the server's key, so no other server can replay it."""
 
     protocol: int
     admission: bytes
     signature: bytes
-
-
-class Standing(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """What a server says of its place among a file's holders, with every answer that may count toward a quorum."""
-
-    slot: int
-    witness: bool
-    stamp: int
 
 
 # ---- Requests. A `stamp` names the sender's view of who holds the file. ----
@@ -198,8 +189,8 @@ class Pinned(Message):
     shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
 
 
-Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch
-Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned
+Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch | GroupRequest
+Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply
 
 encode = msgspec.msgpack.Encoder().encode
 

@@ -1,13 +1,16 @@
 """The cooperative's signed list of servers, and the identity with which a member or a server connects."""
 
 from functools import cached_property
-from typing import Annotated, Self
+from typing import Annotated, Any, Self
 
 import msgspec
+from msgspec.structs import replace
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.placement import Placement, bits_for
 
 FORMAT = 1
 
@@ -26,7 +29,12 @@ class ServerEntry(msgspec.Struct, frozen=True):
     """HOST:PORT, with an IPv6 host in brackets."""
     capacity_bytes: int
     zone: str
+    """Servers that may fail together share a zone. An empty one is shared with nobody."""
     name: str = ""
+    spot: int = 0
+    """Its place on the ring, from `placement.free_spot`."""
+    retired: bool = False
+    """It hands its shares over and gets no more. It stays listed, because warrants may carry its signature."""
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
@@ -36,10 +44,48 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     servers: tuple[ServerEntry, ...]
     revoked: tuple[Key, ...] = ()
     """Members and servers whose passes no longer count."""
+    founders: tuple[ServerEntry, ...] = ()
+    """The servers of the first roster that had ten. Empty up to and including that roster."""
+    least_bits: int = 0
+    """Groups split as the grid grows, and never merge."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
         return {server.key: server for server in self.servers}
+
+    @cached_property
+    def barred(self) -> frozenset[bytes]:
+        return frozenset(self.revoked)
+
+    @cached_property
+    def placement(self) -> Placement:
+        """Retired servers are left out, unless that would leave fewer than ten."""
+        servers = [server for server in self.servers if server.key not in self.barred]
+        active = [server for server in servers if not server.retired]
+        servers = active if len(active) >= TOTAL_SHARES else servers
+        return Placement(servers, max(self.least_bits, bits_for(len(servers))))
+
+    @cached_property
+    def founding(self) -> Placement:
+        return Placement(self.founders, bits_for(len(self.founders))) if self.founders else self.placement
+
+    @property
+    def founded(self) -> bool:
+        """Whether the grid has ever had enough servers to hold a file."""
+        return len(self.founding.servers) >= TOTAL_SHARES
+
+    def amended(self, **changes: Any) -> Self:
+        """The next roster, with these fields changed. Servers accept no other kind."""
+        founders = tuple(self.founding.servers) if self.founded else ()
+        roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
+        dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
+        return replace(roster, servers=(*roster.servers, *dropped))
+
+    def continues(self, earlier: "Roster") -> bool:
+        return earlier.by_key.keys() <= self.by_key.keys() and (
+            not earlier.founded
+            or (self.founders == tuple(earlier.founding.servers) and self.placement.bits >= earlier.placement.bits)
+        )
 
     def sign(self, cooperative: Signer) -> bytes:
         signed = bytes([FORMAT]) + msgspec.msgpack.encode(self)
@@ -55,5 +101,5 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
 
     def check_admitted(self, admission: Pass) -> None:
         """Whether a pass, already verified, still counts."""
-        if admission.key in self.revoked:
+        if admission.key in self.barred:
             raise Refusal(Reason.NOT_ADMITTED, "the cooperative has revoked this key")

@@ -1,0 +1,136 @@
+"""Messages about who holds what: views, joins, heartbeats, the roster and addresses."""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.protocol.addresses import Move
+from tenfold.protocol.message import Message
+from tenfold.protocol.placement import BUCKET_BITS, Group
+from tenfold.protocol.roster import Key
+from tenfold.protocol.view import NO_SLOT, Number, Signature, Slot, SlotOrNone, View
+
+MAX_RANGES = 256
+MAX_FILES = 512
+MAX_MARKS = 4096
+
+Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
+
+
+class Poll(Message):
+    """Store this view, if there is one, and send back yours unless it has this mark. Answered by Seen."""
+
+    group: Group
+    roster: int = 0
+    mark: int = 0
+    view: View | None = None
+
+
+class Seen(Message):
+    """A server's part in a group. The view is on its disk."""
+
+    roster: int
+    addresses: int
+    bits: int
+    boot: int
+    """Random, and new at every start."""
+    mark: int
+    view: View | None
+    informed: bool = False
+    """It has finished a poll of this group since it started."""
+    kept: SlotOrNone = NO_SLOT
+    """The last slot for which its disk caught up."""
+    witness: bool = False
+    """It has caught up since it started, and nobody has taken its slot since, to its knowledge."""
+    aim: SlotOrNone = NO_SLOT
+    """The slot that it is copying or joining for."""
+    leaving: bool = False
+
+
+class Endorse(Message):
+    """Sign for the sender's tenure of a slot, or with no slot for the council of the roster with this serial."""
+
+    group: Group
+    slot: SlotOrNone
+    number: Number
+
+
+class Endorsed(Message):
+    signature: Signature
+
+
+class Invite(Message):
+    """Take this slot: at once if its holder is away, or else after copying its shares."""
+
+    group: Group
+    slot: Slot
+    urgent: bool
+
+
+class Hurry(Message):
+    """Replace this file's absent holders now."""
+
+    index: Key
+
+
+class Beat(Message):
+    """A heartbeat, and its answer. Has the marks of the views of the groups that the two servers share."""
+
+    roster: int
+    addresses: int
+    boot: int
+    marks: Annotated[list[tuple[Group, int]], msgspec.Meta(max_length=MAX_MARKS)]
+
+
+class News(Message):
+    """Offers a signed roster (or none) and changes of address. The answer has the roster if it is above `serial`."""
+
+    serial: int = 0
+    roster: bytes = b""
+    moves: tuple[Move, ...] = ()
+
+
+class SumRanges(Message):
+    """The digest of the files between each of these buckets and the next. Answered by Sums."""
+
+    edges: Annotated[list[Bucket], msgspec.Meta(min_length=2, max_length=MAX_RANGES + 1)]
+
+
+class Sums(Message):
+    boot: int
+    sums: Annotated[list[bytes], msgspec.Meta(max_length=MAX_RANGES)]
+
+
+class ListFiles(Message):
+    """What the server knows of the files in these buckets whose indexes are above `after`. Answered by Files."""
+
+    lo: Bucket
+    hi: Bucket
+    after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
+class Files(Message):
+    boot: int
+    states: Annotated[list[tuple[Key, bytes]], msgspec.Meta(max_length=MAX_FILES)]
+    more: bool
+
+
+class Question(Message):
+    """Did the server ever have this version? Answered by Testimony."""
+
+    index: Key
+    sequence: int
+    version: Key
+
+
+class Testimony(Message):
+    stamp: int
+    kept: SlotOrNone
+    denied: bool
+    """Nothing that the server did itself says that it had the version."""
+    witness_denies: bool
+    """It is a witness, and has not even a doubt of it."""
+
+
+GroupRequest = Poll | Endorse | Invite | Hurry | Beat | News | SumRanges | ListFiles | Question
+GroupReply = Seen | Endorsed | Beat | News | Sums | Files | Testimony

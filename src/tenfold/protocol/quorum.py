@@ -1,0 +1,58 @@
+"""Why a group's view, and the files that a joining server adopts, can be relied on. No rule here reads a clock.
+
+A server that has not caught up since it started may be running on an old disk. Its answers are used only in
+numbers that outvote three such disks.
+
+1. A change to a view is *published* once a majority of each council, and at least seven, hold it at one moment.
+2. A *poll* hears from enough of each council to meet every such majority.
+3. A server joins by publishing its bid, and then adopting files from four witnesses that know of the bid.
+4. A save needs seven witnesses with one stamp. One of them is among those four, so the joiner either adopted the
+   save, or its predecessor's acknowledgement was not among the seven.
+5. A read needs seven witnesses with one stamp, or four and a poll that shows none of them replaced.
+"""
+
+from collections.abc import Collection, Mapping
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.group_messages import Seen
+from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.view import NO_SLOT, Council, View
+
+ROLLBACKS = 3
+
+
+def majority(council: Council) -> int:
+    """At least seven, so that the four survivors of a ten-server grid can tell that nobody has replaced them."""
+    return max(WRITE_QUORUM, len(council.members) // 2 + 1)
+
+
+def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[bytes]) -> bool:
+    """A revoked server is never asked again, so it cannot be among the ignorant who answer a poll."""
+    return all(
+        sum(member in recorders or member in revoked for member in council.members) >= majority(council)
+        for council in view.councils
+    )
+
+
+def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
+    """`informed` says, for each server that answered, whether it has itself finished a poll since it started."""
+    for council in view.councils:
+        answers = [informed[member] for member in council.members if member in informed]
+        needed = len(council.members) - majority(council) + 1
+        if sum(answers) < needed and len(answers) < needed + ROLLBACKS:
+            return False
+    return True
+
+
+def holders_among(view: View, answers: Mapping[bytes, Seen]) -> dict[bytes, Seen]:
+    """The answers of those whose disks have, or once had, all that their slots in this view acknowledged."""
+    return {key: seen for key, seen in answers.items() if seen.kept != NO_SLOT and view.servers[seen.kept] == key}
+
+
+def may_adopt_from(view: View, answers: Mapping[bytes, Seen]) -> bool:
+    """Whether these servers, between them, know of every save and every claim that was ever complete."""
+    holders = holders_among(view, answers)
+    if sum(seen.witness for seen in holders.values()) >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
+        return True
+    # When the other disks are empty there is nobody left to wait for.
+    return len(holders) >= READ_QUORUM and sum(key in answers for key in view.servers) == TOTAL_SHARES

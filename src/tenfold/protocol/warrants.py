@@ -1,0 +1,65 @@
+"""Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council."""
+
+import msgspec
+
+from tenfold.format.crypto import Signer, verify
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.placement import Group
+from tenfold.protocol.roster import Roster
+from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+
+ENDORSERS = 4
+
+Subject = tuple[str, object]
+
+
+def about_tenure(slot: int, tenure: Tenure) -> Subject:
+    return "tenure", (slot, tenure.rank)
+
+
+def about_term(slot: int, term: Term) -> Subject:
+    return "term", (slot, term.rank)
+
+
+def about_council(council: Council) -> Subject:
+    return "council", (council.serial, council.members)
+
+
+def endorse(signer: Signer, group: Group, subject: Subject) -> bytes:
+    return signer.sign(subject[0], msgspec.msgpack.encode((group, subject[1])))
+
+
+def check_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> None:
+    verify(key, subject[0], msgspec.msgpack.encode((group, subject[1])), signature)
+
+
+def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
+    """Merge a peer's view into one already believed. Only what is new gets checked."""
+    view = known.merged(offered)
+    if view is known:
+        return known
+    for slot, (bid, holder) in enumerate(zip(view.bids, view.holders, strict=True)):
+        if holder.rank > bid.tenure.rank:
+            raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
+        believed = [known.bids[slot].tenure, known.holders[slot]]
+        for tenure in bid.tenure, holder:
+            if tenure not in believed:
+                _check(tenure.warrant, about_tenure(slot, tenure), group, roster, ENDORSERS)
+                believed.append(tenure)
+        if bid != known.bids[slot] and _check(bid.warrant, about_term(slot, bid), group, roster, 1) != {
+            bid.tenure.server
+        }:
+            raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
+    for council in view.councils:
+        if council not in known.councils:
+            _check(council.warrant, about_council(council), group, roster, ENDORSERS)
+    return view
+
+
+def _check(warrant: Warrant | None, subject: Subject, group: Group, roster: Roster, needed: int) -> set[bytes]:
+    signers = {key for key, _ in warrant.signatures if key in roster.by_key} if warrant else set()
+    if not warrant or len(signers) < needed or not warrant.group.covers(group):
+        raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no warrant")
+    for key, signature in warrant.signatures:
+        check_endorsement(key, signature, warrant.group, subject)
+    return signers
