@@ -26,9 +26,8 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
     if state.find(header.id, copy.share):
         return state
     check_newer(state, header)
-    claim = state.claim if state.claim and state.claim.sequence > header.sequence else None
     doubts = tuple(doubt for doubt in state.doubts if doubt.id != header.id)
-    return _pruned(FileState((*state.copies, copy), doubts, claim, state.notice, header.version))
+    return _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version))
 
 
 def with_notice(state: FileState, notice: Notice | Header) -> FileState:
@@ -65,7 +64,9 @@ def _pruned(state: FileState) -> FileState:
     copies = tuple(copy for copy in state.copies if copy.header.version >= floor or newest[copy.share] is copy)
     doubts = tuple(doubt for doubt in state.doubts if doubt.version >= floor)
     notice = state.notice if state.notice and state.notice.saved == floor else None
-    return FileState(copies, doubts, state.claim, notice, state.high)
+    # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.
+    claim = state.claim if state.claim and state.claim.sequence > floor.sequence else None
+    return FileState(copies, doubts, claim, notice, state.high)
 
 
 def highest(state: FileState) -> Statement | None:
@@ -84,7 +85,7 @@ def may_grant(state: FileState, claim: Claim) -> bool:
 
 def with_claim(state: FileState, claim: Claim) -> FileState:
     """Hold the higher claim. Only `may_grant` says whether its sender may be told that it was granted."""
-    held = max(state.high.sequence, state.claim.sequence if state.claim else 0)
+    held = max(state.floor().sequence, state.claim.sequence if state.claim else 0)
     return replace(state, claim=claim) if claim.sequence > held else state
 
 
