@@ -1,0 +1,73 @@
+"""The root of everything that a checkpoint wrote. Two copies are overwritten in turn, so one is always whole."""
+
+import struct
+import zlib
+from functools import partial
+
+import msgspec
+
+from tenfold.store.errors import DamagedError, StoreError
+from tenfold.store.log import Position
+from tenfold.store.packs import PackRow
+from tenfold.store.volume import Volume
+
+FORMAT = 1
+MANIFEST_NAMES = ("manifest-0", "manifest-1")
+
+_MAGIC = b"tenfold store\n"
+# Every later format keeps this envelope, so that a newer store can be told from a rotten one.
+_ENVELOPE = struct.Struct(f"<{len(_MAGIC)}sHII")
+
+
+class Manifest(msgspec.Struct, array_like=True):
+    number: int
+    log: Position
+    tables: msgspec.Raw
+    """An encoded `Tables`."""
+    packs: list[PackRow]
+    filling: list[int]
+    next_pack: int
+    index_keys: list[bytes]
+    index_places: list[int]
+
+
+def wrap(body: bytes, version: int = FORMAT) -> bytes:
+    return _ENVELOPE.pack(_MAGIC, version, len(body), zlib.crc32(body, version)) + body
+
+
+async def _read_body(volume: Volume, name: str) -> bytes:
+    try:
+        data = await volume.read(name, 0, volume.disk.size(name))
+        magic, version, length, checksum = _ENVELOPE.unpack_from(data)
+    except (FileNotFoundError, DamagedError, struct.error):
+        return b""
+    body = data[_ENVELOPE.size : _ENVELOPE.size + length]
+    if magic != _MAGIC or zlib.crc32(body, version) != checksum:
+        return b""
+    if version != FORMAT:
+        raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")
+    return body
+
+
+async def read_manifest(volume: Volume) -> Manifest | None:
+    """The newer of the whole copies. Both equal it, durably, on return."""
+    bodies = [await _read_body(volume, name) for name in MANIFEST_NAMES]
+    manifests = {body: msgspec.msgpack.decode(body, type=Manifest) for body in dict.fromkeys(bodies) if body}
+    if not manifests:
+        return None
+    best = max(manifests, key=lambda body: manifests[body].number)
+    for name, body in sorted(zip(MANIFEST_NAMES, bodies, strict=True), key=lambda copy: copy[1] != best):
+        await volume.write(partial(volume.sync, name) if body == best else partial(_put, volume, name, wrap(best)))
+    await volume.write(partial(volume.sync, None))
+    return manifests[best]
+
+
+async def write_manifest(volume: Volume, manifest: Manifest) -> None:
+    data = wrap(msgspec.msgpack.encode(manifest))
+    for name in MANIFEST_NAMES:
+        await volume.write(partial(_put, volume, name, data))
+
+
+def _put(volume: Volume, name: str, data: bytes) -> None:
+    volume.disk.write(name, 0, data)
+    volume.sync(name)

@@ -1,0 +1,192 @@
+"""Append-only files that hold everything a checkpoint writes, and how much of each is still in use.
+
+A *place* is a pack's number and an offset in it. Numbers are not reused, so a place names the same bytes for good.
+"""
+
+import asyncio
+import enum
+import re
+import struct
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+
+from tenfold.store.errors import DamagedError
+from tenfold.store.volume import Volume
+
+OFFSET_BITS = 28
+MIN_PACK_BYTES = 4 << 20
+MAX_PACK_BYTES = 128 << 20
+FLUSH_BYTES = 2 << 20
+SYNC_BYTES = 16 << 20
+PACK_NAME = re.compile(r"pack-[0-9a-f]{9}")
+
+_OFFSET_MASK = (1 << OFFSET_BITS) - 1
+_BLOB = struct.Struct("<II")
+BLOB_OVERHEAD_BYTES = _BLOB.size
+
+
+class Stream(enum.IntEnum):
+    """Index leaves die much younger than the rest, so they have packs of their own."""
+
+    DATA = 0
+    INDEX = 1
+
+
+class PackRow(msgspec.Struct, array_like=True, gc=False):
+    number: int
+    size: int
+    live: int
+    notes: int
+
+
+class Pack:
+    __slots__ = "live", "lock", "name", "notes", "number", "synced", "tail", "written"
+
+    def __init__(self, row: PackRow) -> None:
+        self.number = row.number
+        self.name = f"pack-{row.number:09x}"
+        self.written = self.synced = row.size
+        self.tail = bytearray()
+        """Appended, but not yet handed to the disk."""
+        self.live = row.live
+        self.notes = row.notes
+        """The place of the newest list of who put what here; see cleaner.py."""
+        self.lock = asyncio.Lock()
+
+    @property
+    def size(self) -> int:
+        return self.written + len(self.tail)
+
+
+def _checksum(place: int, payload: bytes) -> int:
+    return zlib.crc32(payload, (place ^ place >> 32) & 0xFFFFFFFF)
+
+
+class Packs:
+    def __init__(self, volume: Volume, rows: Iterable[PackRow], filling: list[int], next_number: int) -> None:
+        self._volume = volume
+        self._cached = volume.disk.read_cached
+        self.all = {row.number: Pack(row) for row in rows}
+        self.filling = [self.all.get(number) for number in filling]
+        """The pack that each stream appends to."""
+        self.next_number = next_number
+        self.size = sum(pack.size for pack in self.all.values())
+        self.victims: set[int] = set()
+        """Packs that are being emptied."""
+        self.removals = 0
+        self.buffered_bytes = 0
+        self._unflushed: dict[Pack, None] = {}
+
+    def rows(self) -> list[PackRow]:
+        return [PackRow(pack.number, pack.synced, pack.live, pack.notes) for pack in self.all.values() if pack.live]
+
+    def current(self, stream: Stream = Stream.DATA) -> Pack:
+        pack = self.filling[stream]
+        if pack is None or pack.size >= min(max(MIN_PACK_BYTES, self.size >> 6), MAX_PACK_BYTES):
+            pack = self.all[self.next_number] = self.filling[stream] = Pack(PackRow(self.next_number, 0, 0, 0))
+            self.next_number += 1
+        return pack
+
+    def seal(self, pack: Pack) -> None:
+        self.filling = [None if other is pack else other for other in self.filling]
+
+    def append(self, pack: Pack, data: bytes) -> int:
+        place = pack.number << OFFSET_BITS | pack.size
+        pack.tail += data
+        self.size += len(data)
+        self.buffered_bytes += len(data)
+        self._unflushed[pack] = None
+        return place
+
+    def append_blob(self, pack: Pack, payload: bytes) -> int:
+        """Append bytes that carry their own length and checksum."""
+        place = pack.number << OFFSET_BITS | pack.size
+        return self.append(pack, _BLOB.pack(len(payload), _checksum(place, payload)) + payload)
+
+    def count(self, place: int, live_bytes: int) -> None:
+        self.all[place >> OFFSET_BITS].live += live_bytes
+
+    async def flush(self, pack: Pack, *, sync: bool = False, patient: bool = True) -> None:
+        async with pack.lock:
+            data, offset, new = bytes(pack.tail), pack.written, not pack.synced
+            end = offset + len(data)
+            # Syncing in steps keeps a bulk upload from piling up work ahead of the log's next sync.
+            sync = end - pack.synced > (0 if sync else SYNC_BYTES)
+
+            def work() -> None:
+                if data:
+                    self._volume.disk.write(pack.name, offset, data)
+                if sync:
+                    self._volume.sync(pack.name)
+                    if new:
+                        self._volume.sync(None)
+
+            if (data or sync) and pack.number in self.all:
+                await (self._volume.write if patient else self._volume.try_write)(work)
+                del pack.tail[: len(data)]
+                self.buffered_bytes -= len(data)
+                pack.written = end
+                if sync:
+                    pack.synced = end
+            if not pack.tail:
+                self._unflushed.pop(pack, None)
+
+    async def drain(self, above_bytes: int = FLUSH_BYTES) -> None:
+        if self.buffered_bytes > above_bytes:
+            for pack in list(self._unflushed):
+                await self.flush(pack)
+
+    async def remove(self, pack: Pack) -> None:
+        def work() -> None:
+            with suppress(FileNotFoundError):
+                self._volume.disk.remove(pack.name)
+
+        del self.all[pack.number]
+        self.removals += 1
+        async with pack.lock:
+            await self._volume.write(work)
+            self.size -= pack.size
+            self.buffered_bytes -= len(pack.tail)
+            self._unflushed.pop(pack, None)
+
+    async def read(self, place: int, length: int, *, or_fewer: bool = False) -> bytes:
+        pack = self.all.get(place >> OFFSET_BITS)
+        if pack is None:
+            raise DamagedError("a pack is missing")
+        offset = place & _OFFSET_MASK
+        stored = min(length, pack.written - offset)
+        if stored <= 0:
+            data = bytes(pack.tail[-stored : length - stored])
+        else:
+            rest = bytes(pack.tail[: length - stored]) if stored < length else b""
+            data = self._cached(pack.name, offset, stored) or await self._volume.read(pack.name, offset, stored)
+            if rest and len(data) == stored:
+                data += rest
+        if len(data) < length and not or_fewer:
+            raise DamagedError(f"{pack.name} is cut short")
+        return data
+
+    async def read_blob(self, place: int, likely_bytes: int) -> bytes:
+        data = await self.read(place, _BLOB.size + likely_bytes, or_fewer=True)
+        if len(data) >= _BLOB.size:
+            length, checksum = _BLOB.unpack_from(data)
+            if _BLOB.size + length > len(data) and length <= _OFFSET_MASK:
+                data = await self.read(place, _BLOB.size + length)
+            payload = data[_BLOB.size : _BLOB.size + length]
+            if length and _checksum(place, payload) == checksum:
+                return payload
+        raise DamagedError(f"pack-{place >> OFFSET_BITS:09x} has rotted at byte {place & _OFFSET_MASK}")
+
+    async def prefetch(self, pack: Pack) -> None:
+        """Pull a pack into the page cache in order, which spares a hard disk a seek for each record."""
+
+        def work(offset: int) -> None:
+            with suppress(OSError):
+                self._volume.disk.read(pack.name, offset, FLUSH_BYTES)
+
+        for offset in range(0, pack.written, FLUSH_BYTES):
+            await self._volume.disk.run(partial(work, offset))

@@ -1,0 +1,108 @@
+"""Which bytes a file's trees use, and moving them out of the packs that are being emptied.
+
+Trees share pages and records only under the same key. So comparing the places under one key before and after
+tells exactly what came into use and what went out of it, and subtrees where nothing differs need no reading.
+"""
+
+from collections import Counter
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.store.errors import DamagedError
+from tenfold.store.packs import OFFSET_BITS
+from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Slot
+
+
+class Change:
+    """The difference between two sets of trees."""
+
+    def __init__(self, pages: Pages) -> None:
+        self._pages = pages
+        self.bytes: Counter[int] = Counter()
+        """By pack."""
+        self.keys: dict[int, set[int]] = {}
+        """By pack, the pages that have begun to use it."""
+
+    async def measure(self, old: set[int], new: set[int], key: int = ROOT_KEY) -> None:
+        old.discard(0)
+        new.discard(0)
+        if old == new:
+            return
+        await self._pages.volume.breathe()
+        before, after = [], []
+        for place in sorted(old | new):
+            page = await self._pages.load(place)
+            if place in old:
+                before.append(page.slots)
+            if place in new:
+                after.append(page.slots)
+            if place not in new:
+                self.bytes[place >> OFFSET_BITS] -= page.size
+            elif place not in old:
+                self._add(place >> OFFSET_BITS, page.size, key)
+        if key >= FIRST_SEGMENT_KEY:
+            self._measure_records({0}.union(*before), {0}.union(*after), key)  # type: ignore[arg-type]
+            return
+        nothing = [(0,) * SLOTS]
+        columns = zip(zip(*before or nothing, strict=True), zip(*after or nothing, strict=True), strict=True)
+        for at, (was, now) in enumerate(columns):
+            if was != now:
+                await self.measure(set(was), set(now), key << SLOT_BITS | at)
+
+    def _measure_records(self, old: set[int], new: set[int], key: int) -> None:
+        gone = [place >> OFFSET_BITS for place in old - new]
+        for pack in set(gone):
+            self.bytes[pack] -= gone.count(pack) * RECORD_BYTES
+        come = [place >> OFFSET_BITS for place in new - old]
+        for pack in set(come):
+            self._add(pack, come.count(pack) * RECORD_BYTES, key)
+
+    def _add(self, pack: int, size: int, key: int) -> None:
+        self.bytes[pack] += size
+        self.keys.setdefault(pack, set()).add(key)
+
+
+class Mover:
+    """Rewrites one file's trees around the victims. What they shared, they still share."""
+
+    def __init__(self, pages: Pages, keys: set[int]) -> None:
+        self._pages = pages
+        self._packs = pages.packs
+        self._keys = {key >> shift for key in keys for shift in range(0, key.bit_length(), SLOT_BITS)}
+        self._moved: dict[Slot, int] = {}
+
+    async def move(self, place: int, key: int = ROOT_KEY) -> int:
+        if place not in self._moved:
+            page = await self._pages.load(place)
+            slots = page.slots.copy()
+            if key >= FIRST_SEGMENT_KEY:
+                await self._move_records(slots)
+            else:
+                for at, slot in enumerate(slots):
+                    if slot and isinstance(slot, int) and (key << SLOT_BITS | at) in self._keys:
+                        slots[at] = await self.move(slot, key << SLOT_BITS | at)
+            self._moved[place] = place
+            if slots != page.slots or place >> OFFSET_BITS in self._packs.victims:
+                self._moved[place] = self._pages.append(self._packs.current(), Page(page.hashes, slots))
+                await self._packs.drain()
+            await self._pages.volume.breathe()
+        return self._moved[place]
+
+    async def _move_records(self, slots: list[Slot]) -> None:
+        victims = self._packs.victims
+        spans: list[list[int]] = []
+        for slot in slots:
+            if isinstance(slot, int) and slot >> OFFSET_BITS in victims and slot not in self._moved:
+                if spans and sum(spans[-1]) == slot:
+                    spans[-1][1] += RECORD_BYTES
+                else:
+                    spans.append([slot, RECORD_BYTES])
+        for start, length in spans:
+            try:
+                records = await self._packs.read(start, length)
+            except DamagedError:
+                # They fail validation either way, and are refilled from other servers.
+                records = bytes(length)
+            place = self._packs.append(self._packs.current(), records)
+            offsets = range(0, length, RECORD_BYTES)
+            self._moved.update((start + offset, place + offset) for offset in offsets)
+        slots[:] = [self._moved.get(slot, slot) for slot in slots]

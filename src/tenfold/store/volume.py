@@ -1,0 +1,176 @@
+"""The disk as the event loop sees it: nothing blocks, lack of space is waited out, and any other failure is final."""
+
+import asyncio
+import errno
+import logging
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from tenfold.store.disk import Disk
+from tenfold.store.errors import DamagedError, DiskFullError, StoreError
+from tenfold.store.watermark import Watermark
+
+T = TypeVar("T")
+logger = logging.getLogger("tenfold.store")
+
+BALLAST = "ballast"
+MIN_BALLAST_BYTES = 128 << 10
+MAX_BALLAST_BYTES = 32 << 20
+RETRY_S = 1.0
+STEPS_PER_TURN = 8
+
+NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
+_NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
+_BAD_SECTOR = (errno.ENOENT, errno.EIO, errno.EBADMSG)
+
+
+class Volume:
+    def __init__(self, disk: Disk) -> None:
+        self.disk = disk
+        self.blocking = True
+        """While the store is being opened, every coroutine runs to its end without suspending."""
+        self.closing = False
+        self.full = False
+        self.failure: StoreError | None = None
+        self.ballast_bytes = disk.size(BALLAST) if BALLAST in disk.names() else 0
+        self.owed_steps = 0
+        """Background work that saves have caused since it last had a turn."""
+        self.tasks: dict[asyncio.Task[None], None] = {}
+        self._marks: list[Watermark] = []
+        self._writes_since: list[float] = []
+        self._steps = 0
+
+    def finish(self, work: Coroutine[Any, Any, T]) -> T:
+        try:
+            work.send(None)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
+        raise RuntimeError("opening the store must not wait")
+
+    def watermark(self, value: int) -> Watermark:
+        """A mark whose waiters hear of a failure."""
+        self._marks.append(Watermark(value))
+        return self._marks[-1]
+
+    def fail(self, error: StoreError) -> StoreError:
+        if not self.failure:
+            self.failure = error
+            for mark in self._marks:
+                mark.fail(error)
+        return self.failure
+
+    def check(self) -> None:
+        if self.failure:
+            raise self.failure.with_traceback(None)
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run a background job. Whatever it raises stops the store, whose state may be half changed."""
+        task = asyncio.get_running_loop().create_task(work)
+        self.tasks[task] = None
+        task.add_done_callback(self._ended)
+        return task
+
+    def _ended(self, task: asyncio.Task[None]) -> None:
+        del self.tasks[task]
+        error = None if task.cancelled() else task.exception()
+        if error and not self.failure:
+            logger.error("the store has stopped", exc_info=error)
+            self.fail(StoreError(f"the store has stopped: {error!r}"))
+
+    async def breathe(self) -> None:
+        """Call between the small steps of a long job. Lets requests in, but keeps up with them."""
+        self._steps -= 1
+        if self._steps < 0 and not self.blocking:
+            self.owed_steps = 0
+            await asyncio.sleep(0)
+            self._steps = STEPS_PER_TURN + self.owed_steps
+
+    @property
+    def stalled_s(self) -> float:
+        return asyncio.get_running_loop().time() - self._writes_since[0] if self._writes_since else 0.0
+
+    async def read(self, name: str, offset: int, length: int) -> bytes:
+        while True:
+            try:
+                if self.blocking:
+                    data = self.disk.read(name, offset, length)
+                else:
+                    self.check()
+                    data = await self.disk.run(lambda: self.disk.read(name, offset, length))
+            except OSError as error:
+                if error.errno in _BAD_SECTOR:
+                    raise DamagedError(f"cannot read {name}: {error.strerror}") from error
+                if error.errno not in _NO_DESCRIPTOR or self.blocking:
+                    raise self.fail(StoreError(f"cannot read {name}: {error.strerror}")) from error
+                await asyncio.sleep(RETRY_S)
+            else:
+                return data
+
+    def sync(self, name: str | None) -> None:
+        """Sync a file, or the folder, from inside `write`. A failure is never retried: the kernel has dropped data."""
+        try:
+            self.disk.sync(name) if name else self.disk.sync_folder()
+        except OSError as error:
+            if error.errno in _NO_DESCRIPTOR:
+                raise
+            raise StoreError(f"the disk failed to sync {name or 'the data folder'}: {error.strerror}") from error
+
+    async def try_write(self, work: Callable[[], object]) -> None:
+        """Run blocking writes once. DiskFullError means that they may be tried again."""
+        self.check()
+        try:
+            if self.blocking:
+                work()
+                return
+            started = asyncio.get_running_loop().time()
+            self._writes_since.append(started)
+            try:
+                await self.disk.run(work)
+            finally:
+                self._writes_since.remove(started)
+        except StoreError as error:
+            self.fail(error)
+            raise
+        except OSError as error:
+            if error.errno in NO_SPACE or error.errno in _NO_DESCRIPTOR:
+                raise DiskFullError(f"the server cannot write to its disk: {error.strerror}") from error
+            raise self.fail(StoreError(f"cannot write to the data folder: {error.strerror}")) from error
+        self.check()
+
+    async def write(self, work: Callable[[], object]) -> None:
+        """Run blocking writes that must not fail, again and again if there is no room."""
+        while True:
+            try:
+                await self.try_write(work)
+                self.full = False
+                return
+            except DiskFullError as error:
+                if self.ballast_bytes:
+                    self.ballast_bytes = 0
+                    await self.try_write(self._drop_ballast)
+                    continue
+                if self.blocking or self.closing:
+                    raise self.fail(StoreError(str(error))) from error
+                if not self.full:
+                    logger.warning("%s; waiting for room", error)
+                self.full = True
+            await asyncio.sleep(RETRY_S)
+
+    def _drop_ballast(self) -> None:
+        with suppress(FileNotFoundError):
+            self.disk.remove(BALLAST)
+
+    async def fill_ballast(self, live_bytes: int) -> None:
+        """Hold room for recording deletions after some other program has filled the disk."""
+        wanted = min(max(MIN_BALLAST_BYTES, live_bytes // 32), MAX_BALLAST_BYTES)
+        held = self.ballast_bytes
+        if held * 2 <= wanted and self.disk.free_bytes() > 4 * wanted:
+            self.ballast_bytes = wanted
+            with suppress(DiskFullError):
+                await self.try_write(lambda: self.disk.write(BALLAST, held, bytes(wanted - held)))
+        elif held > 4 * wanted:
+            self.ballast_bytes = 0
+            await self.try_write(self._drop_ballast)
+            await self.fill_ballast(live_bytes)

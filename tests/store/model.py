@@ -1,0 +1,97 @@
+"""Files as plain dictionaries, and the deltas that make a store agree with them."""
+
+import random
+from typing import NamedTuple
+
+from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, parents
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import Pass, Role, make_deed
+from tenfold.format.statements import NO_VERSION, Header
+from tenfold.format.tree import EMPTY, merge
+from tenfold.protocol import accept
+from tenfold.protocol.state import Copy
+from tenfold.store.store import Delta, Run
+
+COOPERATIVE = Signer(b"c" * 32)
+MEMBER = Signer(b"m" * 32)
+DEED = make_deed(MEMBER, Pass.issue(COOPERATIVE, Role.MEMBER, MEMBER.key), bytes(32))
+SHARE = 4
+HOLE = bytes(RECORD_BYTES), EMPTY
+
+
+class Content(NamedTuple):
+    header: Header
+    chunks: dict
+    """(record, leaf) by chunk number, without holes. The store never checks that the two belong together."""
+
+    def node(self, level, index):
+        hashes = {at: leaf for at, (_, leaf) in self.chunks.items() if at >> level == index}
+        for _ in range(level):
+            pairs = {at >> 1 for at in hashes}
+            hashes = {at: parents(hashes.get(2 * at, EMPTY) + hashes.get(2 * at + 1, EMPTY)) for at in pairs}
+        return hashes.get(index, EMPTY)
+
+
+class ModelFile:
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.signer = Signer(self.random.randbytes(32))
+        self.sequence = 0
+        self.versions = {}
+        self.head = None
+        self.index = self._sign(0, NO_VERSION).index
+
+    def _sign(self, chunks, saved):
+        self.sequence += 1
+        fields = {"size": chunks * CHUNK_BYTES, "root": EMPTY, "deed": DEED, "session": bytes(8), "saved": saved}
+        return Header.sign(self.signer, sequence=self.sequence, **fields)
+
+    async def edit(self, store, chunks, *, runs=(), staged=(), holes=(), base=..., saved=True):
+        """Save a version with random data in these spans. `saved` lets the store drop those before its base."""
+        base = self.head if base is ... else base
+        content = {at: chunk for at, chunk in (base.chunks if base else {}).items() if at < chunks}
+        for first, count in holes:
+            content = {at: chunk for at, chunk in content.items() if not first <= at < first + count}
+        extents = []
+        try:
+            for span in staged:
+                run = self._fill(content, *span)
+                extents.append(await store.stage(run.first, run.records, run.leaves))
+            new_runs = [self._fill(content, *span) for span in runs]
+            state = await store.load(self.index)
+            header = self._sign(chunks, state.head.version if saved and state.head else NO_VERSION)
+            state = accept.with_copy(state, Copy(header, SHARE, sum(count for _, count in (*runs, *staged))))
+            delta = Delta(header.id, SHARE, chunks, base.header.id if base else None, new_runs, extents, holes)
+            store.save(self.index, state, delta)
+        finally:
+            store.release(extents) if extents else None
+        self.head = self.versions[header.id] = Content(header, content)
+        return state
+
+    async def delete(self, store):
+        await self.edit(store, 0, base=None)
+        return await self.edit(store, 0)
+
+    def _fill(self, content, first, count):
+        for at in range(first, first + count):
+            content[at] = self.random.randbytes(RECORD_BYTES), self.random.randbytes(HASH_BYTES)
+        records, leaves = zip(*(content[at] for at in range(first, first + count)), strict=True)
+        return Run(first, b"".join(records), b"".join(leaves))
+
+    async def check(self, store, version_id):
+        """The store's copy has the model's records and hashes, at and around every chunk that is not a hole."""
+        content = self.versions[version_id]
+        last = max(0, content.header.chunks - 1)
+        spans = merge([(0, 1), (last, 2), *((max(0, at - 1), 3) for at in content.chunks)])
+        for first, count in spans:
+            count = min(count, (1 << 20) - first)
+            expected = b"".join(content.chunks.get(at, HOLE)[0] for at in range(first, first + count))
+            if await store.read(self.index, version_id, SHARE, first, count) != expected:
+                raise WrongRecords(f"chunks {first} to {first + count}")
+        at = self.random.choice([last, *content.chunks])
+        nodes = [(level, at >> level) for level in (0, 5, 20, self.random.randrange(20))]
+        assert await store.nodes(self.index, version_id, SHARE, nodes) == [content.node(*node) for node in nodes]
+
+
+class WrongRecords(AssertionError):
+    """Allowed only after rot: records carry no checksum in the store, because the server validates them."""
