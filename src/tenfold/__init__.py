@@ -1,1 +1,44 @@
 """Tenfold: encrypted, erasure-coded storage for files that keep changing."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    TenfoldError,
+    UnavailableError,
+)
+
+if TYPE_CHECKING:
+    from tenfold.client.draft import Draft
+    from tenfold.client.file import File
+    from tenfold.client.grid import Grid, connect
+    from tenfold.client.snapshot import Stat
+
+__all__ = [
+    "BadInputError",
+    "ConflictError",
+    "Draft",
+    "File",
+    "Grid",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "RefusedError",
+    "Stat",
+    "TenfoldError",
+    "UnavailableError",
+    "connect",
+]
+
+# Every command imports this package, and most need only a part of it.
+_LAZY = {"Draft": "draft", "File": "file", "Grid": "grid", "Stat": "snapshot", "connect": "grid"}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _LAZY:
+        raise AttributeError(f"module 'tenfold' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"tenfold.client.{_LAZY[name]}"), name)

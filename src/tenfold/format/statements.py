@@ -22,7 +22,7 @@ SESSION_BYTES = 8
 NO_ID = bytes(32)
 
 _START = struct.Struct(">Bc32sQ")
-_HEADER = struct.Struct(f">BB?Q32s32sQ32s{DEED_BYTES}sQ{SESSION_BYTES}s")
+_HEADER = struct.Struct(f">BB?QQ32s32sQ32s{DEED_BYTES}sQ{SESSION_BYTES}s")
 _EDITOR = struct.Struct(f">{SESSION_BYTES}sQ")
 _EDITORS_AT = _START.size + _HEADER.size
 _DELETED_AT = _START.size + 2
@@ -89,6 +89,8 @@ class Header(Statement, frozen=True, gc=False):
     deleted: bool
     size: int
     chunks: int
+    modified_us: int
+    """The writer's time of day. No rule depends on it."""
     root: bytes
     parent: bytes
     saved: Version
@@ -122,8 +124,10 @@ class Header(Statement, frozen=True, gc=False):
         editors: dict[bytes, int] | None = None,
         forgotten: int = 0,
         deleted: bool = False,
+        modified_us: int = 0,
     ) -> Self:
-        fixed = _HEADER.pack(NEEDED_SHARES, TOTAL_SHARES, deleted, size, root, parent, *saved, deed, forgotten, session)
+        content = NEEDED_SHARES, TOTAL_SHARES, deleted, size, modified_us, root
+        fixed = _HEADER.pack(*content, parent, *saved, deed, forgotten, session)
         return cls._sign(signer, sequence, fixed + b"".join(_EDITOR.pack(*entry) for entry in (editors or {}).items()))
 
     @classmethod
@@ -132,7 +136,7 @@ class Header(Statement, frozen=True, gc=False):
         if extra or not 0 <= entries <= MAX_EDITORS:
             raise Refusal(Reason.MALFORMED, "the header has the wrong length")
         fields = _HEADER.unpack_from(raw, _START.size)
-        needed, total, deleted, size, root, parent, saved_sequence, saved_id, deed, forgotten, session = fields
+        needed, total, deleted, size, modified_us, root, parent, saved_sequence, saved_id, *rest = fields
         if (needed, total) != (NEEDED_SHARES, TOTAL_SHARES):
             raise Refusal(Reason.UNKNOWN_FORMAT, f"{needed}-of-{total} coding is not supported")
         if size > MAX_FILE_BYTES:
@@ -141,7 +145,7 @@ class Header(Statement, frozen=True, gc=False):
             raise Refusal(Reason.MALFORMED, "the header contradicts itself")
         start = raw, own_id, key, index, sequence, Version(sequence, own_id)
         saved = Version(saved_sequence, saved_id) if saved_sequence else NO_VERSION
-        return cls(*start, deleted, size, chunk_count(size), root, parent, saved, deed, forgotten, session)
+        return cls(*start, deleted, size, chunk_count(size), modified_us, root, parent, saved, *rest)
 
 
 class Claim(Statement, frozen=True, gc=False):

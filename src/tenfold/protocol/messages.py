@@ -80,14 +80,13 @@ class Write(Message):
 
 
 class Part(Message):
-    """Records for a later Commit. With `leaves` in place of `records`, it reuses a part sent before."""
+    """Records for a later Commit. Without any, it reuses those sent from `first` for an earlier version."""
 
     header: bytes
     share: Share
     first: Chunk
     records: bytes
     proof: bytes
-    leaves: bytes = b""
 
 
 class Commit(Message):
@@ -149,6 +148,8 @@ class Refused(Message):
     detail: str = ""
     highest: bytes = b""
     """With STALE, the signed statement that has the highest number."""
+    standing: Standing | None = None
+    """With WRONG_SHARE, so that the sender can learn who holds what."""
 
 
 class Records(Message):

@@ -73,6 +73,7 @@ class Verdict(enum.Enum):
 class Choice(msgspec.Struct, gc=False):
     verdict: Verdict
     header: Header | None = None
+    """With WAIT or SHORT, the version in the way. It may be used if three shares of it turn up."""
     floor: Version = NO_VERSION
 
 
@@ -104,7 +105,7 @@ def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION
         if denials >= WRITE_QUORUM:
             continue
         if more:
-            return Choice(Verdict.WAIT)
+            return Choice(Verdict.WAIT, known[version], floor)
         if denials < READ_QUORUM:
             return Choice(Verdict.SHORT, known[version], floor)
     if more:

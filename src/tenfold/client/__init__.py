@@ -1,0 +1,1 @@
+"""Reading and saving files. Servers read through this layer too when they repair."""

@@ -1,0 +1,111 @@
+"""Claiming a sequence number, which is also how a writer finds its base."""
+
+from tenfold.client.finder import Finder, absent_error
+from tenfold.client.round import LATE_S
+from tenfold.client.snapshot import Snapshot
+from tenfold.client.survey import Hint, Survey
+from tenfold.errors import RefusedError, UnavailableError
+from tenfold.format.crypto import Signer
+from tenfold.format.statements import MAX_SEQUENCE, Claim
+from tenfold.protocol import messages
+from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
+from tenfold.protocol.reading import WRITE_QUORUM, Verdict
+
+_LEAST_TURN_S = 0.1
+
+
+class Contended(Exception):
+    """Enough servers answered, but another session came first."""
+
+
+class _Proposal(Survey):
+    writing = True
+
+    def expects_more(self) -> bool:
+        return bool(self.pending)
+
+    def disputed(self) -> bool:
+        return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
+
+
+class Claims:
+    """Numbers follow the clock in microseconds, so a first claim is usually high enough, and rivals queue fairly.
+
+    A clock that is behind is moved up to the highest number seen. A wrong clock costs a round trip, never safety.
+    """
+
+    def __init__(self, finder: Finder, signer: Signer, session: bytes) -> None:
+        self._finder = finder
+        self._peers = finder.peers
+        self._signer = signer
+        self._session = session
+        self._highest = 0
+        self._ahead_us = 0
+        self._waiting_with = 0
+        self._holding: tuple[bytes, ...] = ()
+
+    def note(self, sequence: int) -> None:
+        """A number that has been used or promised."""
+        self._highest = max(self._highest, sequence)
+        self._ahead_us = max(self._ahead_us, sequence - self._peers.host.wall_us())
+
+    async def claim(self, hint: Hint, losses: int, work_s: float, *, creating: bool) -> tuple[Snapshot | None, int]:
+        """One try for a base and the number to write above it. `work_s` is how long the last attempt took."""
+        finder = self._finder
+        floor = finder.floor
+        self.note(floor.sequence)
+        proposal = _Proposal(self._peers, finder.index, finder.take_let_down())
+        round_trips = sorted(self._peers.link(key).round_trip_s for key in proposal.holders.servers)
+        round_trip_s = round_trips[WRITE_QUORUM - 1]
+        patience = 1 << min(losses, 4)
+        claim = Claim.sign(self._signer, self._next_number(round_trip_s * patience), self._session)
+        self._peers.trust(claim)
+        turn_ms = min(int(1000 * ((_LEAST_TURN_S + 4 * round_trip_s) * patience + 2 * work_s)), MAX_TURN_MS)
+        self._holding = proposal.holders.servers
+        proposal.ask(lambda *hint: Propose(proposal.holders.stamp, claim.raw, turn_ms, *hint), hint, patient=True)
+        await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.disputed(), LATE_S)
+        if not proposal.complete and proposal.pending and proposal.elapsed_s() < LATE_S:
+            await proposal.linger()
+        self.note(proposal.highest())
+        if not proposal.complete:
+            if refusal := proposal.lasting_refusal():
+                raise refusal
+            if proposal.disputed():
+                # Unless something higher has been granted, this claim is only queued, and keeps its place.
+                self._waiting_with = claim.sequence
+                raise Contended
+            raise UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
+        proposal.started_at = self._peers.host.now() - round_trip_s
+        header = await proposal.decide(floor)
+        if header and header.sequence >= claim.sequence:
+            self.note(header.sequence)
+            raise Contended
+        if header:
+            return await finder.snapshot_of(proposal, header), claim.sequence
+        if proposal.choice.verdict is not Verdict.ABSENT:
+            raise UnavailableError("the servers that answered hold too few shares of the file's current version")
+        if not creating:
+            raise absent_error()
+        return None, claim.sequence
+
+    def used(self) -> None:
+        """The write that ends the turn is on its way."""
+        self._holding = ()
+
+    def withdraw(self) -> None:
+        """Let the next session have its turn."""
+        holding, self._holding = self._holding, ()
+        request = messages.encode(Withdraw(self._finder.index, self._session))
+        for key in holding:
+            self._peers.link(key).send(request, lambda reply: None)
+
+    def _next_number(self, lead_s: float) -> int:
+        waiting_with, self._waiting_with = self._waiting_with, 0
+        if waiting_with > self._highest + 1:
+            return waiting_with
+        host = self._peers.host
+        # The lead keeps the claim of a distant device from being out of date when it arrives.
+        number = max(self._highest, host.wall_us() + self._ahead_us) + int(lead_s * 1e6) + host.random.randint(2, 64)
+        if number > MAX_SEQUENCE:
+            raise RefusedError("the file has used up its sequence numbers")
+        return number

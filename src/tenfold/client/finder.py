@@ -1,0 +1,137 @@
+"""Finding the current version of one open file."""
+
+from collections.abc import AsyncGenerator
+
+from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.floors import Floors
+from tenfold.client.peers import Peers
+from tenfold.client.round import Round
+from tenfold.client.snapshot import Snapshot
+from tenfold.client.survey import NO_HINT, Hint, Survey
+from tenfold.client.waiting import Patience
+from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.format.caps import Cap, VerifyCap
+from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.protocol.messages import Report, Watch
+from tenfold.protocol.reading import READ_QUORUM, Verdict
+
+_WATCH_S = 30.0
+
+
+def check_exists(header: Header) -> None:
+    if header.deleted:
+        raise NotFoundError("the file has been deleted")
+
+
+def absent_error() -> NotFoundError:
+    return NotFoundError("no server that should hold this file has it")
+
+
+class Finder:
+    def __init__(self, peers: Peers, floors: Floors, cap: Cap) -> None:
+        self.peers = peers
+        self.index = cap.index
+        self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
+        self.latest: Snapshot | None = None
+        """The newest version found or saved here, with whatever is cached of it."""
+        self.let_down: set[tuple[bytes, bytes]] = set()
+        self._floors = floors
+
+    @property
+    def floor(self) -> Version:
+        return self._floors.get(self.index)
+
+    def note_saved(self, version: Version) -> None:
+        self._floors.raise_to(self.index, version)
+
+    def note_failure(self, snapshot: Snapshot) -> None:
+        """Do not count on the servers that failed to deliver this version when next choosing one."""
+        self.let_down |= {(key, snapshot.header.id) for key in snapshot.fetcher.let_down}
+
+    def survey(self) -> Survey:
+        return Survey(self.peers, self.index, self.take_let_down())
+
+    def take_let_down(self) -> set[tuple[bytes, bytes]]:
+        let_down, self.let_down = self.let_down, set()
+        return let_down
+
+    async def snapshot_of(self, survey: Survey, header: Header) -> Snapshot:
+        self.note_saved(survey.choice.floor)
+        offers = await survey.offers(header) if self.read_key else []
+        snapshot = self.latest
+        if snapshot and snapshot.header.id == header.id:
+            snapshot.fetcher.add_sources(survey.sources(header))
+            snapshot.fetcher.let_down.clear()
+        else:
+            snapshot = Snapshot(Fetcher(self.peers, header, survey.sources(header)), self.read_key)
+            if not self.latest or header.version > self.latest.header.version:
+                self.latest = snapshot
+        snapshot.take_offers(offers)
+        return snapshot
+
+    async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
+        """The saved version or a newer one, even if it marks the file deleted."""
+        patience = patience or Patience(self.peers.host, self.peers.timeout_s)
+        while True:
+            survey = self.survey()
+            floor = self.floor
+            survey.look(hint)
+            header = await survey.decide(floor)
+            if header:
+                return await self.snapshot_of(survey, header), survey
+            if survey.choice.verdict is Verdict.ABSENT:
+                raise absent_error()
+            if refusal := survey.lasting_refusal():
+                raise refusal
+            if patience.spent():
+                raise unavailable(survey)
+            if not await self.peers.groups.refresh(self.index):
+                await patience.pause()
+
+    async def current(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> Snapshot:
+        snapshot, _ = await self.find(hint, patience)
+        check_exists(snapshot.header)
+        return snapshot
+
+    async def settled(self) -> AsyncGenerator[Snapshot]:
+        """Ever newer versions, each one an ancestor of all that can follow. Outlasts any outage."""
+        last = NO_VERSION
+        while True:
+            try:
+                snapshot, survey = await self.find()
+            except NotFoundError:
+                raise
+            except UnavailableError:
+                if last == NO_VERSION:
+                    raise
+                continue
+            header = await self._newest_settled(survey, snapshot.header)
+            if header and header.version > last:
+                check_exists(header)
+                last = header.version
+                yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
+            await self._changed(survey)
+
+    async def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
+        if not survey.is_settled(header):
+            await survey.signal.until(lambda: not survey.pending or survey.is_settled(header), survey.elapsed_s())
+        if survey.is_settled(header):
+            return header
+        known = (answer.known.get(survey.choice.floor) for answer in survey.answers.values())
+        return next(filter(None, known), None)
+
+    async def _changed(self, survey: Survey) -> None:
+        """Return when the file may have changed since the survey. A save reaches one of any four witnesses."""
+        watch = Round(self.peers, self.index)
+        for key in survey.counted:
+            report = survey.replies[key]
+            if isinstance(report, Report):
+                watch.send(key, Watch(self.index, report.mark), patient=True)
+        watching = len(watch.pending)
+        await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_S)
+
+
+def unavailable(survey: Survey) -> UnavailableError:
+    if len(survey.counted) < READ_QUORUM:
+        return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
+    return FetchError("the file is unavailable: the servers that answered hold too few shares of its current version")

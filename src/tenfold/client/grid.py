@@ -1,0 +1,85 @@
+"""A device's connection to the grid."""
+
+import contextlib
+import os
+from collections import deque
+from collections.abc import AsyncIterator
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+from tenfold.client.announcer import Announcer
+from tenfold.client.file import File
+from tenfold.client.finder import Finder
+from tenfold.client.floors import Floors
+from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
+from tenfold.client.source import Data, Progress
+from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.folders.device import load_device
+from tenfold.format.caps import Cap, WriteCap, parse_cap
+from tenfold.format.crypto import KEY_BYTES
+from tenfold.net.host import Host
+
+_KEPT_WARM = 64
+
+
+class Grid:
+    """`folder` is the device's, which keeps its floors and its spools. Without one nothing is remembered."""
+
+    def __init__(self, peers: Peers, folder: Path | None = None) -> None:
+        self.peers = peers
+        self.folder = folder
+        self._floors = Floors(folder / "floors" if folder else None)
+        self._announcer = Announcer(peers)
+        self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
+        self._recent: deque[File] = deque(maxlen=_KEPT_WARM)
+
+    async def create(
+        self,
+        data: Data = b"",
+        *,
+        progress: Progress | None = None,
+        directory: bool = False,
+        cap: WriteCap | None = None,
+    ) -> File:
+        """Make a new file. Given a `cap`, make that file, or leave it as it is if it exists."""
+        file = await self.open(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
+        try:
+            await file.create(data, progress, new_key=not cap)
+        except OutcomeUnknownError as error:
+            if cap:
+                raise
+            # Nobody will ever have this key, so the file is as good as not made.
+            cause = error.__cause__
+            raise (
+                cause if isinstance(cause, TenfoldError) else UnavailableError("the file could not be saved")
+            ) from None
+        return file
+
+    async def open(self, cap: str | Cap) -> File:
+        """Nothing is sent until the file is used. Opening a cap again gives the same object, so its edits batch."""
+        cap = cap if isinstance(cap, Cap) else parse_cap(cap)
+        file = self._files.get(cap)
+        if not file:
+            file = self._files[cap] = File(cap, Finder(self.peers, self._floors, cap), self._announcer, self.folder)
+        self._recent.append(file)
+        return file
+
+    async def close(self) -> None:
+        try:
+            await self._announcer.close()
+        finally:
+            self.peers.close()
+            self._floors.save()
+
+
+@contextlib.asynccontextmanager
+async def connect(
+    home: str | os.PathLike[str] | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> AsyncIterator[Grid]:
+    """Use the grid as the device in `home`. An operation that makes no progress for `timeout_s` fails."""
+    device = load_device(home)
+    grid = Grid(Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path)
+    try:
+        yield grid
+    finally:
+        await grid.close()

@@ -1,0 +1,92 @@
+"""One request to each of a file's holders, and the count of their replies."""
+
+from functools import partial
+
+from tenfold.client.peers import Peers
+from tenfold.client.waiting import Signal
+from tenfold.errors import RefusedError
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.protocol.messages import Message, Refused
+from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.view import Standing
+
+LATE_S = 3.0
+"""A server that has not answered by now is treated like one that cannot be reached."""
+
+_LASTING_REFUSALS = {
+    Reason.OVER_QUOTA: "the file's owner is over quota",
+    Reason.DISK_FULL: "the servers' disks are full",
+    Reason.NOT_ADMITTED: "the cooperative has not admitted this device, or has revoked it",
+    Reason.BAD_DEED: "the file's owner is not an admitted member",
+    Reason.UNKNOWN_FORMAT: "the servers run a release of Tenfold that does not understand this one",
+}
+
+
+class Round:
+    """Only witnesses that share one view of who the holders are count together, and each only in its own slot."""
+
+    def __init__(self, peers: Peers, index: bytes) -> None:
+        self.peers = peers
+        self.index = index
+        self.holders = peers.groups.holders(index)
+        self.pending: dict[bytes, None] = {}
+        self.replies: dict[bytes, Message] = {}
+        self.counted: dict[bytes, Standing] = {}
+        """The largest set of witnesses that said yes under one view."""
+        self.signal = Signal()
+        self.started_at = peers.host.now()
+        self._by_view: dict[int, dict[bytes, Standing]] = {}
+
+    def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
+        self.pending[key] = None
+        self.peers.link(key).send(request, partial(self.receive, key), patient=patient)
+
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        del self.pending[key]
+        reply = reply or self.peers.link(key).rejection
+        if reply:
+            self.replies[key] = reply
+            agrees = self.agrees(key, reply)
+            standing: Standing | None = getattr(reply, "standing", None)
+            if standing:
+                self.peers.groups.learn(self.index, key, standing)
+                if agrees and standing.witness and self._holds_slot(key, standing):
+                    view = self._by_view.setdefault(standing.stamp, {})
+                    view[key] = standing
+                    if len(view) > len(self.counted):
+                        self.counted = view
+        self.signal.check()
+
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        """Take a reply in, and say whether it is the yes that this round asks for."""
+        return False
+
+    @property
+    def complete(self) -> bool:
+        return len(self.counted) >= WRITE_QUORUM
+
+    @property
+    def hopeless(self) -> bool:
+        return len(self.counted) + len(self.pending) < WRITE_QUORUM
+
+    def expects_more(self) -> bool:
+        return any(self.peers.link(key).silent_s() < LATE_S for key in self.pending)
+
+    def elapsed_s(self) -> float:
+        return self.peers.host.now() - self.started_at
+
+    async def linger(self) -> None:
+        """Give the remaining servers about as long again as the others took."""
+        await self.signal.until(lambda: self.complete or not self.pending, self.elapsed_s() + 0.005)
+
+    def lasting_refusal(self) -> RefusedError | None:
+        """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""
+        refusals = [r for r in self.replies.values() if isinstance(r, Refused) and r.reason in _LASTING_REFUSALS]
+        if len(refusals) <= TOTAL_SHARES - WRITE_QUORUM:
+            return None
+        reasons = [refusal.reason for refusal in refusals]
+        return RefusedError(_LASTING_REFUSALS[Reason(max(reasons, key=reasons.count))])
+
+    def _holds_slot(self, key: bytes, standing: Standing) -> bool:
+        return 0 <= standing.slot < TOTAL_SHARES and self.holders.servers[standing.slot] == key

@@ -1,0 +1,296 @@
+"""Saving one open file's edits, each exactly once.
+
+This is single-register Paxos with the sequence number as the ballot. A session claims a number, builds on the
+version that the grants show, and has saved when seven servers acknowledge. That also claims the next number, so a
+session that edits alone goes on in one round trip. Edits that queue behind a save go out together as the next one.
+"""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tenfold.client.announcer import Announcer
+from tenfold.client.claims import Claims, Contended
+from tenfold.client.draft import Draft
+from tenfold.client.fetch import FetchError
+from tenfold.client.finder import Finder, check_exists
+from tenfold.client.snapshot import Snapshot, Stat
+from tenfold.client.source import WINDOW_BYTES, Progress
+from tenfold.client.spool import Spool
+from tenfold.client.survey import NO_HINT, Hint
+from tenfold.client.upload import Delivery, Upload
+from tenfold.client.waiting import Patience
+from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import make_deed, owner_of
+from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
+from tenfold.protocol.editors import last_by, next_editors
+from tenfold.protocol.reading import WRITE_QUORUM
+
+_MAX_BATCH = 256
+_CONTENTION_TIMEOUTS = 30
+"""Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
+
+
+@dataclass(slots=True)
+class Edit:
+    apply: Callable[[Draft], Awaitable[object]]
+    hint: Hint = NO_HINT
+    size: int = 0
+    """About how many bytes it writes."""
+    alone: bool = False
+    """It gets a version of its own."""
+    creates: bool = False
+    """It may find no file."""
+    progress: Progress | None = None
+    queued_at: float = 0.0
+    done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
+
+
+Results = list[tuple[object, Exception | None]]
+
+
+@dataclass(slots=True)
+class _Save:
+    """One batch of edits, across all its attempts."""
+
+    edits: list[Edit]
+    spool: Spool
+    exposed: dict[int, Results] = field(default_factory=dict)
+    """The attempts that enough servers may hold for them to take effect, by number."""
+    delivered: set[tuple[bytes, int]] = field(default_factory=set)
+    delivery: Delivery | None = None
+    losses: int = 0
+    work_s: float = 0.0
+
+
+class Saver:
+    def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
+        self._finder = finder
+        self._peers = finder.peers
+        self._signer = signer
+        self._announcer = announcer
+        self._scratch = scratch
+        self._session = self._peers.host.random.randbytes(SESSION_BYTES)
+        self._claims = Claims(finder, signer, self._session)
+        self._queue: deque[Edit] = deque()
+        self._running: list[Edit] = []
+        self._worker: asyncio.Task[None] | None = None
+        self._claimed: tuple[Snapshot | None, int] | None = None
+        """A base, and the number above it that the last save claimed."""
+
+    def start_new_file(self) -> None:
+        """Nobody else has a new key yet, so its first number needs no claim."""
+        self._claimed = None, 1
+
+    async def save(self, edit: Edit) -> tuple[object, Stat]:
+        edit.queued_at = self._peers.host.now()
+        self._queue.append(edit)
+        self._start()
+        try:
+            return await edit.done
+        except asyncio.CancelledError:
+            if self._worker and self._running and all(other.done.done() for other in self._running):
+                self._worker.cancel()
+            raise
+
+    def _start(self, finished: object = None) -> None:
+        if finished:
+            self._worker = None
+        if self._queue and not self._worker:
+            self._worker = asyncio.create_task(self._work())
+            self._worker.add_done_callback(self._start)
+
+    async def _work(self) -> None:
+        while edits := self._next_batch():
+            self._running = edits
+            save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
+            try:
+                results, stat = await self._save(save)
+            except Exception as error:
+                self._fail(save, error)
+            else:
+                for edit, (result, failure) in zip(edits, results, strict=True):
+                    _settle(edit, failure or (result, stat))
+            finally:
+                self._running = []
+                self._claims.withdraw()
+                self._announcer.finish(save.delivery, save.spool)
+                for edit in edits:
+                    edit.done.cancel()
+
+    def _next_batch(self) -> list[Edit]:
+        batch: list[Edit] = []
+        size = 0
+        while self._queue and len(batch) < _MAX_BATCH:
+            edit = self._queue[0]
+            if batch and (edit.alone or batch[0].alone or size + edit.size > WINDOW_BYTES // 2):
+                break
+            self._queue.popleft()
+            if not edit.done.done():
+                batch.append(edit)
+                size += edit.size
+        return batch
+
+    def _fail(self, save: _Save, error: Exception) -> None:
+        outage = isinstance(error, UnavailableError)
+        if isinstance(error, OSError):
+            error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
+        failure = error
+        if save.exposed and not isinstance(error, OutcomeUnknownError):
+            failure = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
+            failure.__cause__ = error
+        for edit in save.edits:
+            _settle(edit, failure)
+        long_ago = self._peers.host.now() - self._peers.timeout_s
+        while outage and self._queue and self._queue[0].queued_at < long_ago:
+            _settle(self._queue.popleft(), error)
+
+    async def _save(self, save: _Save) -> tuple[Results, Stat]:
+        peers = self._peers
+        patience = Patience(peers.host, peers.timeout_s)
+        give_up_at = peers.host.now() + _CONTENTION_TIMEOUTS * peers.timeout_s
+        while True:
+            try:
+                return await self._attempt(save, patience)
+            except Contended:
+                save.losses += 1
+                if peers.host.now() > give_up_at + 4 * save.work_s:
+                    raise UnavailableError("other devices kept the file busy for too long") from None
+                if save.losses > 8:
+                    await patience.pause()
+                patience.renew()
+            except NotFoundError:
+                raise
+            except UnavailableError:
+                if patience.spent():
+                    raise
+                if not await peers.groups.refresh(self._finder.index):
+                    await patience.pause()
+
+    async def _attempt(self, save: _Save, patience: Patience) -> tuple[Results, Stat]:
+        claimed = self._take_claimed()
+        base, sequence = claimed or await self._claims.claim(
+            save.edits[0].hint, save.losses, save.work_s, creating=save.edits[0].creates
+        )
+        started_at = self._peers.host.now()
+        draft = Draft(base, save.spool)
+        upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
+        try:
+            results = self._earlier_results(save, base) or await self._apply(save.edits, draft)
+            if all(failure for _, failure in results):
+                if claimed and base:
+                    raise Contended  # The failure may only be due to a base that is out of date.
+                # An exposed attempt is certain not to take effect only once a version without it is saved above it.
+                if not save.exposed:
+                    return results, draft.base
+            await upload.seal()
+        except FetchError:
+            if base:
+                self._finder.note_failure(base)
+            raise
+        header = self._sign(draft, sequence, upload.root)
+        self._announcer.stop(save.delivery)
+        delivery = save.delivery = Delivery(self._peers, header)
+        save.exposed[sequence] = results
+        self._claims.note(sequence)
+        saved = await upload.send(delivery, save.edits[0].progress)
+        if not saved:
+            self._explain_failure(save, delivery, patience, started_at)
+        self._claims.used()
+        self._finder.note_saved(header.version)
+        self._finder.latest = successor = upload.successor(delivery)
+        self._claimed = None if delivery.contended else (successor, sequence + 1)
+        frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
+        self._announcer.saved(self._signer, header, soon=frees_space or delivery.watched)
+        return results, successor.stat
+
+    def _explain_failure(self, save: _Save, delivery: Delivery, patience: Patience, started_at: float) -> None:
+        if delivery.may_be_stored < NEEDED_SHARES:
+            del save.exposed[delivery.header.sequence]
+        if refusal := delivery.lasting_refusal():
+            raise refusal
+        if delivery.highest:
+            self._claims.note(delivery.highest)
+            save.work_s = self._peers.host.now() - started_at
+            raise Contended
+        if len(save.exposed) == 1 and delivery.progressed_at > delivery.started_at:
+            patience.renew()  # Time spent on a first, long upload was not spent on an outage.
+        raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
+
+    def _take_claimed(self) -> tuple[Snapshot | None, int] | None:
+        """The standing claim, once, unless a write under it is already known to be futile."""
+        claimed, self._claimed = self._claimed, None
+        if not claimed or claimed[0] is not self._finder.latest:
+            return None
+        holders = self._peers.groups.holders(self._finder.index).servers
+        return claimed if sum(not self._peers.link(key).down for key in holders) >= WRITE_QUORUM else None
+
+    def _earlier_results(self, save: _Save, base: Snapshot | None) -> Results | None:
+        """What the edits returned, if the base already contains one of this batch's attempts."""
+        if not (base and save.exposed):
+            return None
+        last = last_by(base.header, self._session)
+        if not last and base.header.forgotten >= min(save.exposed):
+            raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
+        return save.exposed.get(last)
+
+    async def _apply(self, edits: list[Edit], draft: Draft) -> Results:
+        results: Results = []
+        for edit in edits:
+            mark = draft.mark()
+            try:
+                if draft.snapshot:
+                    check_exists(draft.snapshot.header)
+                results.append((await edit.apply(draft), None))
+            except FetchError:
+                raise
+            except Exception as failure:
+                draft.undo(mark)
+                results.append((None, failure))
+        return results
+
+    def _sign(self, draft: Draft, sequence: int, root: bytes) -> Header:
+        base = draft.snapshot.header if draft.snapshot else None
+        floor = self._finder.floor
+        if floor.sequence >= sequence:
+            raise Contended
+        editors, forgotten = next_editors(base, self._session, sequence) if base else ({}, 0)
+        header = Header.sign(
+            self._signer,
+            sequence=sequence,
+            size=draft.size,
+            root=root,
+            deed=self._deed(base),
+            session=self._session,
+            parent=base.id if base else NO_ID,
+            saved=floor,
+            editors=editors,
+            forgotten=forgotten,
+            modified_us=max(0, self._peers.host.wall_us()),
+            deleted=draft.deleted or bool(base and base.deleted),
+        )
+        self._peers.trust(header)
+        return header
+
+    def _deed(self, base: Header | None) -> bytes:
+        """A file stays with its owner. A writer takes it over only from a member who has been revoked."""
+        identity = self._peers.identity
+        if base:
+            owner = owner_of(base.deed)
+            renewed = owner.key == identity.admission.key and owner.quota_bytes < identity.admission.quota_bytes
+            if not renewed and owner.key not in self._peers.groups.roster.revoked:
+                return base.deed
+        return make_deed(identity.signer, identity.admission, self._finder.index)
+
+
+def _settle(edit: Edit, outcome: tuple[object, Stat] | Exception) -> None:
+    with contextlib.suppress(asyncio.InvalidStateError):
+        if isinstance(outcome, Exception):
+            edit.done.set_exception(outcome)
+        else:
+            edit.done.set_result(outcome)
