@@ -1,0 +1,1 @@
+"""A storage server: request handling, and the jobs that keep its shares current."""

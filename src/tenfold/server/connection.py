@@ -1,0 +1,168 @@
+"""One member's or server's connection: who it is, and its requests in flight."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from tenfold.format import crypto
+from tenfold.format.deed import Pass
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.channel import Channel
+from tenfold.protocol import messages
+from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
+from tenfold.protocol.roster import Roster
+from tenfold.store.errors import DamagedError, DiskFullError
+
+log = logging.getLogger(__name__)
+
+Handler = Callable[["Connection", Any], Awaitable[Message]]
+
+MAX_CONNECTIONS = 8192
+MAX_STRANGERS = 1024
+"""Connections that have not yet shown a pass. The oldest makes way for a new one."""
+MAX_REQUESTS_PER_CONNECTION = 1024
+MAX_REQUESTS = 16384
+MAX_REQUEST_BYTES = 64 << 20
+MAX_UNSENT_BYTES = 32 << 20
+HELLO_S = 15.0
+_HELLO_BYTES = 1024
+_FAREWELL_S = 1.0
+
+
+class Connections:
+    """Every open connection, and the limits that they share."""
+
+    def __init__(self, key: bytes, roster: Callable[[], Roster]) -> None:
+        self.key = key
+        self.roster = roster
+        self.handlers: dict[type[Message], Handler] = {}
+        self.admitted: dict[Connection, None] = {}
+        self.strangers: dict[Connection, None] = {}
+        self.tasks: dict[asyncio.Task[None], None] = {}
+        self.request_bytes = 0
+
+    def accept(self, channel: Channel) -> "Connection":
+        if len(self.strangers) >= MAX_STRANGERS:
+            oldest = next(iter(self.strangers))
+            del self.strangers[oldest]
+            oldest.channel.close()
+        connection = Connection(self, channel)
+        self.strangers[connection] = None
+        return connection
+
+    def drop_revoked(self) -> None:
+        for connection in list(self.admitted):
+            try:
+                self.roster().check_admitted(connection.admission)
+            except Refusal as refusal:
+                connection.turn_away(refusal)
+
+    async def close(self) -> None:
+        for connection in (*self.admitted, *self.strangers):
+            connection.channel.close()
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
+
+
+class Connection:
+    admission: Pass
+    """Set before any handler runs."""
+
+    def __init__(self, connections: Connections, channel: Channel) -> None:
+        self.channel = channel
+        self.closed = False
+        self.when_closed: dict[object, Callable[[], None]] = {}
+        """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
+        self._all = connections
+        self._requests = 0
+        self._timer = asyncio.get_running_loop().call_later(HELLO_S, channel.close)
+        channel.limit_frames(_HELLO_BYTES)
+
+    def on_frame(self, number: int, body: bytes) -> None:
+        everyone = self._all
+        if self not in everyone.admitted:
+            if self in everyone.strangers and not self.closed:
+                self._greet(body)
+        elif (
+            self._requests >= MAX_REQUESTS_PER_CONNECTION
+            or len(everyone.tasks) >= MAX_REQUESTS
+            or everyone.request_bytes + len(body) > MAX_REQUEST_BYTES
+        ):
+            self.channel.send(number, messages.encode(Refused(Reason.BUSY, "too many requests are in flight")))
+        else:
+            self._requests += 1
+            everyone.request_bytes += len(body)
+            task = asyncio.create_task(self._serve(number, body))
+            everyone.tasks[task] = None
+            task.add_done_callback(everyone.tasks.pop)
+
+    def on_close(self) -> None:
+        self.closed = True
+        self._timer.cancel()
+        self._all.admitted.pop(self, None)
+        self._all.strangers.pop(self, None)
+        while self.when_closed:
+            self.when_closed.popitem()[1]()
+
+    def turn_away(self, refusal: Refusal) -> None:
+        """Say why, and give the peer a moment to hear it."""
+        self.closed = True
+        self._all.admitted.pop(self, None)
+        self.channel.send(0, messages.encode(Refused(refusal.reason, refusal.detail)))
+        self._timer.cancel()
+        self._timer = asyncio.get_running_loop().call_later(_FAREWELL_S, self.channel.close)
+
+    def _greet(self, body: bytes) -> None:
+        everyone = self._all
+        try:
+            self.admission = self._check_hello(body)
+            if len(everyone.admitted) >= MAX_CONNECTIONS:
+                raise Refusal(Reason.BUSY, "too many connections")
+        except Refusal as refusal:
+            self.turn_away(refusal)
+        else:
+            self._timer.cancel()
+            del everyone.strangers[self]
+            everyone.admitted[self] = None
+        self.channel.limit_frames(MAX_FRAME_BYTES)
+
+    def _check_hello(self, body: bytes) -> Pass:
+        hello = messages.decode_hello(body)
+        if not isinstance(hello, messages.Hello) or hello.protocol != messages.PROTOCOL:
+            raise Refusal(Reason.UNKNOWN_FORMAT, f"this server speaks protocol {messages.PROTOCOL}")
+        roster = self._all.roster()
+        admission = Pass.parse(hello.admission)
+        try:
+            admission.verify(roster.cooperative)
+            crypto.verify(admission.key, "hello", self._all.key, hello.signature)
+        except Refusal as refusal:
+            raise Refusal(Reason.NOT_ADMITTED, refusal.detail) from None
+        roster.check_admitted(admission)
+        return admission
+
+    async def _serve(self, number: int, body: bytes) -> None:
+        reply: Message
+        try:
+            request = messages.decode_request(body)
+            handler = self._all.handlers.get(type(request))
+            if not handler:
+                raise Refusal(Reason.MALFORMED, "this server does not take that request")
+            reply = await handler(self, request)
+        except Refusal as refusal:
+            reply = Refused(refusal.reason, refusal.detail)
+        except DiskFullError as error:
+            reply = Refused(Reason.DISK_FULL, str(error))
+        except DamagedError:
+            reply = Refused(Reason.DAMAGED)
+        except Exception:
+            log.exception("a request failed")
+            reply = Refused(Reason.FAILED)
+        finally:
+            self._requests -= 1
+            self._all.request_bytes -= len(body)
+        if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
+            self.channel.close()
+        else:
+            self.channel.send(number, messages.encode(reply))

@@ -1,0 +1,60 @@
+"""A storage server: its parts, wired together."""
+
+from tenfold.client.peers import Peers
+from tenfold.net.host import Host, Listener
+from tenfold.protocol import messages
+from tenfold.protocol.messages import Message
+from tenfold.protocol.roster import Identity, Roster
+from tenfold.server.connection import Connections, Handler
+from tenfold.server.membership import Membership
+from tenfold.server.reads import Reads
+from tenfold.server.shares import Shares
+from tenfold.server.writes import Writes
+from tenfold.store.store import Store
+
+
+class Server:
+    """`address` is where others reach it. The caller opens the store, and closes it after the server."""
+
+    def __init__(
+        self, host: Host, identity: Identity, roster: Roster, roster_raw: bytes, store: Store, address: str
+    ) -> None:
+        self.store = store
+        self.peers = Peers(host, identity, roster, roster_raw)
+        self.membership = Membership(host, identity, self.peers.links, store, roster, roster_raw, address)
+        self.connections = Connections(identity.signer.key, lambda: self.membership.roster)
+        self.shares = Shares(self.peers, store)
+        self.reads = reads = Reads(self.shares, self.membership.standing)
+        self.writes = writes = Writes(self.shares, reads, self.membership.standing)
+        self._address = address
+        self._listener: Listener | None = None
+        self.membership.on_roster(lambda *_: self.connections.drop_revoked())
+        self.handle(messages.Look, reads.look)
+        self.handle(messages.Fetch, reads.fetch)
+        self.handle(messages.GetHashes, reads.get_hashes)
+        self.handle(messages.Pin, reads.pin)
+        self.handle(messages.Watch, reads.watch)
+        self.handle(messages.Propose, writes.propose)
+        self.handle(messages.Withdraw, writes.withdraw)
+        self.handle(messages.Write, writes.write)
+        self.handle(messages.Part, writes.part)
+        self.handle(messages.Commit, writes.commit)
+        self.handle(messages.Announce, writes.announce)
+
+    def handle(self, kind: type[Message], handler: Handler) -> None:
+        self.connections.handlers[kind] = handler
+
+    async def start(self, listen_address: str | None = None) -> None:
+        peers = self.peers
+        self._listener = await peers.host.listen(
+            listen_address or self._address, peers.identity, self.connections.accept
+        )
+        self.membership.start(self.handle)
+
+    async def close(self) -> None:
+        if self._listener:
+            self._listener.close()
+        await self.membership.close()
+        await self.connections.close()
+        self.writes.close()
+        self.peers.close()

@@ -1,0 +1,146 @@
+"""The one way in and the one way out for shares. Writes, repair and scrubbing all pass through here."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from tenfold.client.fetch import INLINE_CHUNKS
+from tenfold.client.peers import Peers
+from tenfold.format import tree, validate
+from tenfold.format.deed import verify_deed
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node, Span
+from tenfold.protocol import accept
+from tenfold.protocol.state import Copy, FileState
+from tenfold.store.errors import DamagedError
+from tenfold.store.store import Delta, Extent, Run, Store
+
+PIN_S = 30.0
+MAX_PINS = 8192
+_GRACE_S = 6.0
+_LONGEST_PIN_S = 12 * 3600.0
+
+
+class Shares:
+    def __init__(self, peers: Peers, store: Store) -> None:
+        self.peers = peers
+        self.store = store
+        self.on_behind: Callable[[bytes], None] = lambda index: None
+        """Called when a request shows that a file has a version that this server lacks."""
+        self.on_damage: Callable[[Header, int, Span], None] = lambda header, share, span: None
+        """Called when stored chunks fail validation."""
+        self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
+        self._superseded: dict[bytes, tuple[Header, float]] = {}
+        self._pins: dict[bytes, tuple[Header, float, float]] = {}
+
+    # ---- In ----
+
+    def header(self, raw: bytes) -> Header:
+        """A header with its signature checked."""
+        header = self.peers.verified(raw)
+        if not isinstance(header, Header):
+            raise Refusal(Reason.MALFORMED, "this is not a header")
+        return header
+
+    def check_header(self, state: FileState, header: Header) -> None:
+        """Whether a share of this version could be kept. A deed that the file already has is not checked again."""
+        if not any(copy.header.id == header.id for copy in state.copies):
+            accept.check_newer(state, header)
+        if not (state.head and state.head.deed == header.deed):
+            verify_deed(header.deed, header.index, self.peers.groups.roster.cooperative)
+
+    def keep(
+        self,
+        state: FileState,
+        header: Header,
+        share: int,
+        base: bytes | None,
+        runs: Sequence[Run] = (),
+        extents: Sequence[Extent] = (),
+        holes: Sequence[Span] = (),
+        added_chunks: int = 0,
+    ) -> FileState:
+        """Store a validated share, or with its own id as `base`, refill it. `state` is the one just loaded."""
+        kept = accept.with_copy(state, Copy(header, share, added_chunks))
+        delta = Delta(header.id, share, header.chunks, base, list(runs), list(extents), list(holes))
+        self.update(header.index, state, kept, delta)
+        return kept
+
+    def update(self, index: bytes, old: FileState, new: FileState, delta: Delta | None = None) -> None:
+        """Replace the state just loaded. Nothing may be said of the new one before `store.durable`."""
+        if new is old and not delta:
+            return
+        self.store.save(index, new, delta)
+        now = self.peers.host.now()
+        superseded = self._superseded
+        for copy in old.copies:
+            if not any(copy is kept for kept in new.copies):
+                superseded[copy.header.id] = copy.header, now
+        while superseded and (oldest := next(iter(superseded.values())))[1] < now - _GRACE_S:
+            del superseded[oldest[0].id]
+        for waiter in self._waiters.pop(index, ()):
+            if not waiter.done():
+                waiter.set_result(None)
+
+    async def changed(self, index: bytes, timeout_s: float) -> None:
+        """Wait until the file's state changes, or the time runs out."""
+        loop = asyncio.get_running_loop()
+        waiter: asyncio.Future[None] = loop.create_future()
+        waiters = self._waiters.setdefault(index, {})
+        waiters[waiter] = None
+        timer = loop.call_later(timeout_s, lambda: waiter.done() or waiter.set_result(None))
+        try:
+            await waiter
+        finally:
+            timer.cancel()
+            if self._waiters.get(index) is waiters:
+                del waiters[waiter]
+                if not waiters:
+                    del self._waiters[index]
+
+    # ---- Out ----
+
+    async def readable(self, index: bytes, version: bytes, share: int) -> Header:
+        """The header of a copy that can be read: one that is held, pinned or only just superseded."""
+        header = (await self.store.load(index)).find(version, share)
+        if not header and self.store.has(index, version, share):
+            remembered = self._pins.get(version) or self._superseded.get(version)
+            header = remembered[0] if remembered else None
+        if not header:
+            raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
+        return header
+
+    def pin(self, header: Header) -> None:
+        now = self.peers.host.now()
+        pins = self._pins
+        while pins and (oldest := next(iter(pins.values())))[2] < now:
+            del pins[oldest[0].id]
+        _, since, _ = pins.get(header.id, (header, now, now))
+        if now - since < _LONGEST_PIN_S and (pins.pop(header.id, None) or len(pins) < MAX_PINS):
+            pins[header.id] = header, since, now + PIN_S
+            self.store.pin(header.index, header.id, PIN_S)
+
+    async def records(self, header: Header, share: int, first: int, count: int) -> tuple[bytes, bytes]:
+        """Records and their proof, validated again because disks rot."""
+        validate.check_spans([(first, count)], header.chunks)
+        try:
+            records = await self.store.read(header.index, header.id, share, first, count)
+            around = tree.around([(first, count)], header.chunks)
+            proof = b"".join(await self.store.nodes(header.index, header.id, share, around))
+            check = partial(validate.check_records, header, share, first, records, proof)
+            _ = await self.peers.host.offload(check) if count > INLINE_CHUNKS else check()
+        except KeyError:
+            raise Refusal(Reason.NOT_HELD, "that version has just been dropped") from None
+        except (Refusal, DamagedError):
+            self.on_damage(header, share, (first, count))
+            raise Refusal(Reason.DAMAGED, "this server's copy of those chunks is damaged") from None
+        return records, proof
+
+    async def hashes(self, header: Header, share: int, nodes: Sequence[Node]) -> list[bytes]:
+        if any(level > tree.height(header.chunks) or index << level >= header.chunks for level, index in nodes):
+            raise Refusal(Reason.MALFORMED, "a node lies outside the file")
+        try:
+            return await self.store.nodes(header.index, header.id, share, list(nodes))
+        except KeyError:
+            raise Refusal(Reason.NOT_HELD, "that version has just been dropped") from None

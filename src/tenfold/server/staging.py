@@ -1,0 +1,106 @@
+"""A share that is too large for one message, while its parts arrive. Nothing unproved reaches the disk."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import msgspec
+
+from tenfold.client.fetch import INLINE_CHUNKS
+from tenfold.format import tree, validate
+from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node, Span
+from tenfold.protocol.state import FileState
+from tenfold.server.shares import Shares
+from tenfold.store.store import Extent
+
+
+class StagedPart(msgspec.Struct):
+    count: int
+    nodes: dict[Node, bytes]
+    """The hashes that cover it."""
+    extent: Extent
+
+
+class Staging:
+    """Parts outlive the version that they came for, since the next attempt usually has them too."""
+
+    def __init__(self, shares: Shares, header: Header, share: int) -> None:
+        self.header = header
+        self.share = share
+        self.parts: dict[int, StagedPart] = {}
+        """By first chunk."""
+        self.chosen: dict[int, StagedPart] = {}
+        """The parts known to belong to `header`."""
+        self.staged_chunks = 0
+        self._shares = shares
+        self._closed = False
+
+    def aim(self, header: Header) -> None:
+        if header.id != self.header.id:
+            self.header, self.chosen = header, {}
+
+    async def add(self, first: int, records: bytes, proof: bytes) -> None:
+        header = self.header
+        check = partial(validate.check_records, header, self.share, first, records, proof)
+        large = len(records) > INLINE_CHUNKS * RECORD_BYTES
+        leaves, proved = await self._shares.peers.host.offload(check) if large else check()
+        count = len(leaves) // HASH_BYTES
+        nodes = {node: proved[node] for node in tree.cover(first, count)}
+        part = StagedPart(count, nodes, await self._shares.store.stage(first, records, leaves))
+        self._drop(first)
+        self.parts[first] = part
+        self.staged_chunks += count
+        if self._closed:
+            self.close()
+        elif header is self.header:
+            self.chosen[first] = part
+
+    def reuse(self, first: int, proof: bytes) -> None:
+        part = self.parts.get(first)
+        if not part or first + part.count > self.header.chunks:
+            raise Refusal(Reason.NOT_HELD, "no such part is staged")
+        around = tree.around([(first, part.count)], self.header.chunks)
+        validate.check_tiling(self.header, tree.unpack(around, proof) | part.nodes)
+        self.chosen[first] = part
+
+    async def commit(self, base: Header | None, holes: Sequence[Span]) -> FileState:
+        """Keep the version, if the base, the holes and the chosen parts make all of it. Not yet durable."""
+        shares, header, chosen = self._shares, self.header, dict(sorted(self.chosen.items()))
+        spans = [(first, part.count) for first, part in chosen.items()]
+        change = validate.Change(base.chunks if base else 0, header.chunks, spans, holes)
+        kept = await shares.hashes(base, self.share, change.kept) if base else []
+        written = {node: hashed for part in chosen.values() for node, hashed in part.nodes.items()}
+        try:
+            change.check(header, dict(zip(change.kept, kept, strict=True)), written)
+        except Refusal:
+            raise Refusal(Reason.INCOMPLETE, "the parts received do not make up the version") from None
+        state = await shares.store.load(header.index)
+        if state.find(header.id, self.share) and not (base and base.id == header.id):
+            return state
+        shares.check_header(state, header)
+        if base and not shares.store.has(header.index, base.id, self.share):
+            raise Refusal(Reason.UNKNOWN_BASE, "the base has just been dropped")
+        if any(self.parts.get(first) is not part for first, part in chosen.items()):
+            raise Refusal(Reason.INCOMPLETE, "a part has been replaced")
+        extents = [part.extent for part in chosen.values()]
+        added = sum(count for _, count in spans)
+        state = shares.keep(state, header, self.share, base.id if base else None, (), extents, change.holes, added)
+        for first in chosen:
+            del self.parts[first]
+        self.staged_chunks -= added
+        self.chosen = {}
+        return state
+
+    def close(self) -> None:
+        """Free whatever was not committed."""
+        self._closed = True
+        for first in list(self.parts):
+            self._drop(first)
+
+    def _drop(self, first: int) -> None:
+        self.chosen.pop(first, None)
+        if part := self.parts.pop(first, None):
+            self.staged_chunks -= part.count
+            self._shares.store.release([part.extent])
