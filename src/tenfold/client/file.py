@@ -228,6 +228,7 @@ class File:
     def _pinned(self, snapshot: Snapshot, *, brief: bool = False) -> Iterator[None]:
         """Servers keep a superseded version for a few seconds anyway, so a `brief` use starts without a pin."""
         loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
 
         def renew() -> None:
             nonlocal timer

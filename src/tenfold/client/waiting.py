@@ -29,7 +29,8 @@ class Signal:
             return True
         loop = asyncio.get_running_loop()
         self._condition = condition
-        future = self._future = loop.create_future()
+        future: asyncio.Future[bool] = loop.create_future()
+        self._future = future
         timer = loop.call_later(timeout_s, self._expire)
         try:
             return await future

@@ -22,6 +22,11 @@ _GRACE_S = 6.0
 _LONGEST_PIN_S = 12 * 3600.0
 
 
+def _wake(waiter: asyncio.Future[None]) -> None:
+    if not waiter.done():
+        waiter.set_result(None)
+
+
 class Shares:
     def __init__(self, peers: Peers, store: Store) -> None:
         self.peers = peers
@@ -80,8 +85,7 @@ class Shares:
         while superseded and (oldest := next(iter(superseded.values())))[1] < now - _GRACE_S:
             del superseded[oldest[0].id]
         for waiter in self._waiters.pop(index, ()):
-            if not waiter.done():
-                waiter.set_result(None)
+            _wake(waiter)
 
     async def changed(self, index: bytes, timeout_s: float) -> None:
         """Wait until the file's state changes, or the time runs out."""
@@ -89,7 +93,7 @@ class Shares:
         waiter: asyncio.Future[None] = loop.create_future()
         waiters = self._waiters.setdefault(index, {})
         waiters[waiter] = None
-        timer = loop.call_later(timeout_s, lambda: waiter.done() or waiter.set_result(None))
+        timer = loop.call_later(timeout_s, _wake, waiter)
         try:
             await waiter
         finally:
@@ -117,7 +121,8 @@ class Shares:
         while pins and (oldest := next(iter(pins.values())))[2] < now:
             del pins[oldest[0].id]
         _, since, _ = pins.get(header.id, (header, now, now))
-        if now - since < _LONGEST_PIN_S and (pins.pop(header.id, None) or len(pins) < MAX_PINS):
+        if now - since < _LONGEST_PIN_S and (header.id in pins or len(pins) < MAX_PINS):
+            pins.pop(header.id, None)
             pins[header.id] = header, since, now + PIN_S
             self.store.pin(header.index, header.id, PIN_S)
 
