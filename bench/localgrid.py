@@ -1,0 +1,71 @@
+"""A local grid for a benchmark, driven through the `tenfold grid` commands and `grid.json` alone."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+_TICK_S = 1 / os.sysconf("SC_CLK_TCK")
+
+
+def tenfold(*arguments: object) -> str:
+    """Run the command that is installed beside this interpreter, and return what it printed."""
+    command = [str(Path(sys.executable).with_name("tenfold")), *map(str, arguments)]
+    return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.strip()
+
+
+def cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) * _TICK_S
+
+
+class LocalGrid:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.up_s = 0.0
+
+    def command(self, verb: str, *arguments: object) -> str:
+        return tenfold("grid", verb, "--dir", self.folder, *arguments)
+
+    @property
+    def home(self) -> str:
+        return str(self._layout()["home"])
+
+    @property
+    def servers(self) -> list[dict[str, Any]]:
+        return list(self._layout()["servers"])
+
+    def signal(self, indexes: Iterable[int], number: int) -> None:
+        servers = self.servers
+        for index in indexes:
+            os.kill(servers[index]["pid"], number)
+
+    def cpu_s(self) -> dict[int, float]:
+        """By process id, for the servers that are running."""
+        used = {}
+        for server in self.servers:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                used[server["pid"]] = cpu_s(server["pid"])
+        return used
+
+    def _layout(self) -> Any:
+        return json.loads((self.folder / "grid.json").read_text())
+
+
+@contextlib.contextmanager
+def fresh_grid(servers: int, scratch: Path | None) -> Iterator[LocalGrid]:
+    with tempfile.TemporaryDirectory(prefix="tenfold-bench-", dir=scratch) as folder:
+        grid = LocalGrid(Path(folder, "grid"))
+        try:
+            started = time.monotonic()
+            grid.command("up", "--servers", servers)
+            grid.up_s = time.monotonic() - started
+            yield grid
+        finally:
+            grid.command("down")
