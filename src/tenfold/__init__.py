@@ -14,6 +14,8 @@ from tenfold.errors import (
 )
 
 if TYPE_CHECKING:
+    from tenfold.client.directory.entry import Entry, Kind
+    from tenfold.client.directory.path import GridPath
     from tenfold.client.draft import Draft
     from tenfold.client.file import File
     from tenfold.client.grid import Grid, connect
@@ -23,8 +25,11 @@ __all__ = [
     "BadInputError",
     "ConflictError",
     "Draft",
+    "Entry",
     "File",
     "Grid",
+    "GridPath",
+    "Kind",
     "NotFoundError",
     "OutcomeUnknownError",
     "RefusedError",
@@ -35,7 +40,16 @@ __all__ = [
 ]
 
 # Every command imports this package, and most need only a part of it.
-_LAZY = {"Draft": "draft", "File": "file", "Grid": "grid", "Stat": "snapshot", "connect": "grid"}
+_LAZY = {
+    "Draft": "draft",
+    "Entry": "directory.entry",
+    "File": "file",
+    "Grid": "grid",
+    "GridPath": "directory.path",
+    "Kind": "directory.entry",
+    "Stat": "snapshot",
+    "connect": "grid",
+}
 
 
 def __getattr__(name: str) -> object:

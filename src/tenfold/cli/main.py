@@ -9,6 +9,7 @@ returns an exit code, or None for 0.
 import argparse
 import importlib
 import os
+import re
 import signal
 import sys
 from collections.abc import Coroutine, Sequence
@@ -18,8 +19,24 @@ from tenfold.errors import BadInputError, TenfoldError
 
 COMMANDS: dict[str, tuple[str, str]] = {
     # command: (module, summary)
+    "put": ("files", "save a local file as a new file, or replace one, sending only what changed"),
+    "get": ("files", "read a file, or part of it"),
+    "write": ("files", "overwrite part of a file"),
+    "append": ("files", "add to the end of a file"),
+    "truncate": ("files", "set a file's size"),
+    "stat": ("files", "show a file's size and version"),
+    "cap": ("files", "weaken a cap, or show the cap of a path"),
+    "mkdir": ("dirs", "make a directory"),
+    "ls": ("dirs", "list a directory"),
+    "cp": ("copying", "copy files or whole trees to, from or within the grid"),
+    "mv": ("dirs", "rename or move entries"),
+    "ln": ("dirs", "give a file or directory a further name"),
+    "rm": ("dirs", "remove files or directories and free their space"),
+    "alias": ("alias", "keep short names for caps, the same on all your devices"),
 }
 
+# Messages about wrong usage and local paths repeat an argument, which may be a cap in the wrong place.
+CAP_SECRET = re.compile(r"(tf\d+[a-z]{2}-)\w(?:\w|\\[rnt])*", re.IGNORECASE)
 WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError)
 
 
@@ -84,5 +101,5 @@ def _run(arguments: argparse.Namespace) -> int:
 
 
 def _fail(message: str, exit_code: int) -> int:
-    print("tenfold:", " ".join(message.splitlines()), file=sys.stderr)
+    print("tenfold:", CAP_SECRET.sub(r"\1...", " ".join(message.splitlines())), file=sys.stderr)
     return exit_code

@@ -65,7 +65,9 @@ class File:
             except FetchError as error:
                 await self._before_retry(snapshot, patience, error)
 
-    async def stream(self, offset: int = 0, length: int | None = None) -> AsyncGenerator[bytes]:
+    async def stream(
+        self, offset: int = 0, length: int | None = None, *, progress: Progress | None = None
+    ) -> AsyncGenerator[bytes]:
         """The same bytes as `read`, in parts and in bounded memory."""
         check_place(offset, length)
         self.cap.read_cap()
@@ -79,6 +81,8 @@ class File:
                     async with contextlib.aclosing(snapshot.stream(offset + done, left)) as parts:
                         async for part in parts:
                             done += len(part)
+                            if progress:
+                                progress(done, min(snapshot.size - offset, length or snapshot.size))
                             yield part
                             patience.renew()
                 return

@@ -8,6 +8,9 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from tenfold.client.announcer import Announcer
+from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.names import parse_location
+from tenfold.client.directory.path import GridPath
 from tenfold.client.file import File
 from tenfold.client.finder import Finder
 from tenfold.client.floors import Floors
@@ -15,7 +18,7 @@ from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.client.source import Data, Progress
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.folders.device import load_device
-from tenfold.format.caps import Cap, WriteCap, parse_cap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
 
@@ -25,9 +28,10 @@ _KEPT_WARM = 64
 class Grid:
     """`folder` is the device's, which keeps its floors and its spools. Without one nothing is remembered."""
 
-    def __init__(self, peers: Peers, folder: Path | None = None) -> None:
+    def __init__(self, peers: Peers, folder: Path | None = None, secret: bytes = b"") -> None:
         self.peers = peers
         self.folder = folder
+        self._secret = secret
         self._floors = Floors(folder / "floors" if folder else None)
         self._announcer = Announcer(peers)
         self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
@@ -42,7 +46,7 @@ class Grid:
         cap: WriteCap | None = None,
     ) -> File:
         """Make a new file. Given a `cap`, make that file, or leave it as it is if it exists."""
-        file = await self.open(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
+        file = self.file(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
         try:
             await file.create(data, progress, new_key=not cap)
         except OutcomeUnknownError as error:
@@ -56,8 +60,18 @@ class Grid:
         return file
 
     async def open(self, cap: str | Cap) -> File:
-        """Nothing is sent until the file is used. Opening a cap again gives the same object, so its edits batch."""
-        cap = cap if isinstance(cap, Cap) else parse_cap(cap)
+        """The file at a cap, `CAP/sub/name` or `alias:sub/name`. A bare cap sends nothing until it is used."""
+        return self.file(await self.path(cap).cap())
+
+    def path(self, place: str | Cap) -> GridPath:
+        return GridPath(self, *parse_location(place))
+
+    @property
+    def aliases(self) -> Aliases:
+        return Aliases(self, self._secret)
+
+    def file(self, cap: Cap) -> File:
+        """Opening a cap again gives the same object, so its edits batch."""
         file = self._files.get(cap)
         if not file:
             file = self._files[cap] = File(cap, Finder(self.peers, self._floors, cap), self._announcer, self.folder)
@@ -78,7 +92,9 @@ async def connect(
 ) -> AsyncIterator[Grid]:
     """Use the grid as the device in `home`. An operation that makes no progress for `timeout_s` fails."""
     device = load_device(home)
-    grid = Grid(Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path)
+    grid = Grid(
+        Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path, device.keys.secret
+    )
     try:
         yield grid
     finally:

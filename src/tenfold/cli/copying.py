@@ -1,0 +1,153 @@
+"""`tenfold cp`: copies files and trees to, from and within the grid, many at once.
+
+Modes, modification times and symlinks are kept. A file that is already on the grid gets only what changed.
+"""
+
+import argparse
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
+from typing import NamedTuple
+
+from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
+from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.progress import progress_bar
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.errors import NotDirectoryError, PathError
+from tenfold.client.directory.names import is_location
+from tenfold.client.grid import Grid
+from tenfold.client.source import WINDOW_BYTES, Progress
+from tenfold.errors import BadInputError, NotFoundError
+
+LARGE_AT_ONCE = 1
+"""A file longer than a window takes several windows of memory, and fills the link by itself."""
+SKIPPED_SHOWN = 10
+PROBLEMS_OF_ONE_FILE = (
+    BadInputError,
+    NotFoundError,
+    PermissionError,
+    FileNotFoundError,
+    FileExistsError,
+    IsADirectoryError,
+)
+
+
+def add_cp(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("sources", metavar="SOURCE", nargs="+", help=f"a local path, or {PLACE}")
+    parser.add_argument("target", metavar="TARGET", help="the copy's name, or a directory to copy into")
+    parser.add_argument("-r", "-R", "--recursive", action="store_true", help="copy directories and all that is in them")
+    on_grid(parser, _cp)
+
+
+async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
+    async def end(text: str) -> End:
+        return await GridEnd.at(grid.path(text)) if is_location(text) else LocalEnd(text, named=True)
+
+    if not (is_location(arguments.target) or all(map(is_location, arguments.sources))):
+        raise BadInputError("either the source or the target must be on the grid: a cap, or an alias with its colon")
+    target = await end(arguments.target)
+    sources = await each(arguments.sources, end)
+    items = await each(sources, lambda source: source.item())
+    inside = await target.is_directory()
+    if not inside and (len(sources) > 1 or (arguments.target.endswith("/") and items[0].kind is not Kind.DIRECTORY)):
+        raise NotDirectoryError(f"{target.label} is not a directory")
+    if inside and isinstance(target, GridEnd):
+        await target.load({source.name for source in sources})
+    jobs = []
+    for source, item in zip(sources, items, strict=True):
+        if item.kind is Kind.DIRECTORY and not arguments.recursive:
+            raise BadInputError(f"{source.label} is a directory; -r copies all that is in it")
+        if inside and not source.name and item.kind is not Kind.DIRECTORY:
+            raise BadInputError("a bare cap or alias has no name of its own, so end the target with a name")
+        merge = inside and not source.name
+        jobs.append(Job(source, target.child(source.name) if inside and not merge else target, item, merge=merge))
+    with progress_bar() as progress:
+        await Copy(progress).run(jobs)
+
+
+class Job(NamedTuple):
+    source: End
+    target: End
+    item: Item | None = None
+    above: tuple[object, ...] = ()
+    """The directories that led here, on both sides. Meeting one again would never end."""
+    merge: bool = False
+    """Only the content is copied, into a directory that keeps its own mode."""
+
+
+class Copy:
+    """Works level by level. What is wrong with one file under a directory does not stop the others."""
+
+    def __init__(self, progress: Progress) -> None:
+        self._progress = progress
+        self._done_bytes = self._total_bytes = 0
+        self._large = asyncio.Semaphore(LARGE_AT_ONCE)
+        self._symlinks: list[tuple[Job, Item]] = []
+        self._levels: list[list[tuple[Job, Item]]] = []
+        self._skipped: list[str] = []
+
+    async def run(self, jobs: list[Job]) -> None:
+        while jobs:
+            self._levels.append([])
+            jobs = [job for found in await each(jobs, self._copy) for job in found]
+        # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
+        for late in (self._symlinks, *reversed(self._levels)):
+            await each(late, self._finish)
+        if self._skipped:
+            listed = "; ".join(self._skipped[:SKIPPED_SHOWN])
+            raise BadInputError(f"all was copied but {len(self._skipped)}: {listed}")
+
+    async def _copy(self, job: Job) -> list[Job]:
+        with self._skipping(job.source, nested=bool(job.above)):
+            item = job.item or await job.source.item()
+            if item.kind is Kind.DIRECTORY:
+                return await self._enter(job, item)
+            if item.kind is Kind.SYMLINK:
+                self._symlinks.append((job, item))
+            else:
+                progress = self._count(item.size)
+                async with self._large if item.size > WINDOW_BYTES else nullcontext():
+                    await job.target.make_file(job.source, item, progress)
+                progress(item.size, item.size)
+        return []
+
+    async def _enter(self, job: Job, item: Item) -> list[Job]:
+        if item.identity in job.above:
+            raise PathError("a directory cannot be copied into itself")
+        children = await job.source.children()
+        above = (*job.above, item.identity, await job.target.make_directory(item))
+        if not job.merge:
+            self._levels[-1].append((job, item))
+        jobs = []
+        for child in children:
+            with self._skipping(child):
+                jobs.append(Job(child, job.target.child(child.name), above=above))
+        return jobs
+
+    async def _finish(self, late: tuple[Job, Item]) -> None:
+        job, item = late
+        with self._skipping(job.source, nested=bool(job.above)):
+            await (job.target.make_symlink(item) if item.kind is Kind.SYMLINK else job.target.finish(item))
+
+    def _count(self, size: int) -> Progress:
+        self._total_bytes += size
+        counted = 0
+
+        def progress(done_bytes: int, total_bytes: int) -> None:
+            nonlocal counted
+            more = max(0, size * done_bytes // max(1, total_bytes) - counted)
+            counted += more
+            self._done_bytes += more
+            self._progress(self._done_bytes, self._total_bytes)
+
+        return progress
+
+    @contextmanager
+    def _skipping(self, source: End, *, nested: bool = True) -> Iterator[None]:
+        try:
+            yield
+        except PROBLEMS_OF_ONE_FILE as error:
+            if not nested:
+                raise
+            self._skipped.append(f"{shown(source.label)} ({getattr(error, 'strerror', None) or error})")

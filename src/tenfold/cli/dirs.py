@@ -1,0 +1,143 @@
+"""The commands that list and arrange directories."""
+
+import argparse
+import json
+import stat
+import time
+from typing import Any
+
+from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
+from tenfold.client.directory.path import GridPath
+from tenfold.client.grid import Grid
+from tenfold.errors import BadInputError, UnavailableError
+
+FILE_TYPES = {Kind.FILE: stat.S_IFREG, Kind.DIRECTORY: stat.S_IFDIR, Kind.SYMLINK: stat.S_IFLNK}
+
+
+def add_mkdir(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("path", metavar="PATH", nargs="?", help="CAP/name or alias:name (default: one with no name)")
+    parser.add_argument("-p", "--parents", action="store_true", help="make missing parents, and accept one that exists")
+    on_grid(parser, _mkdir)
+
+
+async def _mkdir(grid: Grid, arguments: argparse.Namespace) -> None:
+    if arguments.path is None:
+        print((await grid.create(directory=True)).cap, flush=True)
+        return
+    path = grid.path(arguments.path)
+    cap = await path.mkdir(parents=arguments.parents, exist_ok=arguments.parents)
+    if not isinstance(path.root, str):  # Whoever uses an alias wants no caps on the screen.
+        print(cap, flush=True)
+
+
+def add_ls(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("path", metavar="CAP", help=PLACE)
+    parser.add_argument("-l", "--long", action="store_true", help="also show mode, size and modification time")
+    parser.add_argument("-r", "-R", "--recursive", action="store_true", help="list everything under it")
+    parser.add_argument("--json", action="store_true", help="print one JSON list; with -l it has sizes and times")
+    on_grid(parser, _ls)
+
+
+async def _ls(grid: Grid, arguments: argparse.Namespace) -> int:
+    path = grid.path(arguments.path)
+    entry = await path.entry()
+    if not (entry.cap and entry.cap.directory):
+        found = [(entry.name or str(path), entry)]
+    elif arguments.recursive:
+        found = [("/".join(place.names), child) async for place, child in grid.path(entry.cap).walk()][1:]
+    else:
+        found = [(child.name, child) for child in await grid.path(entry.cap).entries()]
+
+    async def describe(item: tuple[str, Entry]) -> dict[str, Any]:
+        name, entry = item
+        row: dict[str, Any] = {"name": name, "kind": entry.kind.name.lower(), "mode": entry.mode}
+        if entry.target:
+            row["target"] = entry.target
+        if arguments.long:
+            try:
+                info = await path.info(entry)
+                row |= {"size": info.size, "mtime_ns": info.mtime_ns}
+            except UnavailableError as error:
+                row["error"] = str(error)
+        return row
+
+    rows = await each(found, describe)
+    if arguments.json:
+        print(json.dumps(rows))
+    elif rows:
+        print("\n".join(map(_long_line if arguments.long else _short_line, rows)))
+    if missing := sum("error" in row for row in rows):
+        raise UnavailableError(f"{missing} of the {len(rows)} entries could not be read")
+    return 0
+
+
+def _short_line(row: dict[str, Any]) -> str:
+    return shown(row["name"])
+
+
+def _long_line(row: dict[str, Any]) -> str:
+    mode = stat.filemode(FILE_TYPES[Kind[row["kind"].upper()]] | row["mode"])
+    if "error" in row:
+        return f"{mode} {'?':>10} {'?':16} {shown(row['name'])} ({row['error']})"
+    when = time.strftime("%Y-%m-%d %H:%M", time.localtime(row["mtime_ns"] // 10**9))
+    target = f" -> {shown(row['target'])}" if "target" in row else ""
+    return f"{mode} {row['size']:>10} {when} {shown(row['name'])}{target}"
+
+
+def add_mv(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("sources", metavar="SOURCE", nargs="+", help="CAP/name or alias:name")
+    parser.add_argument("target", metavar="TARGET", help="the new name, or a directory to move into")
+    parser.add_argument("-f", "--force", action="store_true", help="replace, and delete, a file that has the new name")
+    on_grid(parser, _mv)
+
+
+async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
+    sources = [grid.path(text) for text in arguments.sources]
+    for source, target in await _pairs(grid, sources, arguments.target):
+        await source.rename(target, replace=arguments.force)
+
+
+def add_ln(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("source", metavar="SOURCE", help=PLACE)
+    parser.add_argument("target", metavar="TARGET", help="a further name for it, or a directory to put that in")
+    on_grid(parser, _ln)
+
+
+async def _ln(grid: Grid, arguments: argparse.Namespace) -> None:
+    for source, target in await _pairs(grid, [grid.path(arguments.source)], arguments.target):
+        await target.link(source)
+
+
+async def _pairs(grid: Grid, sources: list[GridPath], text: str) -> list[tuple[GridPath, GridPath]]:
+    """Each source with its new place: inside the target if that is a directory."""
+    target = grid.path(text)
+    entry = await (target.find() if target.names else target.entry())
+    if not (entry and entry.kind is Kind.DIRECTORY):
+        if len(sources) > 1 or text.endswith("/"):
+            raise NotDirectoryError(f"{target} is not a directory")
+        return [(sources[0], target)]
+    if not all(source.name for source in sources):
+        raise BadInputError("a bare cap or alias has no name of its own: use ln, and end the target with a name")
+    return [(source, target / source.name) for source in sources]
+
+
+def add_rm(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("paths", metavar="CAP", nargs="+", help=f"{PLACE}; a bare cap's file is deleted everywhere")
+    parser.add_argument(
+        "-r", "-R", "--recursive", action="store_true", help="remove a directory with all that is in it"
+    )
+    on_grid(parser, _rm)
+
+
+async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
+    for path in [grid.path(text) for text in arguments.paths]:
+        if isinstance(path.root, str) and not path.names:
+            # `rm -r home:$EMPTY` must not cost a member everything.
+            raise BadInputError(f"{path} is an alias: 'tenfold alias remove' prints the cap, which rm then takes")
+        try:
+            await path.remove(recursive=arguments.recursive)
+        except NotEmptyError as error:
+            raise NotEmptyError(f"{error}{'' if arguments.recursive else '; -r removes all that is in it'}") from None

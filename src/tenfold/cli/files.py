@@ -1,0 +1,142 @@
+"""The commands that read and change one file."""
+
+import argparse
+import json
+
+from tenfold.cli.local import STANDARD, open_input, open_output, pour
+from tenfold.cli.options import add_home
+from tenfold.cli.places import PLACE, on_grid
+from tenfold.cli.progress import progress_bar
+from tenfold.client.directory.names import parse_location
+from tenfold.client.grid import Grid, connect
+from tenfold.errors import BadInputError
+from tenfold.format.caps import Cap
+
+INPUT = "a local file, or - for standard input"
+
+
+def add_put(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("file", metavar="FILE", help=INPUT)
+    parser.add_argument("cap", metavar="CAP", nargs="?", help=f"{PLACE} (default: a new file, whose cap is printed)")
+    _add_condition(parser)
+    on_grid(parser, _put)
+
+
+async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
+    if arguments.cap is None and arguments.if_version is not None:
+        raise BadInputError("--if-version needs the CAP of the file to replace")
+    with open_input(arguments.file) as data, progress_bar() as progress:
+        if arguments.if_version is not None:
+            file = await grid.path(arguments.cap).open()
+            await file.replace(data, if_version=arguments.if_version, progress=progress)
+        elif arguments.cap is not None:
+            await grid.path(arguments.cap).put(data, progress=progress)
+        else:
+            file = await grid.create(data, progress=progress)
+    if arguments.cap is None:
+        print(file.cap, flush=True)
+
+
+def add_get(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cap", metavar="CAP", help=PLACE)
+    parser.add_argument("out", metavar="OUT", nargs="?", default=STANDARD, help="a local file (default: -, the output)")
+    parser.add_argument("--offset", type=_amount, default=0, metavar="N", help="the first byte to read")
+    ending = parser.add_mutually_exclusive_group()
+    ending.add_argument("--length", type=_amount, metavar="N", help="read at most this many bytes")
+    ending.add_argument("--follow", action="store_true", help="go on with whatever is appended, until interrupted")
+    on_grid(parser, _get)
+
+
+async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
+    file = await grid.path(arguments.cap).open()
+    if arguments.follow:
+        await file.read(0, 0)  # OUT is emptied only once the file is known to be readable.
+    with open_output(arguments.out, in_place=arguments.follow) as out, progress_bar() as progress:
+        if arguments.follow:
+            parts = file.follow(arguments.offset)
+        else:
+            parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
+        await pour(parts, out)
+
+
+def add_write(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cap", metavar="CAP", help=PLACE)
+    parser.add_argument("file", metavar="FILE", help=INPUT)
+    parser.add_argument("--offset", type=_amount, required=True, metavar="N", help="the first byte to overwrite")
+    _add_condition(parser)
+    on_grid(parser, _write)
+
+
+async def _write(grid: Grid, arguments: argparse.Namespace) -> None:
+    with open_input(arguments.file) as data, progress_bar() as progress:
+        file = await grid.path(arguments.cap).open()
+        await file.write(arguments.offset, data, if_version=arguments.if_version, progress=progress)
+
+
+def add_append(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cap", metavar="CAP", help=PLACE)
+    parser.add_argument("file", metavar="FILE", help=INPUT)
+    _add_condition(parser)
+    on_grid(parser, _append)
+
+
+async def _append(grid: Grid, arguments: argparse.Namespace) -> None:
+    with open_input(arguments.file) as data, progress_bar() as progress:
+        file = await grid.path(arguments.cap).open()
+        await file.append(data, if_version=arguments.if_version, progress=progress)
+
+
+def add_truncate(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cap", metavar="CAP", help=PLACE)
+    parser.add_argument("size", metavar="SIZE", type=_amount, help="bytes, or an amount such as 4KiB")
+    _add_condition(parser)
+    on_grid(parser, _truncate)
+
+
+async def _truncate(grid: Grid, arguments: argparse.Namespace) -> None:
+    file = await grid.path(arguments.cap).open()
+    await file.truncate(arguments.size, if_version=arguments.if_version)
+
+
+def add_stat(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("cap", metavar="CAP", help=PLACE)
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    on_grid(parser, _stat)
+
+
+async def _stat(grid: Grid, arguments: argparse.Namespace) -> None:
+    stat = await (await grid.open(arguments.cap)).stat()
+    fields = {"size": stat.size, "sequence": stat.sequence, "version": stat.version}
+    print(json.dumps(fields) if arguments.json else "\n".join(f"{name:9}{value}" for name, value in fields.items()))
+
+
+def add_cap(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("kind", choices=["write", "read", "verify"], help="what the printed cap allows")
+    parser.add_argument("cap", metavar="CAP", help=f"{PLACE}; a bare cap needs no device folder and no network")
+    add_home(parser)
+    parser.set_defaults(run=_cap)
+
+
+async def _cap(arguments: argparse.Namespace) -> None:
+    cap, names = parse_location(arguments.cap)
+    if names or not isinstance(cap, Cap):
+        async with connect(arguments.home) as grid:
+            cap = await grid.path(arguments.cap).cap()
+    print({"write": cap.write_cap, "read": cap.read_cap, "verify": cap.verify_cap}[arguments.kind]())
+
+
+def _add_condition(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--if-version", metavar="VERSION", help="refuse unless the file is at this version (see stat)")
+
+
+def _amount(text: str) -> int:
+    if text.isascii() and text.isdigit():
+        return int(text)
+    from tenfold.folders.units import parse_size
+
+    if text.strip().startswith("-"):
+        raise argparse.ArgumentTypeError("it cannot be negative")
+    try:
+        return parse_size(text)
+    except BadInputError:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a number of bytes, such as 4096 or 4KiB") from None

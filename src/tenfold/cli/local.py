@@ -1,0 +1,80 @@
+"""The local files that commands read and write. `-` is standard input or output."""
+
+import asyncio
+import os
+import stat
+import sys
+from collections.abc import AsyncGenerator, Iterator
+from contextlib import aclosing, contextmanager, suppress
+from typing import BinaryIO
+
+from tenfold.errors import BadInputError
+
+STANDARD = "-"
+
+
+@contextmanager
+def open_input(path: str) -> Iterator[BinaryIO]:
+    if path != STANDARD:
+        with open(path, "rb") as file:
+            yield file
+    elif sys.stdin is None:
+        raise BadInputError("standard input is closed")
+    else:
+        yield sys.stdin.buffer
+
+
+@contextmanager
+def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """Unless `in_place`, a regular file changes in one step at the end, and not at all if anything fails."""
+    if path == STANDARD:
+        if sys.stdout is None:
+            raise BadInputError("standard output is closed")
+        yield sys.stdout.buffer
+        return
+    try:
+        old = None
+        with suppress(FileNotFoundError):
+            old = os.stat(path)
+        # Behind /dev/stdout or /dev/fd/3 there may be a regular file that the caller holds open.
+        is_stream = (old and not stat.S_ISREG(old.st_mode)) or path.startswith(("/dev/std", "/dev/fd/", "/proc/"))
+        with open(path, "wb") if in_place or is_stream or path.endswith("/") else _replacing(path, old, mode) as file:
+            yield file
+    except OSError as error:
+        if error.strerror:
+            error.filename, error.filename2 = path, None
+        raise
+
+
+async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
+    """Writes the parts as they come. A pipe's reader may stall for minutes, so that waits off the event loop."""
+
+    def write(part: bytes) -> None:
+        out.write(part)
+        out.flush()
+
+    async with aclosing(parts):
+        async for part in parts:
+            await asyncio.to_thread(write, part)
+
+
+@contextmanager
+def _replacing(path: str, old: os.stat_result | None, mode: int) -> Iterator[BinaryIO]:
+    path = os.path.realpath(path)
+    scratch = os.path.join(os.path.dirname(path), f".tenfold-{os.urandom(6).hex()}")
+    if old:
+        os.close(os.open(path, os.O_WRONLY))  # Renaming would get round a file's protection against writing.
+    try:
+        with open(os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if old else mode), "wb") as file:
+            yield file
+            if old:
+                file.flush()
+                with suppress(PermissionError):
+                    os.fchown(file.fileno(), old.st_uid, old.st_gid)
+                os.fchmod(file.fileno(), old.st_mode & 0o777)
+                os.fsync(file.fileno())
+        os.replace(scratch, path)
+    except BaseException:
+        with suppress(FileNotFoundError):
+            os.unlink(scratch)
+        raise

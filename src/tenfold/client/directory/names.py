@@ -1,0 +1,67 @@
+"""Names, paths and locations as people type them: `CAP`, `CAP/sub/name`, `alias:` and `alias:sub/name`."""
+
+import re
+import unicodedata
+from collections.abc import Iterable
+
+from tenfold.client.directory.errors import NameTooLongError, PathError
+from tenfold.errors import BadInputError
+from tenfold.format.caps import Cap, parse_cap
+
+MAX_NAME_BYTES = 255
+
+_ALIAS = re.compile(r"[^\s:/\\'\"]+")
+_CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*tf\d{1,3}[fd][wrv]-", re.IGNORECASE)
+
+
+def clean_name(name: str) -> str:
+    """The one form in which a directory keeps this name."""
+    name = unicodedata.normalize("NFC", name)
+    try:
+        size = len(name.encode())
+    except UnicodeEncodeError:
+        raise PathError(f"the name {name!r} is not valid UTF-8") from None
+    if size > MAX_NAME_BYTES:
+        raise NameTooLongError(f"a name holds at most {MAX_NAME_BYTES} bytes, and {name[:20]!r}... has {size}")
+    if "\0" in name:
+        raise PathError(f"the name {name!r} contains a zero byte")
+    return name
+
+
+def split_path(path: str, start: Iterable[str] = ()) -> tuple[str, ...]:
+    """The clean names in a path. Spare slashes and `.` mean nothing, and `..` undoes the name before it."""
+    names = list(start)
+    for name in path.split("/"):
+        if name == "..":
+            if not names:
+                raise PathError("a path cannot lead above the cap or alias that it starts from")
+            names.pop()
+        elif name not in ("", "."):
+            names.append(clean_name(name))
+    return tuple(names)
+
+
+def clean_alias(name: str) -> str:
+    name = name.strip().removesuffix(":")
+    if not _ALIAS.fullmatch(name) or name in (".", "..") or _CAP.match(name):
+        raise BadInputError("an alias is one word, such as 'home', without colons, slashes or quotes")
+    return clean_name(name)
+
+
+def is_location(text: str) -> bool:
+    """Whether the text names something on the grid. A local name with a colon in it is written `./name`."""
+    alias, colon, _ = text.partition(":")
+    return bool(_CAP.match(text) or (colon and _ALIAS.fullmatch(alias.lstrip())))
+
+
+def parse_location(text: str | Cap) -> tuple[Cap | str, tuple[str, ...]]:
+    """A cap or the name of an alias, and the names that follow it."""
+    if isinstance(text, Cap):
+        return text, ()
+    if _CAP.match(text):
+        cap, _, path = text.partition("/")
+        return parse_cap(cap), split_path(path)
+    if not is_location(text):
+        raise BadInputError("that is neither a cap, which starts like tf1fw-, nor an alias, which ends in a colon")
+    alias, _, path = text.partition(":")
+    return clean_alias(alias), split_path(path)
