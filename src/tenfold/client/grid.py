@@ -4,6 +4,7 @@ import contextlib
 import os
 from collections import deque
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -18,9 +19,11 @@ from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.client.source import Data, Progress
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.folders.device import load_device
+from tenfold.folders.keys import keep_roster
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
+from tenfold.protocol.roster import Roster
 
 _KEPT_WARM = 64
 
@@ -95,6 +98,12 @@ async def connect(
     grid = Grid(
         Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path, device.keys.secret
     )
+
+    def keep(roster: Roster, raw: bytes) -> None:
+        with suppress(OSError):  # A read-only folder only means fetching it again next time.
+            keep_roster(device.path, roster, raw)
+
+    grid.peers.groups.on_roster = keep
     try:
         yield grid
     finally:

@@ -67,12 +67,6 @@ class Invite(Message):
     urgent: bool
 
 
-class Hurry(Message):
-    """Replace this file's absent holders now."""
-
-    index: Key
-
-
 class Beat(Message):
     """A heartbeat, and its answer. Has the marks of the views of the groups that the two servers share."""
 
@@ -104,8 +98,7 @@ class Sums(Message):
 class ListFiles(Message):
     """What the server knows of the files in these buckets whose indexes are above `after`. Answered by Files."""
 
-    lo: Bucket
-    hi: Bucket
+    buckets: Annotated[list[Bucket], msgspec.Meta(max_length=MAX_RANGES)]
     after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
 
 
@@ -126,11 +119,12 @@ class Question(Message):
 class Testimony(Message):
     stamp: int
     kept: SlotOrNone
+    held: bool
     denied: bool
     """Nothing that the server did itself says that it had the version."""
     witness_denies: bool
     """It is a witness, and has not even a doubt of it."""
 
 
-GroupRequest = Poll | Endorse | Invite | Hurry | Beat | News | SumRanges | ListFiles | Question
+GroupRequest = Poll | Endorse | Invite | Beat | News | SumRanges | ListFiles | Question
 GroupReply = Seen | Endorsed | Beat | News | Sums | Files | Testimony

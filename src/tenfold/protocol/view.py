@@ -100,11 +100,15 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return tuple(holder.server for holder in self.holders)
 
     @cached_property
+    def bidders(self) -> tuple[bytes, ...]:
+        """Whose word can count, by share number. A bidder differs from the holder only while it takes over."""
+        return tuple(bid.tenure.server for bid in self.bids)
+
+    @cached_property
     def everyone(self) -> tuple[bytes, ...]:
         """Holders, bidders and councillors, once each."""
-        bidders = (bid.tenure.server for bid in self.bids)
         councillors = (member for council in self.councils for member in council.members)
-        return tuple(dict.fromkeys((*self.servers, *bidders, *councillors)))
+        return tuple(dict.fromkeys((*self.servers, *self.bidders, *councillors)))
 
     def slot_of(self, key: bytes) -> int:
         return self.servers.index(key) if key in self.servers else NO_SLOT
@@ -118,6 +122,9 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
         councils = tuple(by_serial[serial] for serial in sorted(by_serial) if serial >= oldest)
         same = (bids, holders, councils) == (self.bids, self.holders, self.councils)
         return self if same else View(bids, holders, councils)
+
+    def includes(self, other: "View") -> bool:
+        return self is other or self.merged(other) is self
 
     def with_bid(self, slot: int, term: Term) -> "View":
         return self.merged(replace(self, bids=(*self.bids[:slot], term, *self.bids[slot + 1 :])))

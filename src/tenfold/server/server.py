@@ -21,9 +21,9 @@ class Server:
     ) -> None:
         self.store = store
         self.peers = Peers(host, identity, roster, roster_raw)
-        self.membership = Membership(host, identity, self.peers.links, store, roster, roster_raw, address)
-        self.connections = Connections(identity.signer.key, lambda: self.membership.roster)
         self.shares = Shares(self.peers, store)
+        self.membership = Membership(self.peers, store, address, self.shares.update)
+        self.connections = Connections(identity.signer.key, lambda: self.membership.roster)
         self.reads = reads = Reads(self.shares, self.membership.standing)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing)
         self._address = address

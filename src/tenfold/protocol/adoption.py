@@ -1,0 +1,79 @@
+"""What a joining server takes over from the holders that `quorum.may_adopt_from` accepts.
+
+It must not deny any save or claim that its slot may have acknowledged. It must also not doubt a version that was
+never saved, or readers could not pass over it. So it adopts what a reader could not pass over, and where that is for
+want of answers, it asks again later.
+"""
+
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import Header, Statement
+from tenfold.protocol import accept
+from tenfold.protocol.group_messages import Testimony
+from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.state import FileState
+
+
+class Source(NamedTuple):
+    """What one holder says that it knows of a file. No signature in it has been checked."""
+
+    state: FileState
+    witness: bool
+
+
+def adopt(own: FileState, index: bytes, sources: Sequence[Source]) -> FileState:
+    verified: set[bytes] = set()
+
+    def genuine(statement: Statement) -> bool:
+        if statement.raw not in verified:
+            try:
+                statement.verify(index)
+            except Refusal:
+                return False
+            verified.add(statement.raw)
+        return True
+
+    headers = sorted({h.raw: h for source in sources for h in source.state.headers()}.values(), key=lambda h: h.version)
+    notices = [source.state.notice for source in sources if source.state.notice]
+    state = own
+    for notice in sorted([*notices, *headers], key=lambda statement: statement.saved, reverse=True):
+        if notice.saved > state.floor() and genuine(notice):
+            state = accept.with_notice(state, notice)
+    for header in headers:
+        doubting = accept.with_doubt(state, header)
+        if doubting is not state and (header.version == state.floor() or _may_be_saved(header, sources)):
+            state = doubting if genuine(header) else state
+    for claim in (source.state.claim for source in sources if source.state.claim):
+        if (claiming := accept.with_claim(state, claim)) is not state and genuine(claim):
+            state = claiming
+    return state
+
+
+def _may_be_saved(header: Header, sources: Sequence[Source]) -> bool:
+    deniers = [source for source in sources if all(known.id != header.id for known in source.state.headers())]
+    if len(deniers) >= WRITE_QUORUM:
+        return False
+    recoverable = len(_shares(header, sources)) >= NEEDED_SHARES
+    return recoverable or sum(source.witness for source in deniers) < READ_QUORUM
+
+
+def unsettled(before: FileState, after: FileState, sources: Sequence[Source]) -> Iterator[Header]:
+    """The newly adopted versions that may yet turn out never to have been saved."""
+    for doubt in after.doubts:
+        if doubt not in before.doubts and doubt.version > after.floor() and len(_shares(doubt, sources)) < READ_QUORUM:
+            yield doubt
+
+
+def _shares(header: Header, sources: Sequence[Source]) -> set[int]:
+    return {copy.share for source in sources for copy in source.state.copies if copy.header.id == header.id}
+
+
+def is_refuted(jurors: Collection[Testimony], holders: Collection[Testimony]) -> bool:
+    """Whether an adopted version was never saved. `jurors` held the ten slots when it was adopted; `holders` do now."""
+    if sum(juror.denied for juror in jurors) >= WRITE_QUORUM:
+        return True
+    recoverable = sum(holder.held for holder in holders) >= NEEDED_SHARES
+    return not recoverable and sum(holder.witness_denies for holder in holders) >= READ_QUORUM

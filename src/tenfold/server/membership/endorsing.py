@@ -1,0 +1,40 @@
+"""When a server signs a warrant. It relies on what it sees itself, never on the word of the one who asks."""
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol import warrants
+from tenfold.protocol.group_messages import Endorse, Endorsed, Poll, Seen
+from tenfold.protocol.view import NO_SLOT, Council, Tenure
+from tenfold.server.membership.seat import Seat
+
+PROBE_S = 2.0
+
+
+async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
+    roster = seat.local.book.roster
+    council = tuple(server.key for server in roster.placement.council(seat.group))
+    if request.slot == NO_SLOT:
+        subject = warrants.about_council(Council(roster.serial, council))
+        agreed = request.number == roster.serial
+    else:
+        subject = warrants.about_tenure(request.slot, Tenure(request.number, asker))
+        agreed = request.number == seat.view.bids[request.slot].tenure.number + 1 and (
+            asker == seat.view.servers[request.slot]
+            or (asker in council and await _may_take(seat, asker, request.slot))
+        )
+    if not agreed:
+        raise Refusal(Reason.STALE, "this server sees no need for that")
+    return Endorsed(warrants.endorse(seat.local.signer, seat.group, subject))
+
+
+async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
+    local, view = seat.local, seat.view
+    if asker in view.servers:
+        return False
+    incumbent = view.servers[slot]
+    order = [server.key for server in local.book.roster.placement.council(seat.group)]
+    if incumbent not in order[: len(view.servers)] and (
+        incumbent not in order or asker in order[: order.index(incumbent)]
+    ):
+        return True
+    seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
+    return not seen or seen.leaving or (view.servers.count(incumbent) > 1 and seen.kept != slot)

@@ -1,0 +1,83 @@
+"""Noticing which fellow holders are away. A wrong guess costs some copying, never a right answer."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from tenfold.protocol.group_messages import MAX_MARKS, Beat
+from tenfold.protocol.message import Message
+from tenfold.protocol.placement import Group
+from tenfold.server.membership.local import Local
+from tenfold.server.membership.seat import Seat
+
+TICK_S = 1.0
+BEAT_TICKS = 3
+ABSENT_TICKS = 9
+RETRY_TICKS = 4
+
+
+class Heartbeat:
+    """Silence is counted in this server's own ticks, so its being paused or overloaded makes nobody else absent."""
+
+    def __init__(
+        self, local: Local, seats: Callable[[], list[Seat]], on_beat: Callable[[bytes, Beat, bool], None]
+    ) -> None:
+        self._local = local
+        self._seats = seats
+        self._on_beat = on_beat
+        self._shared: dict[bytes, list[Seat]] | None = None
+        self._quiet: dict[bytes, int] = {}
+        self._boots: dict[bytes, int] = {}
+
+    def is_absent(self, key: bytes) -> bool:
+        return self._quiet.get(key, 0) >= ABSENT_TICKS or key in self._local.book.roster.barred
+
+    def quiet_s(self, key: bytes) -> float:
+        return self._quiet.get(key, 0) * TICK_S
+
+    def shared(self) -> dict[bytes, list[Seat]]:
+        """Each fellow holder, and the groups in which it is one."""
+        if self._shared is None:
+            self._shared = {}
+            for seat in self._seats():
+                for key in seat.holders:
+                    self._shared.setdefault(key, []).append(seat)
+            self._shared.pop(self._local.key, None)
+            self._quiet = {key: self._quiet.get(key, 0) for key in self._shared}
+        return self._shared
+
+    def reconsider(self) -> None:
+        self._shared = None
+
+    def beat_for(self, key: bytes) -> Beat:
+        book = self._local.book
+        marks: list[tuple[Group, int]] = [(seat.group, seat.view.mark) for seat in self.shared().get(key, ())]
+        return Beat(book.roster.serial, book.digest, self._local.boot, marks[:MAX_MARKS])
+
+    def send(self, key: bytes) -> None:
+        self._local.send(key, self.beat_for(key), partial(self.hear, key))
+
+    def hear(self, key: bytes, beat: Message | None) -> None:
+        if isinstance(beat, Beat):
+            back = self.is_absent(key) or self._boots.get(key, beat.boot) != beat.boot
+            self._boots[key] = beat.boot
+            if key in self._quiet:
+                self._quiet[key] = 0
+            self._on_beat(key, beat, back)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_S)
+            if not self._local.stalled:
+                self._tick()
+
+    def _tick(self) -> None:
+        for key, seats in self.shared().items():
+            quiet = self._quiet[key] = self._quiet[key] + 1
+            # One beat serves both ends, so the one with the higher key gives the other a head start.
+            due = quiet >= BEAT_TICKS + (key < self._local.key)
+            if due and (quiet <= ABSENT_TICKS or not quiet % RETRY_TICKS):
+                self.send(key)
+            if quiet == ABSENT_TICKS:
+                for seat in seats:
+                    seat.wake.set()

@@ -1,0 +1,144 @@
+"""Changing a view. A restart, a stand-in's arrival and a planned move are all the one `join`."""
+
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenfold.client.polls import POLL_TIMEOUT_S, Answers
+from tenfold.format.refusal import Refusal
+from tenfold.protocol import quorum, warrants
+from tenfold.protocol.group_messages import Endorse, Endorsed
+from tenfold.protocol.view import NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.server.membership.adopting import Adoption
+from tenfold.server.membership.local import Setback
+from tenfold.server.membership.seat import Seat
+
+LATE_S = 0.5
+"""How long a joiner that has enough sources waits for the other holders. Seven outvote three liars."""
+MAX_ROUNDS = 4
+
+
+async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
+    answers = await seat.poll(seat.is_polled, patience_s=patience_s)
+    if patience_s or not seat.is_polled(answers):
+        council = seat.local.book.roster.placement.council(seat.group)
+        seat.missed = [key for key in (*seat.view.everyone, *(server.key for server in council)) if key not in answers]
+    if not seat.is_polled(answers):
+        raise Setback("too few of the council answered")
+    seat.informed = True
+    return answers
+
+
+async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | None = None) -> Answers:
+    """Get the council to hold a view, and poll it afterwards. Returns the last answers of those that hold it.
+
+    A server may record the view and then restart on an older disk. So it counts only if it answers two rounds
+    without a restart between them: then all that count held the view at one moment.
+    """
+    seat.rise(seat.view.merged(view))
+    barred = seat.local.book.roster.barred
+    boots: dict[bytes, int] = {}
+
+    def holding(answers: Answers) -> Answers:
+        for key, seen in answers.items():
+            if key not in holds:
+                holds[key] = seen.view is not None and seen.view.includes(view)
+        return {key: seen for key, seen in answers.items() if holds[key]}
+
+    def is_recorded(answers: Answers) -> bool:
+        return quorum.is_recorded(seat.view, holding(answers), barred)
+
+    def is_published(answers: Answers) -> bool:
+        steady = [key for key, seen in holding(answers).items() if boots.get(key) == seen.boot]
+        return quorum.is_recorded(seat.view, steady, barred) and seat.is_polled(answers)
+
+    def is_enough(answers: Answers) -> bool:
+        return is_published(answers) and (not wanted or wanted(holding(answers)))
+
+    holds: dict[bytes, bool] = {}
+    answers = await seat.poll(is_recorded, push=True)
+    for attempt in range(MAX_ROUNDS):
+        if not is_recorded(answers):
+            break
+        boots, holds = {key: seen.boot for key, seen in holding(answers).items()}, {}
+        patience_s = LATE_S if wanted else 0.0
+        answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=seat.view.servers)
+        if is_published(answers):
+            return holding(answers)
+    raise Setback("too few of the council recorded the view")
+
+
+async def join(seat: Seat, slot: int) -> None:
+    """Become the slot's witness. Call it straight after `look`."""
+    local = seat.local
+    term = await _next_term(seat, slot)
+    held = seat.view.holders[slot].rank == term.tenure.rank
+
+    def check_highest() -> None:
+        if seat.view.bids[slot].rank != term.rank:
+            raise Setback("outbid")
+
+    told = await publish(seat, seat.view.with_bid(slot, term), lambda told: quorum.may_adopt_from(seat.view, told))
+    check_highest()
+    await Adoption(seat, slot, told).run()
+    check_highest()
+    # The files must be on disk before the record that says so, and that before anyone is told.
+    await local.store.sync()
+    seat.keep(slot)
+    await local.store.sync()
+    if not held:
+        await publish(seat, seat.view.with_holder(slot, term.tenure))
+    seat.enter(term)
+
+
+async def _next_term(seat: Seat, slot: int) -> Term:
+    local, highest = seat.local, seat.view.bids[slot]
+    if highest.tenure.server == local.key:
+        term = Term(highest.tenure, highest.run + 1, local.boot)
+    else:
+        tenure = Tenure(highest.tenure.number + 1, local.key)
+        warrant = await _warrant(seat, Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure))
+        term = Term(replace(tenure, warrant=warrant), 1, local.boot)
+    signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))
+    return replace(term, warrant=Warrant(seat.group, ((local.key, signature),)))
+
+
+async def hand_over(seat: Seat) -> None:
+    """Move the group's view to the council that the newest roster gives it, if that is another."""
+    roster = seat.local.book.roster
+    council = Council(roster.serial, tuple(server.key for server in roster.placement.council(seat.group)))
+    if len(seat.view.councils) == 1:
+        present = seat.view.councils[0]
+        if present.serial >= council.serial or set(present.members) == set(council.members):
+            return
+        if len(council.members) < len(seat.view.servers):
+            raise Setback("the roster has fewer than ten servers")
+        warrant = await _warrant(seat, Endorse(seat.group, NO_SLOT, council.serial), warrants.about_council(council))
+        seat.rise(seat.view.with_council(replace(council, warrant=warrant)))
+    successor = seat.view.councils[-1]
+    await publish(seat, seat.view)
+    # That also polled the old council for all that was published without the new one. Now the new one gets it.
+    await publish(seat, seat.view)
+    await publish(seat, seat.view.handed_to(successor))
+
+
+async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject) -> Warrant:
+    genuine: dict[bytes, bytes | None] = {}
+
+    def signatures(replies: dict[bytes, Endorsed]) -> list[tuple[bytes, bytes]]:
+        for key, reply in replies.items():
+            if key not in genuine:
+                try:
+                    warrants.check_endorsement(key, reply.signature, seat.group, subject)
+                    genuine[key] = reply.signature
+                except Refusal:
+                    genuine[key] = None
+        return [(key, signature) for key, signature in genuine.items() if signature]
+
+    def is_enough(replies: dict[bytes, Endorsed]) -> bool:
+        return len(signatures(replies)) >= warrants.ENDORSERS
+
+    replies = await seat.local.ask_all(seat.view.everyone, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough)
+    if not is_enough(replies):
+        raise Setback("too few endorsed it")
+    return Warrant(seat.group, tuple(signatures(replies)[: warrants.ENDORSERS]))

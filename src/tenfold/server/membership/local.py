@@ -1,0 +1,61 @@
+"""What every part of a server's membership works with."""
+
+from collections.abc import Awaitable, Callable
+
+from tenfold.client.contacts import Contacts
+from tenfold.client.peers import Peers
+from tenfold.net.link import OnReply
+from tenfold.protocol.message import Message
+from tenfold.protocol.state import FileState
+from tenfold.store.store import Store
+
+Update = Callable[[bytes, FileState, FileState], None]
+"""Replaces a file's state, just loaded, by the next."""
+
+STALLED_S = 6.0
+"""A server whose disk has hung for this long acts as if it were away, so that it gets replaced."""
+_LEAVING = b"leaving"
+
+
+class Setback(Exception):
+    """Too few answered, or someone else got there first. Nothing is lost by trying again."""
+
+
+class Local(Contacts):
+    """A server's contacts, which include itself, and its own key and disk."""
+
+    def __init__(
+        self,
+        peers: Peers,
+        on_news: Callable[[], None],
+        store: Store,
+        update: Update,
+        answer: Callable[[Message], Awaitable[Message | None]],
+    ) -> None:
+        super().__init__(peers.host, peers.links, peers.groups.book, on_news)
+        self.signer = peers.identity.signer
+        self.key = self.signer.key
+        self.store = store
+        self.update = update
+        self.boot = self.host.random.getrandbits(62)
+        self._answer = answer
+
+    @property
+    def stalled(self) -> bool:
+        return self.store.stalled_s > STALLED_S
+
+    @property
+    def leaving(self) -> bool:
+        return self.store.get_meta(_LEAVING) is not None
+
+    def leave(self) -> None:
+        self.store.put_meta(_LEAVING, b"1")
+
+    def send(self, key: bytes, request: Message, on_reply: OnReply) -> None:
+        async def answer() -> None:
+            on_reply(await self._answer(request))
+
+        if key == self.key:
+            self.spawn(answer())
+        else:
+            super().send(key, request, on_reply)

@@ -1,0 +1,85 @@
+"""Keeping the roster and changes of address on disk, announcing this server's own, and passing both on."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from tenfold.format.refusal import Refusal
+from tenfold.protocol.addresses import Move
+from tenfold.protocol.group_messages import News
+from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.local import Local
+from tenfold.store.store import StoreError
+
+log = logging.getLogger(__name__)
+
+_ROSTER = b"roster"
+_MOVES = b"moves"
+STRANGER_S = (0.5, 120.0)
+"""The first and the longest gap between greetings to a server drawn at random."""
+
+
+class Newsroom:
+    def __init__(self, local: Local, heartbeat: Heartbeat, address: str | None) -> None:
+        self._local = local
+        self._heartbeat = heartbeat
+        self._address = address
+        if raw := local.store.get_meta(_ROSTER):
+            try:
+                local.book.take_roster(raw)
+            except Refusal as refusal:
+                log.warning("ignoring the roster on this disk: %s", refusal)
+        if raw := local.store.get_meta(_MOVES):
+            local.book.take_moves(msgspec.msgpack.decode(raw, type=list[Move]))
+        self._moved = self._correct_own_address()
+
+    def keep(self) -> None:
+        book, store = self._local.book, self._local.store
+        with suppress(StoreError):
+            store.put_meta(_ROSTER, book.roster_raw or None)
+            store.put_meta(_MOVES, msgspec.msgpack.encode(list(book.moves.values())) if book.moves else None)
+
+    def spread(self, neighbours: list[bytes]) -> None:
+        """A beat shows each neighbour that there is news, and those that lack it ask."""
+        if self._correct_own_address():
+            self._announce(neighbours)
+        self.keep()
+        for key in neighbours:
+            if key != self._local.key:
+                self._heartbeat.send(key)
+
+    async def run(self, neighbours: Callable[[], list[bytes]]) -> None:
+        """A new server's neighbours may all be as new as it is, and a returning one's may all have moved."""
+        local, gap_s = self._local, STRANGER_S[0]
+        if self._moved:
+            self.keep()
+            self._announce(neighbours())
+        while True:
+            await asyncio.sleep(gap_s)
+            fellows = self._heartbeat.shared()
+            if not fellows or any(map(self._heartbeat.is_absent, fellows)):
+                gap_s = min(2 * gap_s, STRANGER_S[1])
+                key = local.host.random.choice(local.book.roster.servers).key
+                if key != local.key:
+                    self._heartbeat.send(key)
+            else:
+                gap_s = 10 * STRANGER_S[0]
+
+    def _announce(self, neighbours: list[bytes]) -> None:
+        """They cannot ask for this news, since they do not know where to."""
+        local = self._local
+        for key in neighbours:
+            if key != local.key:
+                local.send(key, News(local.book.roster.serial, b"", (local.book.moves[local.key],)), lambda _: None)
+
+    def _correct_own_address(self) -> bool:
+        local, book = self._local, self._local.book
+        entry = book.find(local.key)
+        if not entry or not self._address or entry.address == self._address:
+            return False
+        earlier = book.moves.get(local.key)
+        number = max(local.host.wall_us(), earlier.number + 1 if earlier else 0)
+        return book.take_moves([Move.sign(local.signer, number, book.roster.by_key[local.key].address, self._address)])

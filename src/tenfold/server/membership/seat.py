@@ -1,0 +1,169 @@
+"""What a server knows of one group, and its own place in it."""
+
+import asyncio
+import zlib
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+
+from tenfold.client.polls import POLL_TIMEOUT_S, Known
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Refusal
+from tenfold.protocol.group_messages import Poll, Seen
+from tenfold.protocol.placement import Group
+from tenfold.protocol.view import NO_SLOT, Standing, Tenure, Term, View
+from tenfold.server.membership.local import Local
+from tenfold.store.store import Store, StoreError
+
+_ORIGINAL = b"original"
+_PREFIX = b"view/"
+MAX_FORMER = 2 * TOTAL_SHARES
+
+
+class _Stored(msgspec.Struct, array_like=True):
+    view: View
+    kept: int
+    former: tuple[bytes, ...]
+
+
+class Invitation(NamedTuple):
+    slot: int
+    urgent: bool
+    incumbent: Tenure
+
+
+async def found(store: Store) -> None:
+    """Mark a disk as the one with which its server was born. Only ever on that server's very first start.
+
+    A founder's disk then counts as having everything that its slots acknowledged, which is nothing. An empty disk
+    without the mark may have lost anything.
+    """
+    store.put_meta(_ORIGINAL, b"1")
+    await store.sync()
+
+
+def _key(group: Group) -> bytes:
+    return _PREFIX + bytes([group.bits]) + group.prefix.to_bytes(2)
+
+
+def stored_groups(store: Store) -> list[Group]:
+    return [Group(key[-3], int.from_bytes(key[-2:])) for key, _ in store.meta_items(_PREFIX)]
+
+
+class Seat(Known):
+    def __init__(self, local: Local, group: Group, on_rise: Callable[["Seat", View], None]) -> None:
+        stored = self._load(local, group)
+        super().__init__(local, group, stored.view)
+        self.local = local
+        self.kept = stored.kept
+        """The last slot for which this disk caught up."""
+        self.former = stored.former
+        """Servers that have lost a slot and may still have shares, latest first."""
+        self.term: Term | None = None
+        """The term under which this run has caught up, while its tenure lasts."""
+        self.informed = False
+        self.invitation: Invitation | None = None
+        self.hurried_until = 0.0
+        self.missed: list[bytes] = []
+        """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
+        self.wake = asyncio.Event()
+        self._closed = False
+        self._on_rise = on_rise
+        self.restate()
+
+    @staticmethod
+    def _load(local: Local, group: Group) -> _Stored:
+        """A group that has not changed since it split off has its ancestor's record."""
+        for bits in range(group.bits, -1, -1):
+            if raw := local.store.get_meta(_key(group.at(bits)[0])):
+                return msgspec.msgpack.decode(zlib.decompress(raw), type=_Stored)
+        view = View.first(local.book.roster, group)
+        return _Stored(view, view.slot_of(local.key) if local.store.get_meta(_ORIGINAL) else NO_SLOT, ())
+
+    @property
+    def slot(self) -> int:
+        """The slot that the view says this server holds."""
+        if self.kept != NO_SLOT and self.view.servers[self.kept] == self.local.key:
+            return self.kept
+        return self.view.slot_of(self.local.key)
+
+    @property
+    def share(self) -> int | None:
+        """The share number that this server holds or is about to."""
+        slot = self.invitation.slot if self.invitation and self.slot == NO_SLOT else self.slot
+        return None if slot == NO_SLOT else slot
+
+    @property
+    def witness(self) -> bool:
+        return self.standing.witness
+
+    @property
+    def holders(self) -> tuple[bytes, ...]:
+        return self.view.servers
+
+    @property
+    def stand_ins(self) -> list[bytes]:
+        council = self.local.book.roster.placement.council(self.group)
+        return [server.key for server in council if server.key not in self.view.servers]
+
+    def rise(self, view: View) -> None:
+        before = self.view
+        if view is before or self._closed:
+            return
+        replaced = [key for key in before.servers if key not in view.servers]
+        former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
+        self._store(view, self.kept, former[:MAX_FORMER])
+        self.restate()
+        self._on_rise(self, before)
+
+    def keep(self, slot: int) -> None:
+        self._store(self.view, slot, self.former)
+
+    def enter(self, term: Term) -> None:
+        self.term = term
+        self.restate()
+
+    def close(self) -> None:
+        """The group has split, and late answers about the whole must change nothing."""
+        self._closed = True
+        self.hurried_until = 0.0
+
+    async def compare_with(self, key: bytes) -> None:
+        """Give one server this view, and take its own."""
+        request = Poll(self.group, self.local.book.roster.serial, self.view.mark, self.view)
+        seen = await self.local.ask(key, request, Seen, POLL_TIMEOUT_S)
+        if seen and seen.view and seen.bits <= self.group.bits:
+            with suppress(Refusal, StoreError):
+                self.believe(seen.view)
+
+    def restate(self) -> None:
+        """Work out the standing that goes with every reply."""
+        view, book = self.view, self.local.book
+        if self.term and (self.kept == NO_SLOT or view.holders[self.kept].rank != self.term.tenure.rank):
+            self.term = None
+        witness = self.term is not None and view.bids[self.kept].rank == self.term.rank
+        self.standing = Standing(self.slot, witness, view.stamp, book.roster.serial, book.digest)
+        self.standing_with_view = msgspec.structs.replace(self.standing, view=view)
+
+    def seen(self, mark: int) -> Seen:
+        local, view = self.local, self.view
+        return Seen(
+            local.book.roster.serial,
+            local.book.digest,
+            self.group.bits,
+            local.boot,
+            view.mark,
+            None if mark == view.mark else view,
+            informed=self.informed,
+            kept=self.kept,
+            witness=self.term is not None,
+            aim=self.invitation.slot if self.invitation else NO_SLOT,
+            leaving=local.leaving,
+        )
+
+    def _store(self, view: View, kept: int, former: tuple[bytes, ...]) -> None:
+        raw = msgspec.msgpack.encode(_Stored(view, kept, former))
+        self.local.store.put_meta(_key(self.group), zlib.compress(raw, 1))
+        self.view, self.kept, self.former = view, kept, former

@@ -1,0 +1,278 @@
+"""A server's membership: its seats, its answers to other servers, and what the rest of the server may ask of it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import Any, Protocol
+
+from tenfold.client.peers import Peers
+from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol import group_messages as asked
+from tenfold.protocol.messages import Done, Message
+from tenfold.protocol.placement import Group
+from tenfold.protocol.roster import Roster
+from tenfold.protocol.view import NO_SLOT, Standing, View
+from tenfold.server.membership import adopting, doubts, endorsing
+from tenfold.server.membership.duty import Copier, Duty
+from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.local import Local, Update
+from tenfold.server.membership.news import Newsroom
+from tenfold.server.membership.seat import Seat, found, stored_groups
+from tenfold.store.store import DiskFullError, Store, StoreError
+
+HURRY_S = 20.0
+
+
+class Peer(Protocol):
+    @property
+    def admission(self) -> Pass: ...
+
+
+Handle = Callable[[Any, Callable[[Any, Any], Awaitable[Message]]], object]
+
+
+class Membership:
+    found = staticmethod(found)
+
+    def __init__(
+        self,
+        peers: Peers,
+        store: Store,
+        address: str,
+        update: Update,
+    ) -> None:
+        """`address` is where this server can be reached, which may not be what the roster says."""
+        self.book = peers.groups.book
+        self.copier: Copier | None = None
+        """Brings one share of every file in a group here from its holders, ahead of a planned move."""
+        self._local = Local(peers, self._on_news, store, update, self._answer_self)
+        peers.groups.share(self._local, self.seat)
+        self._heartbeat = Heartbeat(self._local, self._held, self._on_beat)
+        self._newsroom = Newsroom(self._local, self._heartbeat, address)
+        self._serial = self.roster.serial
+        self._bits = self.roster.placement.bits
+        self._seats: dict[int, Seat] = {}
+        self._duties: dict[int, Duty] = {}
+        self._on_change: list[Callable[[Group], None]] = []
+        self._on_roster: list[Callable[[Roster], None]] = []
+
+    @property
+    def roster(self) -> Roster:
+        return self.book.roster
+
+    @property
+    def roster_raw(self) -> bytes:
+        return self.book.roster_raw
+
+    @property
+    def ready(self) -> bool:
+        """Whether this server is a witness in every slot that it holds."""
+        return all(seat.witness for seat in self._held())
+
+    def start(self, handle: Handle) -> None:
+        async def answer(peer: Peer, request: Message) -> Message:
+            return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
+
+        for kind in asked.GroupRequest.__args__:
+            handle(kind, answer)
+        self._take_seats()
+        self._local.spawn(self._heartbeat.run())
+        self._local.spawn(self._newsroom.run(self._neighbours))
+
+    async def close(self) -> None:
+        await asyncio.gather(*self.abandon(), return_exceptions=True)
+
+    def abandon(self) -> list[asyncio.Task[Any]]:
+        return self._local.close()
+
+    def standing(self, index: bytes, stamp: int) -> Standing:
+        """Take this with no suspension between it and the load or save that the reply reports."""
+        seat = self.seat(index)
+        return seat.standing if stamp == seat.standing.stamp else seat.standing_with_view
+
+    def seats(self) -> list[Seat]:
+        """The groups in which this server holds a slot, or is about to."""
+        return [seat for seat in self._seats.values() if seat.share is not None]
+
+    def seat(self, index: bytes) -> Seat:
+        """The file's group, whether or not this server has a slot in it."""
+        return self._seats.get((index[0] << 8 | index[1]) >> (16 - self._bits)) or self._seat(
+            Group.of(index, self._bits)
+        )
+
+    def is_absent(self, key: bytes) -> bool:
+        return self._heartbeat.is_absent(key)
+
+    def on_change(self, callback: Callable[[Group], None]) -> None:
+        """Called when this server joins a group or loses its slot, and when a holder changes or comes back."""
+        self._on_change.append(callback)
+
+    def on_roster(self, callback: Callable[[Roster], None]) -> None:
+        self._on_roster.append(callback)
+
+    async def leave(self) -> None:
+        """Hand every slot over, for good. That is done when `seats` is empty."""
+        self._local.leave()
+        await self._local.store.sync()
+        for seat in self._held():
+            seat.wake.set()
+
+    async def hurry(self, index: bytes) -> None:
+        """Replace the file's silent holders now, if the grid has anyone to take their slots."""
+        host, seat = self._local.host, self.seat(index)
+        if seat.witness:
+            seat.hurried_until = host.now() + HURRY_S
+            seat.wake.set()
+            while host.now() < seat.hurried_until:
+                await asyncio.sleep(0.1)
+
+    def _held(self) -> list[Seat]:
+        return [seat for seat in self._seats.values() if seat.slot != NO_SLOT]
+
+    def _neighbours(self) -> list[bytes]:
+        return list(dict.fromkeys(key for duty in self._duties.values() for key in duty.seat.view.everyone))
+
+    def _seat(self, group: Group) -> Seat:
+        seat = self._seats.get(group.prefix)
+        if not seat:
+            if not self.roster.founded:
+                raise Refusal(Reason.BUSY, "the cooperative does not have ten servers yet")
+            seat = self._seats[group.prefix] = Seat(self._local, group, self._on_rise)
+            self._staff(seat)
+        return seat
+
+    def _staff(self, seat: Seat, *, always: bool = False) -> None:
+        if seat.group.prefix not in self._duties and (always or self._local.key in seat.view.everyone):
+            self._duties[seat.group.prefix] = Duty(seat, self._heartbeat, self._copy, self._changed)
+            self._heartbeat.reconsider()
+
+    def _take_seats(self) -> None:
+        roster, key = self.roster, self._local.key
+        if not roster.founded:
+            return
+        for known in (*stored_groups(self._local.store), *roster.founding.groups_of(key)):
+            for group in known.at(self._bits):
+                self._seat(group)
+        for group in roster.placement.groups_of(key):
+            seat = self._seat(group)
+            self._staff(seat, always=True)
+            seat.wake.set()
+
+    async def _copy(self, group: Group, share: int, sources: tuple[bytes, ...]) -> None:
+        if self.copier:
+            await self.copier(group, share, sources)
+
+    def _changed(self, group: Group) -> None:
+        for callback in self._on_change:
+            callback(group)
+
+    def _on_rise(self, seat: Seat, before: View) -> None:
+        self._staff(seat)
+        key, view = self._local.key, seat.view
+        if view.servers != before.servers:
+            self._heartbeat.reconsider()
+            if key in view.servers or key in before.servers:
+                seat.wake.set()
+                self._changed(seat.group)
+        elif seat.slot != NO_SLOT and view.bids[seat.slot] != before.bids[seat.slot]:
+            if view.bids[seat.slot].nonce != self._local.boot:
+                seat.wake.set()
+        elif seat.slot != NO_SLOT and view.stamp != before.stamp and (not seat.witness or doubts.has_cases(seat)):
+            seat.wake.set()
+
+    def _on_beat(self, key: bytes, beat: asked.Beat, back: bool) -> None:
+        self._local.compare(key, beat.roster, beat.addresses)
+        if not self.roster.founded:
+            return
+        for group, mark in beat.marks:
+            if group.bits == self._bits and (seat := self._seat(group)).view.mark != mark:
+                self._local.spawn(seat.compare_with(key))
+        for seat in self._heartbeat.shared().get(key, ()) if back else ():
+            if not seat.witness:
+                seat.wake.set()
+            self._changed(seat.group)
+
+    def _on_news(self) -> None:
+        if self.roster.serial != self._serial:
+            self._on_new_roster()
+        for seat in self._seats.values():
+            seat.restate()
+        self._newsroom.spread(self._neighbours())
+
+    def _on_new_roster(self) -> None:
+        self._serial = self.roster.serial
+        self._newsroom.keep()
+        if self.roster.placement.bits != self._bits:
+            self._split()
+        self._take_seats()
+        for seat in self._held():
+            seat.wake.set()
+        for callback in self._on_roster:
+            callback(self.roster)
+
+    def _split(self) -> None:
+        """Each part of a group has had the same history as the whole, so splitting needs nobody's agreement."""
+        parents, self._bits = self._seats, self.roster.placement.bits
+        for duty in self._duties.values():
+            duty.task.cancel()
+        self._seats, self._duties = {}, {}
+        for parent in parents.values():
+            parent.close()
+            for group in parent.group.at(self._bits):
+                seat = self._seat(group)
+                seat.informed = parent.informed
+                if parent.term:
+                    seat.enter(parent.term)
+                    self._changed(group)
+        self._heartbeat.reconsider()
+
+    async def _answer_self(self, request: Message) -> Message | None:
+        with suppress(Refusal, StoreError, DiskFullError):
+            return await self._answer(self._local.key, request)
+        return None
+
+    async def _answer(self, server: bytes | None, request: Message) -> Message:
+        """`server` is the sender's key, unless it is a member."""
+        local = self._local
+        if isinstance(request, asked.News):
+            local.take(request)
+            return local.news_for(request.serial)
+        if local.stalled:
+            raise Refusal(Reason.BUSY, "this server's disk has hung")
+        if isinstance(request, asked.Poll):
+            return await self._answer_poll(server, request)
+        if not server:
+            raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
+        match request:
+            case asked.Beat():
+                self._heartbeat.hear(server, request)
+                return self._heartbeat.beat_for(server)
+            case asked.SumRanges():
+                return await adopting.sum_ranges(local, request)
+            case asked.ListFiles():
+                return await adopting.list_files(local, request)
+            case asked.Question():
+                return await doubts.testify(self._seat(Group.of(request.index, self._bits)), request)
+            case asked.Endorse() if request.group.bits == self._bits:
+                return await endorsing.endorse(self._seat(request.group), server, request)
+            case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:
+                self._staff(self._seat(request.group), always=True)
+                self._duties[request.group.prefix].invite(request)
+                return Done()
+        raise Refusal(Reason.STALE, "this server has another roster or view")
+
+    async def _answer_poll(self, server: bytes | None, request: asked.Poll) -> asked.Seen:
+        # Someone who has not heard that the group has split learns it from the answer's bits and roster.
+        seat = self._seat(Group.of(request.group.lo.to_bytes(2), self._bits))
+        if server and request.roster != self._serial:
+            self._local.compare(server, request.roster, self.book.digest)
+        if request.view and request.group == seat.group:
+            with suppress(Refusal):
+                seat.believe(request.view)
+        seen = seat.seen(request.mark)
+        if server in seat.missed:
+            seat.missed.remove(server)
+            seat.wake.set()
+        await self._local.store.sync()
+        return seen
