@@ -30,7 +30,15 @@ def running_pid(folder: Path) -> int | None:
     """The id of the process that uses the folder, whether it is running or paused."""
     try:
         with locked(folder), (folder / LOCK_FILE).open("rb") as lock:
-            return None if _try_lock(lock.fileno()) else int(lock.read())
+            return None if _try_lock(lock.fileno()) else last_pid(folder)
+    except FileNotFoundError:
+        return None
+
+
+def last_pid(folder: Path) -> int | None:
+    """The id of the process that last ran on the folder, which may be dead."""
+    try:
+        return int((folder / LOCK_FILE).read_bytes() or 0) or None
     except FileNotFoundError:
         return None
 

@@ -64,8 +64,8 @@ def create_server(path: Path, invitation: Invitation, values: dict[str, str]) ->
     """`values` are settings as a person would write them."""
     check_unused(path)
     text = format_settings(values)
-    data = parse_settings(text, path / SETTINGS_FILE).data
-    if path.resolve().is_relative_to(data.resolve()):
+    data = parse_settings(text, path / SETTINGS_FILE).data.resolve()
+    if path.resolve().is_relative_to(data):
         raise BadInputError(
             f"the keys must not be inside the data folder {data}; give the shares a folder of their own"
         )

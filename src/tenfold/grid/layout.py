@@ -1,0 +1,140 @@
+"""A local grid's folder.
+
+grid.json       what other programs read: the home, and each server's id, process, address and data folder
+cooperative/    the key that admitted everyone
+home/           a member's device folder
+servers/N/      a server's keys, settings and log
+data/N/         all that it stores
+"""
+
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.errors import BadInputError
+from tenfold.folders.cooperative import Cooperative, Offer
+from tenfold.folders.device import create_device
+from tenfold.folders.keys import keep_roster
+from tenfold.folders.private import write_private
+from tenfold.folders.running import last_pid
+from tenfold.folders.server import create_server
+from tenfold.folders.settings import SETTINGS_FILE, read_settings
+from tenfold.grid import ports
+from tenfold.net.tls import split_address
+
+GRID_FILE = "grid.json"
+MEMBER = "member"
+QUOTA_BYTES = 10**15
+WRITERS = 16
+
+
+class ListedServer(msgspec.Struct):
+    index: int
+    id: str
+    pid: int | None
+    address: str
+    dir: str
+
+
+class Listing(msgspec.Struct):
+    home: str
+    servers: list[ListedServer]
+
+
+class Layout:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.home = path / "home"
+        self.cooperative = path / "cooperative"
+
+    def exists(self) -> bool:
+        return (self.path / GRID_FILE).exists()
+
+    def server(self, index: int) -> Path:
+        return self.path / "servers" / str(index)
+
+    def listing(self) -> Listing:
+        if not self.exists():
+            raise BadInputError(f"there is no grid in {self.path}; 'tenfold grid up' makes one")
+        try:
+            return msgspec.json.decode((self.path / GRID_FILE).read_bytes(), type=Listing)
+        except msgspec.DecodeError as error:
+            raise BadInputError(f"{self.path / GRID_FILE} is damaged: {error}") from None
+
+    def servers(self) -> list[Path]:
+        return [self.server(server.index) for server in self.listing().servers]
+
+    def ports(self) -> list[int]:
+        return [split_address(server.address)[1] for server in self.listing().servers]
+
+    def create(self, count: int, disk_bytes: int) -> None:
+        for name in ("home", "cooperative", "servers", "data"):
+            if (self.path / name).exists():
+                raise BadInputError(f"{self.path / name} is in the way; give the grid a folder of its own")
+        offers = self._offers(range(count), disk_bytes)
+        cooperative = Cooperative.found(self.cooperative, offers)
+        create_device(self.home, cooperative.invite(MEMBER, QUOTA_BYTES).keys, cooperative.roster_raw)
+        self._create_servers(cooperative, range(count), offers)
+
+    def grow(self, count: int, disk_bytes: int) -> list[Path]:
+        indexes = range(first := len(self.servers()), first + count)
+        offers = self._offers(indexes, disk_bytes)
+        with Cooperative.open(self.cooperative) as cooperative:
+            cooperative.admit(offers)
+        keep_roster(self.home, cooperative.roster, cooperative.roster_raw)
+        self._create_servers(cooperative, indexes, offers)
+        return [self.server(index) for index in indexes]
+
+    def take_ports_back(self) -> None:
+        """For a grid that is wholly down. Servers whose ports were taken meanwhile get new ones."""
+        old = self.ports()
+        lost = ports.reserve_again(self.path, old)
+        if not lost:
+            return
+        moved = []
+        with Cooperative.open(self.cooperative) as cooperative:
+            for port, new in zip(lost, ports.reserve_new(self.path, len(lost)), strict=True):
+                index = old.index(port)
+                settings = self.server(index) / SETTINGS_FILE
+                write_private(settings, settings.read_text().replace(_address(port), _address(new)).encode())
+                moved.append(replace(cooperative.server(_name(index)), address=_address(new)))
+            cooperative.change_servers(moved)
+        for folder in (self.home, *self.servers()):
+            keep_roster(folder, cooperative.roster, cooperative.roster_raw)
+        self.write_listing()
+
+    def write_listing(self, new_ids: Sequence[str] = ()) -> None:
+        """Brings grid.json up to date with the folders."""
+        ids = [server.id for server in self.listing().servers] if self.exists() else []
+        servers = []
+        for index, server_id in enumerate([*ids, *new_ids]):
+            settings = read_settings(folder := self.server(index))
+            data = os.path.normpath(settings.data)
+            servers.append(ListedServer(index, server_id, last_pid(folder), settings.listen, data))
+        write_private(self.path / GRID_FILE, msgspec.json.format(msgspec.json.encode(Listing(str(self.home), servers))))
+
+    def _offers(self, indexes: range, disk_bytes: int) -> list[Offer]:
+        chosen = zip(indexes, ports.reserve_new(self.path, len(indexes)), strict=True)
+        return [Offer(_name(index), _address(port), disk_bytes, f"zone-{index}") for index, port in chosen]
+
+    def _create_servers(self, cooperative: Cooperative, indexes: range, offers: list[Offer]) -> None:
+        def create(index: int, offer: Offer) -> str:
+            invitation = cooperative.server_invitation(offer.name)
+            # A relative path, so that the grid's folder can be moved or copied.
+            create_server(self.server(index), invitation, {"data": f"../../data/{index}", "listen": offer.address})
+            return invitation.keys.identity().signer.key.hex()
+
+        with ThreadPoolExecutor(WRITERS) as writers:
+            self.write_listing(list(writers.map(create, indexes, offers)))
+
+
+def _name(index: int) -> str:
+    return f"server-{index}"
+
+
+def _address(port: int) -> str:
+    return f"{ports.LOOPBACK}:{port}"
