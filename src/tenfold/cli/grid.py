@@ -1,0 +1,76 @@
+"""`tenfold grid`: a whole grid on this machine, for trying Tenfold out and for tests."""
+
+import argparse
+import json
+import shlex
+
+import msgspec
+
+from tenfold.cli.options import Verbs, checked
+from tenfold.cli.table import print_table
+from tenfold.folders.running import running_pid
+from tenfold.folders.settings import parse_disk
+from tenfold.folders.units import show_size
+from tenfold.grid import local
+from tenfold.grid.layout import Layout
+
+
+def add_grid(parser: argparse.ArgumentParser) -> None:
+    verbs = Verbs(parser, "the grid's folder")
+    up = verbs.add("up", _up, "make and start a grid, and return when saves work")
+    up.add_argument("--servers", type=_count, default=10, metavar="N", help="how many servers (default: 10)")
+    start = verbs.add("start", _start, "start stopped servers on whatever their folders hold")
+    start.add_argument("indexes", type=int, nargs="+", metavar="INDEX", help="a server's number, from 0")
+    add = verbs.add("add", _add, "admit and start more servers")
+    add.add_argument("--servers", type=_count, default=1, metavar="N", help="how many more (default: 1)")
+    for growing in (up, add):
+        growing.add_argument(
+            "--disk", type=checked(parse_disk), default="3 TB", metavar="SIZE", help="each one's limit (default: 3 TB)"
+        )
+    status = verbs.add("status", _status, "show each server's state")
+    status.add_argument("--json", action="store_true", help="print JSON")
+    verbs.add("down", _down, "stop every server, and keep the data")
+
+
+def _count(text: str) -> int:
+    if not text.strip().isdecimal() or not int(text):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number above 0")
+    return int(text)
+
+
+def _up(arguments: argparse.Namespace) -> None:
+    local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
+    print(f"{len(layout.servers())} servers are up. To use them: export TENFOLD_HOME={shlex.quote(str(layout.home))}")
+
+
+def _start(arguments: argparse.Namespace) -> None:
+    for index in local.start(Layout(arguments.dir), arguments.indexes):
+        print(f"Server {index} was already running.")
+
+
+def _add(arguments: argparse.Namespace) -> None:
+    local.add(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
+    print(f"The grid now has {len(layout.servers())} servers.")
+
+
+def _down(arguments: argparse.Namespace) -> None:
+    local.down(Layout(arguments.dir))
+
+
+async def _status(arguments: argparse.Namespace) -> None:
+    layout = Layout(arguments.dir)
+    listing = layout.listing()
+    servers = []
+    for server, status in zip(listing.servers, await local.statuses(layout), strict=False):
+        pid = running_pid(layout.server(server.index))
+        state = "stopped" if not pid else "silent" if not status else "ready" if status.ready else "catching up"
+        facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
+        servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)
+    if arguments.json:
+        print(json.dumps({"home": listing.home, "servers": servers}, indent=2))
+        return
+    rows = [("INDEX", "STATE", "PID", "ADDRESS", "USED", "ID")]
+    for row in servers:
+        used = "-" if row["used_bytes"] is None else show_size(row["used_bytes"])
+        rows.append((row["index"], row["state"], row["pid"] if row["running"] else "-", row["address"], used, row["id"][:16]))
+    print_table(rows)

@@ -1,0 +1,110 @@
+"""What the `tenfold grid` commands do. Commands that change one grid take turns."""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from contextlib import closing
+from pathlib import Path
+
+from tenfold.client.census import Census
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.folders.device import load_device
+from tenfold.folders.private import locked
+from tenfold.folders.running import running_pid
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.grid import ports, processes
+from tenfold.grid.layout import Layout
+from tenfold.protocol.messages import Status
+from tenfold.protocol.roster import ServerEntry
+from tenfold.server.run import run_server
+
+READY_TIMEOUT_S = 180
+POLL_S = 0.05
+DYING_S = 3
+"""How long `start` waits for a server that may have been killed a moment ago."""
+
+
+def up(layout: Layout, count: int, disk_bytes: int) -> None:
+    """Makes the grid, or starts all of one that exists. Returns when every server counts toward saves."""
+    if count < TOTAL_SHARES:
+        raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {count}")
+    layout.path.mkdir(parents=True, exist_ok=True)
+    with locked(layout.path):
+        if not layout.exists():
+            layout.create(count, disk_bytes)
+        elif not any(map(running_pid, layout.servers())):
+            layout.take_ports_back()
+        if (missing := count - len(layout.servers())) > 0:
+            layout.grow(missing, disk_bytes)
+        stopped = [folder for folder in layout.servers() if not running_pid(folder)]
+        try:
+            _start(layout, stopped)
+            asyncio.run(_until_ready(layout))
+        except BaseException:
+            processes.stop(stopped)
+            raise
+
+
+def start(layout: Layout, indexes: Sequence[int]) -> list[int]:
+    """Returns the servers that were running already."""
+    count = len(layout.servers())
+    if unknown := [index for index in indexes if not 0 <= index < count]:
+        raise BadInputError(f"there is no server {unknown[0]}; this grid has 0 to {count - 1}")
+    with locked(layout.path):
+        folders = {layout.server(index): index for index in indexes}
+        running = processes.wait_until_stopped(list(folders), DYING_S)
+        _start(layout, [folder for folder in folders if folder not in running])
+    return [folders[folder] for folder in running]
+
+
+def add(layout: Layout, count: int, disk_bytes: int) -> None:
+    layout.listing()
+    with locked(layout.path):
+        _start(layout, layout.grow(count, disk_bytes))
+
+
+def down(layout: Layout) -> None:
+    layout.listing()
+    with locked(layout.path):
+        processes.stop(layout.servers())
+        ports.release(layout.path, layout.ports())
+        layout.write_listing()
+
+
+async def statuses(layout: Layout) -> list[Status | None]:
+    with closing(census := _census(layout)):
+        return await census.statuses(_entries(layout))
+
+
+def _start(layout: Layout, folders: Sequence[Path]) -> None:
+    try:
+        failures = processes.start(folders, run_server)
+    finally:
+        layout.write_listing()
+    for folder, failure in failures.items():
+        others = f" (and {len(failures) - 1} more failed)" if len(failures) > 1 else ""
+        raise TenfoldError(f"server {folder.name}: {failure}{others}")
+
+
+async def _until_ready(layout: Layout) -> None:
+    deadline = time.monotonic() + READY_TIMEOUT_S
+    waiting = dict(enumerate(_entries(layout)))
+    with closing(census := _census(layout)):
+        while True:
+            answers = zip(waiting, await census.statuses(list(waiting.values())), strict=True)
+            waiting = {index: waiting[index] for index, status in answers if not (status and status.ready)}
+            if not waiting:
+                return
+            first = layout.server(min(waiting))
+            if time.monotonic() > deadline or not running_pid(first):
+                raise UnavailableError(f"server {first.name} did not get ready; see {first / processes.LOG_FILE}")
+            await asyncio.sleep(POLL_S)
+
+
+def _census(layout: Layout) -> Census:
+    return Census(load_device(layout.home).identity)
+
+
+def _entries(layout: Layout) -> list[ServerEntry]:
+    """The servers by number, at the addresses where they listen now."""
+    return [ServerEntry(bytes.fromhex(server.id), server.address, 0, "") for server in layout.listing().servers]
