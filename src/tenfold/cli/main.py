@@ -33,6 +33,14 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "ln": ("dirs", "give a file or directory a further name"),
     "rm": ("dirs", "remove files or directories and free their space"),
     "alias": ("alias", "keep short names for caps, the same on all your devices"),
+    "join": ("join", "set this device up from an invitation or a recovery code"),
+    "recovery-code": ("join", "print the code that sets up another device, or replaces a lost one"),
+    "status": ("status", "show how the grid is, in the terminal or as a web page"),
+    "doctor": ("doctor", "find what is wrong with a device or a server"),
+    "server": ("server", "join, run and look after a volunteer's server"),
+    "coop": ("coop", "found a cooperative, and admit and remove its servers and members"),
+    "publish": ("coop", "give the servers a roster that the cooperative has signed"),
+    "grid": ("grid", "run a whole grid on this machine"),
 }
 
 # Messages about wrong usage and local paths repeat an argument, which may be a cap in the wrong place.
@@ -71,7 +79,7 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
         name = argv[0]
         group, summary = COMMANDS[name]
         parser = Parser(prog=f"tenfold {name}", description=summary)
-        getattr(importlib.import_module(f"tenfold.cli.{group}"), f"add_{name}")(parser)
+        getattr(importlib.import_module(f"tenfold.cli.{group}"), f"add_{name.replace('-', '_')}")(parser)
         return parser.parse_args(argv[1:])
     if argv and argv[0].partition("=")[0] == "--home":
         at = 1 if "=" in argv[0] else 2

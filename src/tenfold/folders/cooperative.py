@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Self
 
 import msgspec
-from msgspec.structs import replace
 
 from tenfold.errors import BadInputError
 from tenfold.folders.invitations import Invitation
@@ -50,10 +49,10 @@ class _Members(msgspec.Struct):
 class Cooperative:
     """Each change is on disk before the method returns."""
 
-    def __init__(self, path: Path, signer: Signer, roster: Roster, members: list[Member]) -> None:
+    def __init__(self, path: Path, signer: Signer, roster: Roster, raw: bytes, members: list[Member]) -> None:
         self.path = path
         self.roster = roster
-        self.roster_raw = roster.sign(signer)
+        self.roster_raw = raw
         self.members = members
         self._signer = signer
 
@@ -62,13 +61,13 @@ class Cooperative:
         if len(offers) < TOTAL_SHARES:
             raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {len(offers)}")
         signer = Signer(os.urandom(KEY_BYTES))
-        cooperative = cls(path, signer, Roster(signer.key, 0, ()), [])
+        cooperative = cls(path, signer, Roster(signer.key, 0, ()), b"", [])
         servers = cooperative._with_offers(offers)
         make_private_folder(path)
         with locked(path):
             if (path / KEY_FILE).exists():
                 raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
-            cooperative._issue(servers=servers, founders=tuple(server.key for server in servers))
+            cooperative._issue(servers=servers)
             cooperative._keep_members([])
             write_record(path / KEY_FILE, _Secret(signer.seed))
         return cooperative
@@ -80,8 +79,8 @@ class Cooperative:
             raise BadInputError(f"{path} is not a cooperative's folder; name one with --dir")
         with locked(path):
             signer = Signer(read_record(path / KEY_FILE, _Secret).seed)
-            roster, _ = read_roster(path / ROSTER_FILE, signer.key)
-            yield cls(path, signer, roster, read_record(path / MEMBERS_FILE, _Members).members)
+            roster, raw = read_roster(path / ROSTER_FILE, signer.key)
+            yield cls(path, signer, roster, raw, read_record(path / MEMBERS_FILE, _Members).members)
 
     def admit(self, offers: Sequence[Offer]) -> None:
         self._issue(servers=self._with_offers(offers))
@@ -95,13 +94,13 @@ class Cooperative:
     def server_invitation(self, name: str) -> Invitation:
         return Invitation(self._keys(Role.SERVER, name), roster=self.roster_raw)
 
-    def change_servers(self, changed: Sequence[ServerEntry]) -> None:
+    def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
         by_key = self.roster.by_key | {server.key: server for server in changed}
         servers = tuple(by_key.values())
         _check_distinct(servers)
         if sum(not server.retired for server in servers) < TOTAL_SHARES:
             raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
-        self._issue(servers=servers)
+        self._issue(servers=servers, revoked=tuple(dict.fromkeys([*self.roster.revoked, *revoked])))
 
     def invite(self, name: str, quota_bytes: int) -> Invitation:
         if any(member.name.casefold() == name.casefold() for member in self.members):
@@ -123,8 +122,8 @@ class Cooperative:
         """Files keep the pass that they were made with, so the roster overrides it."""
         self._issue(quotas=self.roster.quotas | {self.member(name).key: quota_bytes})
 
-    def revoke(self, key: bytes) -> None:
-        if key not in self.roster.revoked:
+    def revoke(self, name: str) -> None:
+        if (key := self.member(name).key) not in self.roster.barred:
             self._issue(revoked=(*self.roster.revoked, key))
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
@@ -144,7 +143,7 @@ class Cooperative:
         return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
 
     def _issue(self, **changes: object) -> None:
-        self.roster = replace(self.roster, serial=self.roster.serial + 1, **changes)
+        self.roster = self.roster.amended(**changes)
         self.roster_raw = self.roster.sign(self._signer)
         write_private(self.path / ROSTER_FILE, self.roster_raw)
 

@@ -26,7 +26,7 @@ class Invitation(msgspec.Struct, frozen=True, array_like=True):
     def for_member(cls, keys: Keys, roster: Roster) -> "Invitation":
         """With a device's keys, which include the member's secret, this is the recovery code."""
         salt = keys.identity().signer.key
-        serving = roster.servers
+        serving = (server for server in roster.servers if not server.retired)
         chosen = sorted(serving, key=lambda server: hashlib.sha256(salt + server.key).digest())[:CONTACTS]
         return cls(keys, tuple((server.key, server.address) for server in chosen))
 

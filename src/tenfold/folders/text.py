@@ -12,13 +12,16 @@ _ADDRESS = re.compile(r"(\[[0-9a-fA-F:.]+\]|[A-Za-z0-9_][A-Za-z0-9._-]{0,252}) ?
 
 
 def read_text(path: Path) -> str:
+    return decode_text(path.read_bytes(), str(path))
+
+
+def decode_text(data: bytes, source: str) -> str:
     try:
-        text = path.read_text(encoding="utf-8-sig")
+        if b"\0" not in data:
+            return data.decode("utf-8-sig")
     except UnicodeDecodeError:
-        text = "\0"
-    if "\0" in text:
-        raise BadInputError(f"{path} is not UTF-8 text; save it with the encoding UTF-8")
-    return text
+        pass
+    raise BadInputError(f"{source} is not UTF-8 text; save it with the encoding UTF-8")
 
 
 def parse_name(text: str) -> str:

@@ -12,6 +12,7 @@ from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.group_messages import GroupReply, GroupRequest
 from tenfold.protocol.message import Message as Message
+from tenfold.protocol.status_messages import StatusReply, StatusRequest
 from tenfold.protocol.view import Standing as Standing
 
 PROTOCOL = 1
@@ -190,8 +191,8 @@ class Pinned(Message):
     shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
 
 
-Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch | GroupRequest
-Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply
+Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch | GroupRequest | StatusRequest
+Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | StatusReply
 
 encode = msgspec.msgpack.Encoder().encode
 

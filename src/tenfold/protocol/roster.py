@@ -48,6 +48,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """The servers of the first roster that had ten. Empty up to and including that roster."""
     least_bits: int = 0
     """Groups split as the grid grows, and never merge."""
+    quotas: dict[Key, int] = {}
+    """Members whose quota is no longer the one in their pass."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:

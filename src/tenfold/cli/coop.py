@@ -1,0 +1,165 @@
+"""`tenfold coop`, which needs the cooperative's key and no network, and `tenfold publish`, which is the reverse."""
+
+import argparse
+import re
+import textwrap
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from tenfold.cli.options import Verbs, add_home, checked
+from tenfold.cli.table import print_table
+from tenfold.client.census import Census
+from tenfold.errors import BadInputError, RefusedError
+from tenfold.folders.cooperative import Cooperative, Offer
+from tenfold.folders.device import load_device
+from tenfold.folders.keys import ROSTER_FILE, keep_roster, read_roster
+from tenfold.folders.offers import parse_zone, read_offers
+from tenfold.folders.private import make_private_folder, write_private
+from tenfold.folders.settings import parse_disk
+from tenfold.folders.text import parse_address, parse_name
+from tenfold.folders.units import show_size
+from tenfold.protocol.addresses import AddressBook
+
+DEFAULT_QUOTA = "15 GB"
+
+
+def add_coop(parser: argparse.ArgumentParser) -> None:
+    verbs = Verbs(parser, "the cooperative's folder, which holds its key", default="cooperative")
+    found = verbs.add("found", _found, "make the cooperative's key, and an invitation for each of its first servers")
+    found.add_argument("servers", type=Path, metavar="SERVERS.csv", help="ten or more rows of name,address,disk,zone")
+    verbs.add("list", _list, "show the servers and the members")
+
+    def named(verb: str, run: Callable[[argparse.Namespace], None], summary: str) -> argparse.ArgumentParser:
+        command = verbs.add(verb, run, summary)
+        command.add_argument("name", type=checked(parse_name), metavar="NAME")
+        return command
+
+    size = checked(parse_disk)
+    invite = named("invite", _invite, "admit a member and print their invitation code")
+    invite.add_argument("--quota", type=size, default=DEFAULT_QUOTA, metavar="SIZE", help="default: %(default)s")
+    named("quota", _quota, "change a member's quota").add_argument("quota", type=size, metavar="SIZE")
+    named("revoke", _revoke, "shut a member out; their files stay")
+    for verb, run, summary in (
+        ("admit", _admit, "admit a server and write its invitation"),
+        ("change", _change, "change what the roster says of a server"),
+    ):
+        command, required = named(verb, run, summary), verb == "admit"
+        command.add_argument("--address", type=checked(parse_address), required=required, metavar="HOST:PORT")
+        command.add_argument("--disk", type=size, required=required, metavar="SIZE", help="how much it gives")
+        command.add_argument("--zone", type=checked(parse_zone), help="shared by servers that may fail together")
+    retire = named("retire", _retire, "have a server hand its shares over")
+    retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
+    code = named("code", _code, "print an invitation again")
+    code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
+
+
+def _found(arguments: argparse.Namespace) -> None:
+    offers = read_offers(arguments.servers)
+    cooperative = Cooperative.found(arguments.dir, offers)
+    print(f"Founded in {cooperative.path}. Keep that folder offline, and keep a copy of it.")
+    print("Send each volunteer their invitation, privately:")
+    print_table((f"  {offer.name}", _write_invitation(cooperative, offer.name)) for offer in offers)
+
+
+def _admit(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, arguments.zone or "")])
+        print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
+    print("The server brings the new roster to the others when it starts.")
+
+
+def _write_invitation(cooperative: Cooperative, name: str) -> Path:
+    make_private_folder(folder := cooperative.path / "invitations")
+    stem = re.sub(r"[^\w-]", "_", name)
+    if stem != name:
+        stem += "." + cooperative.server(name).key[:4].hex()
+    code = cooperative.server_invitation(name).code()
+    write_private(path := folder / f"{stem}.txt", textwrap.fill(code, 100).encode() + b"\n")
+    return path
+
+
+def _change(arguments: argparse.Namespace) -> None:
+    given = {"address": arguments.address, "capacity_bytes": arguments.disk, "zone": arguments.zone}
+    if not (changes := {field: value for field, value in given.items() if value is not None}):
+        raise BadInputError("say what changes, with --address, --disk or --zone")
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.change_servers([replace(cooperative.server(arguments.name), **changes)])
+    _say_signed(cooperative)
+
+
+def _retire(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        server = cooperative.server(arguments.name)
+        cooperative.change_servers([replace(server, retired=True)], [server.key] if arguments.gone else [])
+    _say_signed(cooperative)
+
+
+def _invite(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        print(cooperative.invite(arguments.name, arguments.quota).code())
+
+
+def _code(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
+        print(invitation(arguments.name).code())
+
+
+def _quota(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.set_quota(arguments.name, arguments.quota)
+    _say_signed(cooperative)
+
+
+def _revoke(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.revoke(arguments.name)
+    _say_signed(cooperative)
+
+
+def _say_signed(cooperative: Cooperative) -> None:
+    path = cooperative.path / ROSTER_FILE
+    print(f"Signed roster {cooperative.roster.serial}. It takes effect when you copy {path}")
+    print("to any member's device and run 'tenfold publish' on it.")
+
+
+def _list(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        roster = cooperative.roster
+    print(f"Roster {roster.serial}\n")
+    servers = [("SERVER", "ADDRESS", "DISK", "ZONE", "")]
+    for server in roster.servers:
+        state = "gone" if server.key in roster.barred else "retired" if server.retired else ""
+        servers.append((server.name, server.address, show_size(server.capacity_bytes), server.zone, state))
+    print_table(servers)
+    print()
+    members = [("MEMBER", "QUOTA", "")]
+    for member in cooperative.members:
+        quota = show_size(roster.quotas.get(member.key, member.quota_bytes))
+        members.append((member.name, quota, "revoked" if member.key in roster.barred else ""))
+    print_table(members)
+
+
+def add_publish(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("roster", type=Path, metavar="ROSTER", help="the file 'roster' from the cooperative's folder")
+    add_home(parser)
+    parser.set_defaults(run=_publish)
+
+
+async def _publish(arguments: argparse.Namespace) -> None:
+    device = load_device(arguments.home)
+    roster, raw = read_roster(arguments.roster, device.roster.cooperative)
+    if device.identity.admission.key in roster.barred:
+        raise BadInputError("this roster revokes this very device; publish it from another member's")
+    book = AddressBook(roster, raw)
+    with closing(Census(device.identity)) as census:
+        count = await census.exchange_news(book, offer=True)
+    if book.roster.serial > roster.serial:
+        raise RefusedError(f"this is roster {roster.serial}, and the servers already have roster {book.roster.serial}")
+    if not count:
+        raise RefusedError("the servers did not accept this roster; was it signed from an old copy of the folder?")
+    keep_roster(device.path, roster, raw)
+    print(f"{count} servers have roster {roster.serial}, and pass it on to any others.")

@@ -1,0 +1,54 @@
+"""What a server says about itself, and about a member's use of it. Nothing here counts toward a quorum."""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.message import Message
+from tenfold.protocol.roster import Key
+
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_length=TOTAL_SHARES + 1)]
+
+
+class GetStatus(Message):
+    pass
+
+
+class GetUsage(Message):
+    """From a server that checks this member's quota."""
+
+    member: Key
+
+
+class Leave(Message):
+    """Hand every share over. Only the server's own key may ask."""
+
+
+class Status(Message):
+    ready: bool
+    """It has caught up, and counts toward saves and reads."""
+    leaving: bool
+    roster: Count
+    uptime_s: Count
+    used_bytes: Count
+    disk_bytes: Count
+    disk_stalled_ms: Count
+    groups: Count
+    connections: Count
+    files_by_shares: ByShares
+    """Item n counts files with n live shares. One holder counts each file, so a grid's totals are plain sums."""
+    repairs_waiting: Count
+    repairs_done: Count
+    repair_bytes: Count
+    scrubbed_bytes: Count
+    damage_found: Count
+
+
+class Usage(Message):
+    used_bytes: Count
+
+
+StatusRequest = GetStatus | GetUsage | Leave
+StatusReply = Status | Usage
