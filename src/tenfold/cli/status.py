@@ -1,0 +1,63 @@
+"""`tenfold status`: the whole grid, as text, as JSON or as a web page."""
+
+import argparse
+from contextlib import closing
+from functools import partial
+
+import msgspec
+
+from tenfold.cli.options import add_home, checked
+from tenfold.cli.table import print_table
+from tenfold.client.census import Census
+from tenfold.client.overview import Overview, take_overview
+from tenfold.folders.device import load_device
+from tenfold.folders.text import parse_address
+from tenfold.folders.units import show_size
+from tenfold.frontends.status_page.render import verdict
+from tenfold.frontends.status_page.serve import serve
+from tenfold.protocol.addresses import AddressBook
+
+PAGE_ADDRESS = "127.0.0.1:7380"
+
+
+def add_status(parser: argparse.ArgumentParser) -> None:
+    form = parser.add_mutually_exclusive_group()
+    form.add_argument("--json", action="store_true", help="print JSON")
+    form.add_argument(
+        "--serve",
+        nargs="?",
+        const=PAGE_ADDRESS,
+        type=checked(parse_address),
+        metavar="HOST:PORT",
+        help=f"serve a page that stays current (default: {PAGE_ADDRESS})",
+    )
+    add_home(parser)
+    parser.set_defaults(run=_status)
+
+
+async def _status(arguments: argparse.Namespace) -> None:
+    device = load_device(arguments.home)
+    with closing(Census(device.identity)) as census:
+        look = partial(take_overview, census, AddressBook(device.roster, device.roster_raw))
+        if arguments.serve:
+            await serve(arguments.serve, look, lambda: print(f"Open http://{arguments.serve}/", flush=True))
+        elif arguments.json:
+            print(msgspec.json.format(msgspec.json.encode(await look()).decode()))
+        else:
+            _print(await look())
+
+
+def _print(grid: Overview) -> None:
+    rows = [("SERVER", "STATE", "ZONE", "ADDRESS", "DISK")]
+    for server in grid.servers:
+        disk = "" if server.state == "down" else f"{show_size(server.used_bytes)} of {show_size(server.disk_bytes)}"
+        rows.append((server.name, server.state, server.zone, server.address, disk))
+    print_table(rows)
+    print(f"\n{verdict(grid)[1]}.")
+    print(f"Files:  {describe_files(grid.files_by_shares)}")
+    print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
+
+
+def describe_files(files_by_shares: list[int]) -> str:
+    parts = [f"{count:,} with {shares} shares" for shares, count in enumerate(files_by_shares) if count]
+    return ", ".join(reversed(parts)) or "none"
