@@ -8,6 +8,8 @@ from typing import TypeVar
 from tenfold.errors import BadInputError
 from tenfold.folders.device import default_home
 
+SERVER_FOLDER = "~/.tenfold-server"
+
 T = TypeVar("T")
 
 

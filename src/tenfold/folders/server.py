@@ -28,11 +28,18 @@ class ServerFolder(msgspec.Struct, frozen=True):
     def entry(self) -> ServerEntry:
         if entry := self.roster.by_key.get(self.identity.signer.key):
             return entry
-        raise TenfoldError(f"the cooperative has removed the server in {self.path} from its roster")
+        raise BadInputError(f"{self.path / ROSTER_FILE} is older than this server's admission")
 
     @property
     def address(self) -> str:
         return self.settings.address or self.entry.address
+
+    @property
+    def local_entry(self) -> ServerEntry:
+        """The server as this machine reaches it."""
+        host, _, port = self.settings.listen.rpartition(":")
+        host = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}.get(host, host)
+        return msgspec.structs.replace(self.entry, address=f"{host}:{port}")
 
     @property
     def disk_bytes(self) -> int:

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from tenfold.errors import BadInputError
-from tenfold.folders.text import parse_address, read_text
+from tenfold.folders.text import is_loopback, parse_address, read_text
 from tenfold.folders.units import parse_rate, parse_size
 
 SETTINGS_FILE = "server.conf"
@@ -30,6 +30,11 @@ class Setting(NamedTuple):
     field: str
     parse: Callable[[str], object]
     meaning: str
+
+    def check(self, text: str) -> str:
+        """The text as it was, if it is a good value."""
+        self.parse(text)
+        return " ".join(text.split())
 
 
 def parse_disk(text: str) -> int:
@@ -106,6 +111,14 @@ def format_settings(values: dict[str, str]) -> str:
         shown = f'"{value}"' if value and re.search(rf"[#;{_QUOTES}]|\s$", value) else value
         lines += ["", f"# {setting.meaning}", f"{name} = {shown}" if value else f"# {name} ="]
     return "\n".join(lines) + "\n"
+
+
+def default_listen(address: str) -> str:
+    """Every interface, because a home server's public address is its router's. A loopback address stays as it is."""
+    host, _, port = address.rpartition(":")
+    if is_loopback(host):
+        return address
+    return f"[::]:{port}" if host.startswith("[") else f"0.0.0.0:{port}"
 
 
 def _split(line: str) -> tuple[str, str]:

@@ -1,5 +1,6 @@
 """Text that people write: files, names and addresses."""
 
+import ipaddress
 import re
 import unicodedata
 from pathlib import Path
@@ -37,3 +38,10 @@ def parse_address(text: str) -> str:
     if not match or not 0 < int(match[2]) < 1 << 16:
         raise BadInputError(f"{text!r} is not HOST:PORT, such as barn.example.org:7310 or [2001:db8::1]:7310")
     return f"{match[1].lower()}:{int(match[2])}"
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return host.lower() == "localhost" or ipaddress.ip_address(host.strip("[]")).is_loopback
+    except ValueError:
+        return False

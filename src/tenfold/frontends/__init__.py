@@ -1,0 +1,1 @@
+"""Ways to use Tenfold other than its own API."""

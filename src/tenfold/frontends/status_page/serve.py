@@ -1,7 +1,6 @@
 """Serves the page. Requests get the latest rendering and cause no traffic on the grid."""
 
 import asyncio
-import ipaddress
 import re
 import socket
 import threading
@@ -12,6 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tenfold.client.overview import Overview
 from tenfold.errors import TenfoldError
+from tenfold.folders.text import is_loopback
 from tenfold.frontends.status_page.render import REFRESH_S, render
 from tenfold.net.tls import split_address
 
@@ -34,8 +34,8 @@ class PageServer(ThreadingHTTPServer):
 
     def answers_to(self, host_header: str) -> bool:
         """On loopback, another site must not read the page by pointing its own name at this machine."""
-        host = re.sub(r":\d+$", "", host_header).strip("[]")
-        return _is_loopback(host) or not _is_loopback(str(self.server_address[0]))
+        host = re.sub(r":\d+$", "", host_header)
+        return is_loopback(host) or not is_loopback(str(self.server_address[0]))
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -75,10 +75,3 @@ async def serve(address: str, look: Callable[[], Awaitable[Overview]], on_ready:
                 await refresh()
         finally:
             server.shutdown()
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return host.lower() == "localhost" or ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return False

@@ -1,0 +1,129 @@
+"""`tenfold server`: a volunteer's commands."""
+
+import argparse
+import asyncio
+import json
+import sys
+from contextlib import closing
+from datetime import timedelta
+from importlib.resources import files
+from typing import cast
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
+from tenfold.cli.pasted import add_code, read_invitation
+from tenfold.cli.table import print_table
+from tenfold.client.census import Census
+from tenfold.client.overview import state_of
+from tenfold.errors import BadInputError, RefusedError, UnavailableError
+from tenfold.folders.running import running_pid
+from tenfold.folders.server import ServerFolder, create_server, load_server, mount_point_of
+from tenfold.folders.settings import SETTINGS, SETTINGS_FILE, default_listen
+from tenfold.folders.units import show_size
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.deed import Role
+from tenfold.protocol.messages import Message, Refused
+from tenfold.protocol.roster import Roster
+from tenfold.protocol.status_messages import GetStatus, Leave, Status
+from tenfold.server.run import run_server
+
+LEAVING_POLL_S = 1.0
+CHOSEN_ON_JOINING = ("disk", "bandwidth", "listen", "address", "metrics")
+
+
+def add_server(parser: argparse.ArgumentParser) -> None:
+    verbs = Verbs(parser, "the server's own folder, with its keys and settings", default=SERVER_FOLDER)
+    join = verbs.add("join", _join, "set a server up from its invitation")
+    add_code(join)
+    join.add_argument("--data", type=folder, required=True, metavar="FOLDER", help="a new folder for its shares")
+    for name in CHOSEN_ON_JOINING:
+        join.add_argument(f"--{name}", type=checked(SETTINGS[name].check), help=SETTINGS[name].meaning)
+    verbs.add("run", lambda arguments: run_server(arguments.dir), "run the server in the foreground")
+    verbs.add("status", _status, "show how the running server is").add_argument("--json", action="store_true")
+    verbs.add("leave", _leave, "hand every share over, and return when the server can be switched off for good")
+    verbs.add("unit", _unit, "print a systemd unit that runs this server")
+
+
+def _join(arguments: argparse.Namespace) -> None:
+    invitation = read_invitation(arguments, Role.SERVER)
+    keys = invitation.keys
+    entry = Roster.verify(invitation.roster, keys.cooperative).by_key[keys.identity().signer.key]
+    values = {"data": str(arguments.data), "listen": default_listen(arguments.address or entry.address)}
+    if mount := mount_point_of(arguments.data):
+        values["mount"] = str(mount)
+    values |= {name: value for name in CHOSEN_ON_JOINING if (value := getattr(arguments, name))}
+    create_server(arguments.dir, invitation, values)
+    print(f"Joined as {entry.name}. The settings are in {arguments.dir / SETTINGS_FILE}.")
+    print(f"Others must be able to reach {arguments.address or entry.address}. Start it with 'tenfold server run'.")
+
+
+async def _ask(server: ServerFolder, request: Message) -> Message:
+    if not running_pid(server.path):
+        raise UnavailableError(f"the server in {server.path} is not running; start it with 'tenfold server run'")
+    with closing(Census(server.identity)) as census:
+        reply = await census.ask(server.local_entry, request)
+    if isinstance(reply, Refused):
+        raise RefusedError(reply.detail or reply.reason)
+    if not reply:
+        raise UnavailableError(f"the server does not answer on {server.local_entry.address}; try 'tenfold doctor'")
+    return reply
+
+
+async def _ask_status(server: ServerFolder) -> Status:
+    return cast(Status, await _ask(server, GetStatus()))
+
+
+async def _status(arguments: argparse.Namespace) -> None:
+    server = load_server(arguments.dir)
+    status = await _ask_status(server)
+    state = state_of(status, server.entry.retired)
+    if arguments.json:
+        facts = {"name": server.entry.name, "id": server.entry.key.hex(), "address": server.address, "state": state}
+        print(json.dumps(facts | msgspec.structs.asdict(status), indent=2))
+        return
+    rate = server.settings.bandwidth_bytes_s
+    limit = f"at most {show_size(rate)}/s" if rate else "no bandwidth limit"
+    repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
+    print_table(
+        [
+            ("Server", f"{server.entry.name} at {server.address}"),
+            ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
+            ("Disk", f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} in {server.settings.data}"),
+            ("Groups", status.groups),
+            ("Connections", status.connections),
+            ("Repair", f"{status.repairs_waiting:,} waiting, {repaired}; {limit}"),
+            ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
+        ]
+    )
+
+
+async def _leave(arguments: argparse.Namespace) -> None:
+    server = load_server(arguments.dir)
+    staying = [other for other in server.roster.placement.servers if other.key != server.entry.key]
+    if len(staying) < TOTAL_SHARES:
+        raise RefusedError(f"only {len(staying)} servers would stay; the cooperative must admit another one first")
+    await _ask(server, Leave())
+    shown = None
+    while groups := (await _ask_status(server)).groups:
+        if groups != shown:
+            print(f"Groups still to hand over: {(shown := groups)}", flush=True)
+        await asyncio.sleep(LEAVING_POLL_S)
+    print("Every share is handed over. Stop the server, and ask the cooperative to retire it.")
+
+
+def _unit(arguments: argparse.Namespace) -> None:
+    server = load_server(arguments.dir)
+    data = server.settings.data.resolve()
+    template = (files("tenfold.server") / "tenfold.service").read_text()
+    command = " ".join(map(_quoted, (sys.executable, "-m", "tenfold", "server", "run", "--dir", server.path)))
+    unit = template.format(
+        user=server.path.owner(), command=command.replace("$", "$$"), folder=_quoted(server.path), data=_quoted(data)
+    )
+    print(unit, end="")
+
+
+def _quoted(word: object) -> str:
+    """As systemd reads one word."""
+    return json.dumps(str(word), ensure_ascii=False).replace("%", "%%")

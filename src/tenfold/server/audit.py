@@ -1,0 +1,101 @@
+"""What a member stores on the whole grid, estimated from what other servers report.
+
+A small grid is asked in full. On a large one each server asks its own secret sample and allows for chance. Silent
+servers count as empty and the highest answers are cut down, so neither absence nor three liars can lock a member out.
+Saves do not wait for an audit unless the last one found the member over quota.
+"""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from tenfold.client.peers import Peers
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.roster import Roster
+from tenfold.protocol.status_messages import GetUsage, Usage
+
+SAMPLE = 32
+LIARS = 3
+ALLOWANCE_FOR_CHANCE = 2
+ASK_S = 2.0
+TRUST_UNDER_S = 30.0
+TRUST_OVER_S = 1.0
+MAX_AUDITS = 64
+MAX_FINDINGS = 4096
+
+
+class Finding(NamedTuple):
+    at: float
+    grid_bytes: float
+    own_bytes: int
+
+
+class Sample(NamedTuple):
+    serial: int
+    keys: list[bytes]
+    scale: float
+    """What the sample's total is multiplied by to judge the whole grid."""
+    fair_part: float
+    """The part of all files that this server has a share of."""
+
+
+def estimate(reports: Sequence[int], scale: float) -> float:
+    ceiling = sorted(reports)[-LIARS - 1]
+    return scale * sum(min(report, ceiling) for report in reports)
+
+
+class Audits:
+    def __init__(self, peers: Peers, usage: Callable[[bytes], int], roster: Callable[[], Roster]) -> None:
+        self._peers = peers
+        self._usage = usage
+        self._roster = roster
+        self._sample = Sample(-1, [], 1, 1)
+        self._findings: dict[bytes, Finding] = {}
+        self._running: dict[bytes, asyncio.Task[None]] = {}
+
+    def check(self, member: bytes, growth: int, limit: int) -> None:
+        """`growth` and `limit` are in bytes of one share."""
+        own = self._usage(member)
+        if own + growth <= limit * self._current_sample().fair_part:
+            return
+        finding = self._findings.get(member)
+        over = finding and finding.grid_bytes / TOTAL_SHARES + own - finding.own_bytes + growth > limit
+        if finding and self._peers.host.now() - finding.at < (TRUST_OVER_S if over else TRUST_UNDER_S):
+            if over:
+                raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
+            return
+        if member not in self._running and len(self._running) < MAX_AUDITS:
+            task = self._running[member] = asyncio.create_task(self._audit(member))
+            task.add_done_callback(lambda _: self._running.pop(member))
+        if over:
+            raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
+
+    async def close(self) -> None:
+        for task in self._running.values():
+            task.cancel()
+        await asyncio.gather(*self._running.values(), return_exceptions=True)
+
+    async def _audit(self, member: bytes) -> None:
+        sample, own = self._current_sample(), self._usage(member)
+        replies = await asyncio.gather(*(self._peers.call(key, GetUsage(member), ASK_S) for key in sample.keys))
+        reports = [reply.used_bytes if isinstance(reply, Usage) else 0 for reply in replies]
+        self._findings.pop(member, None)
+        self._findings[member] = Finding(self._peers.host.now(), own + estimate(reports, sample.scale), own)
+        if len(self._findings) > MAX_FINDINGS:
+            del self._findings[next(iter(self._findings))]
+
+    def _current_sample(self) -> Sample:
+        roster = self._roster()
+        if self._sample.serial != roster.serial:
+            others = {server.key: server.capacity_bytes for server in roster.placement.servers}
+            own = others.pop(self._peers.identity.signer.key, 0)
+            total = sum(others.values())
+            keys, scale = list(others), 1.0
+            if len(keys) > SAMPLE:
+                keys = self._peers.host.random.sample(keys, SAMPLE)
+                scale = total / max(1, sum(others[key] for key in keys))
+                scale = max(1.0, scale / ALLOWANCE_FOR_CHANCE)
+            fair_part = TOTAL_SHARES * own / max(1, own + total) if len(others) >= TOTAL_SHARES else 1
+            self._sample = Sample(roster.serial, keys, scale, fair_part)
+        return self._sample

@@ -1,0 +1,68 @@
+"""A server's status in Prometheus's format. Imported only when the settings ask for it."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from tenfold.net.tls import split_address
+from tenfold.protocol.status_messages import Status
+
+SCRAPE_TIMEOUT_S = 5.0
+
+
+def families(status: Status) -> Iterator[Metric]:
+    for name, meaning, value in (
+        ("ready", "1 once the server has caught up and counts toward saves.", status.ready),
+        ("leaving", "1 while the server hands its shares over.", status.leaving),
+        ("roster_serial", "The number of the newest roster that it has.", status.roster),
+        ("used_bytes", "Disk in use.", status.used_bytes),
+        ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),
+        ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
+        ("groups", "Groups of files that it holds a share of.", status.groups),
+        ("connections", "Devices and servers connected to it.", status.connections),
+        ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
+    ):
+        yield GaugeMetricFamily(f"tenfold_{name}", meaning, value)
+    for name, meaning, value in (
+        ("repairs", "Shares that it has rebuilt or brought up to date.", status.repairs_done),
+        ("repair_bytes", "Bytes fetched for repair.", status.repair_bytes),
+        ("scrubbed_bytes", "Bytes read back and checked.", status.scrubbed_bytes),
+        ("damage_found", "Places where its disk was found damaged.", status.damage_found),
+    ):
+        yield CounterMetricFamily(f"tenfold_{name}", meaning, value)
+    files = GaugeMetricFamily("tenfold_files", "Files by live shares. Sum it over all servers.", labels=["shares"])
+    for shares, count in enumerate(status.files_by_shares):
+        files.add_metric([str(shares)], count)
+    yield files
+
+
+class _StatusCollector(Collector):
+    """Scrapes arrive on other threads, and the server's state may be read only on its event loop."""
+
+    def __init__(self, status: Callable[[], Status]) -> None:
+        self._status = status
+        self._loop = asyncio.get_running_loop()
+
+    def collect(self) -> Iterator[Metric]:
+        async def status() -> Status:
+            return self._status()
+
+        return families(asyncio.run_coroutine_threadsafe(status(), self._loop).result(SCRAPE_TIMEOUT_S))
+
+
+@contextmanager
+def serve_metrics(address: str, status: Callable[[], Status]) -> Iterator[None]:
+    registry = CollectorRegistry()
+    registry.register(_StatusCollector(status))
+    ProcessCollector(registry=registry)
+    host, port = split_address(address)
+    http, _ = start_http_server(port, host, registry)
+    try:
+        yield
+    finally:
+        http.shutdown()
+        http.server_close()

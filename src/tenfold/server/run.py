@@ -1,0 +1,118 @@
+"""A server as a process: its folder, its log, its signals and its event loop."""
+
+import asyncio
+import errno
+import logging
+import os
+import resource
+import signal
+from collections.abc import Callable, Iterator
+from contextlib import AsyncExitStack, contextmanager
+from pathlib import Path
+
+import uvloop
+
+from tenfold.errors import TenfoldError
+from tenfold.folders.keys import keep_roster
+from tenfold.folders.running import lock_for_this_process
+from tenfold.folders.server import ServerFolder, load_server
+from tenfold.net.host import Host
+from tenfold.server.connection import MAX_CONNECTIONS
+from tenfold.server.logs import log_to_stderr
+from tenfold.server.server import Server
+from tenfold.store.disk import FolderDisk
+from tenfold.store.errors import ForgottenError
+from tenfold.store.store import Store
+
+log = logging.getLogger(__name__)
+
+OPEN_FILES = 2 * MAX_CONNECTIONS
+
+
+def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> None:
+    """Returns after SIGTERM or SIGINT."""
+    folder = load_server(path)
+    lock_for_this_process(path)
+    log_to_stderr()
+    _allow_open_files()
+    uvloop.run(_run(folder, on_listening))
+
+
+async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
+    stop = asyncio.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    while not stop.is_set():
+        try:
+            await _serve(folder, stop, on_listening)
+        except ForgottenError as error:
+            log.error("the store is damaged; reopening it to fetch what was lost", extra={"cause": str(error)})
+            folder = load_server(folder.path)
+    log.info("stopped")
+
+
+async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callable[[], None]) -> None:
+    settings = folder.settings
+    folder.check_mounted()
+    async with AsyncExitStack() as stack:
+        store = Store.open(FolderDisk(settings.data), folder.disk_bytes)
+        stack.push_async_callback(store.close)
+        server = Server(Host(), folder.identity, folder.roster, folder.roster_raw, store, folder.address)
+        stack.push_async_callback(server.close)
+        if folder.never_started:
+            await server.membership.found(store)
+            folder.mark_started()
+        elif store.fresh:
+            log.warning(
+                "the data folder is empty or damaged; is its disk mounted? Catching up before answering",
+                extra={"data": settings.data},
+            )
+        server.membership.on_roster(lambda *_: _keep_roster(folder, server))
+        if settings.metrics:
+            from tenfold.server.metrics import serve_metrics
+
+            with _listening(settings.metrics):
+                stack.enter_context(serve_metrics(settings.metrics, server.reporter.status))
+        with _listening(settings.listen):
+            await server.start(settings.listen)
+        log.info("listening", extra={"listen": settings.listen, "id": folder.entry.key, "pid": os.getpid()})
+        on_listening()
+        failure, stopped = asyncio.create_task(store.failed()), asyncio.create_task(stop.wait())
+        await asyncio.wait((failure, stopped), return_when=asyncio.FIRST_COMPLETED)
+        stopped.cancel()
+        if not failure.cancel():
+            raise failure.result()
+
+
+def _keep_roster(folder: ServerFolder, server: Server) -> None:
+    """Beside the keys too, so that a server which loses its disk still knows the grid."""
+    roster, raw = server.membership.roster, server.membership.roster_raw
+
+    def keep() -> None:
+        try:
+            keep_roster(folder.path, roster, raw)
+        except OSError as error:
+            log.warning("cannot keep the new roster", extra={"cause": str(error)})
+
+    log.info("new roster", extra={"serial": roster.serial})
+    asyncio.get_running_loop().run_in_executor(None, keep)
+
+
+@contextmanager
+def _listening(address: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        causes: dict[int | None, str] = {
+            errno.EADDRINUSE: "the port is in use by another program",
+            errno.EADDRNOTAVAIL: "that is not an address of this machine",
+            errno.EACCES: "that port needs privileges; choose one above 1023",
+        }
+        raise TenfoldError(f"cannot listen on {address}: {causes.get(error.errno, error.strerror or error)}") from None
+
+
+def _allow_open_files() -> None:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = OPEN_FILES if hard == resource.RLIM_INFINITY else min(OPEN_FILES, hard)
+    if soft != resource.RLIM_INFINITY and soft < wanted:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))

@@ -1,0 +1,48 @@
+"""What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
+
+from typing import TYPE_CHECKING
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.messages import Done
+from tenfold.protocol.status_messages import GetStatus, Leave, Status
+from tenfold.server.connection import Connection
+
+if TYPE_CHECKING:
+    from tenfold.server.server import Server
+
+
+class Reporter:
+    def __init__(self, server: "Server") -> None:
+        self._server = server
+        self._started = server.peers.host.now()
+
+    def status(self) -> Status:
+        server = self._server
+        store, membership = server.store, server.membership
+        return Status(
+            ready=membership.ready,
+            leaving=membership.leaving,
+            roster=membership.roster.serial,
+            uptime_s=int(server.peers.host.now() - self._started),
+            used_bytes=store.used_bytes,
+            disk_bytes=store.used_bytes + store.free_bytes,
+            disk_stalled_ms=int(store.stalled_s * 1000),
+            groups=len(membership.seats()),
+            connections=len(server.connections.admitted),
+            files_by_shares=[0] * (TOTAL_SHARES + 1),
+            repairs_waiting=0,
+            repairs_done=0,
+            repair_bytes=0,
+            scrubbed_bytes=0,
+            damage_found=0,
+        )
+
+    async def get_status(self, peer: Connection, request: GetStatus) -> Status:
+        return self.status()
+
+    async def leave(self, peer: Connection, request: Leave) -> Done:
+        if peer.admission.key != self._server.peers.identity.signer.key:
+            raise Refusal(Reason.NOT_ADMITTED, "only a server's own volunteer may tell it to leave")
+        await self._server.membership.leave()
+        return Done()
