@@ -44,7 +44,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
 }
 
 # Messages about wrong usage and local paths repeat an argument, which may be a cap in the wrong place.
-CAP_SECRET = re.compile(r"(tf\d+[a-z]{2}-)\w(?:\w|\\[rnt])*", re.IGNORECASE)
+CAP_SECRET = re.compile(r"(tf\d+[a-z]{2}-|tenfold\d+code\.)\w(?:\.?\w|\\[rnt])*", re.IGNORECASE)
 WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError)
 
 

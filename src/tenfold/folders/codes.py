@@ -1,6 +1,6 @@
 """Bytes as text that survives mail, chat and being typed from paper.
 
-A code is a prefix and blocks of base32, joined by dashes. Each block ends in two check letters, so that a message can
+A code is a prefix and blocks of base32, joined by dots. Each block ends in two check letters, so that a message can
 say where a typo is. The bytes start with their length, which tells a code that was cut short from one that is wrong,
 and end with a checksum of the whole.
 """
@@ -26,7 +26,7 @@ _LOOKALIKES = str.maketrans("018", "olb")
 def encode_code(payload: bytes) -> str:
     letters = _base32(len(payload).to_bytes(LENGTH_BYTES) + payload + _checksum(payload))
     blocks = (letters[at : at + BLOCK_LETTERS] for at in range(0, len(letters), BLOCK_LETTERS))
-    return "-".join([f"tenfold{FORMAT}code", *(_with_check(number, block) for number, block in enumerate(blocks))])
+    return ".".join([f"tenfold{FORMAT}code", *(_with_check(number, block) for number, block in enumerate(blocks))])
 
 
 def is_code(text: str) -> bool:

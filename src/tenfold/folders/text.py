@@ -1,5 +1,6 @@
 """Text that people write: files, names and addresses."""
 
+import errno
 import ipaddress
 import re
 import unicodedata
@@ -45,3 +46,12 @@ def is_loopback(host: str) -> bool:
         return host.lower() == "localhost" or ipaddress.ip_address(host.strip("[]")).is_loopback
     except ValueError:
         return False
+
+
+def cannot_listen(address: str, error: OSError) -> str:
+    causes: dict[int | None, str] = {
+        errno.EADDRINUSE: "the port is in use by another program",
+        errno.EADDRNOTAVAIL: "that is not an address of this machine",
+        errno.EACCES: "that port needs privileges; choose one above 1023",
+    }
+    return f"cannot listen on {address}: {causes.get(error.errno, error.strerror or error)}"

@@ -26,6 +26,15 @@ class Leave(Message):
     """Hand every share over. Only the server's own key may ask."""
 
 
+class Reach(Message):
+    """From a server: try to connect to me, at the address that you have for me."""
+
+
+class Reached(Message):
+    address: str
+    answered: bool
+
+
 class Status(Message):
     ready: bool
     """It has caught up, and counts toward saves and reads."""
@@ -50,5 +59,5 @@ class Usage(Message):
     used_bytes: Count
 
 
-StatusRequest = GetStatus | GetUsage | Leave
-StatusReply = Status | Usage
+StatusRequest = GetStatus | GetUsage | Leave | Reach
+StatusReply = Status | Usage | Reached

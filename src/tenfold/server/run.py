@@ -1,7 +1,6 @@
 """A server as a process: its folder, its log, its signals and its event loop."""
 
 import asyncio
-import errno
 import logging
 import os
 import resource
@@ -16,9 +15,11 @@ from tenfold.errors import TenfoldError
 from tenfold.folders.keys import keep_roster
 from tenfold.folders.running import lock_for_this_process
 from tenfold.folders.server import ServerFolder, load_server
+from tenfold.folders.text import cannot_listen
 from tenfold.net.host import Host
 from tenfold.server.connection import MAX_CONNECTIONS
 from tenfold.server.logs import log_to_stderr
+from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError
@@ -60,7 +61,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
         server = Server(Host(), folder.identity, folder.roster, folder.roster_raw, store, folder.address)
         stack.push_async_callback(server.close)
         if folder.never_started:
-            await server.membership.found(store)
+            await found(store)
             folder.mark_started()
         elif store.fresh:
             log.warning(
@@ -103,12 +104,7 @@ def _listening(address: str) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        causes: dict[int | None, str] = {
-            errno.EADDRINUSE: "the port is in use by another program",
-            errno.EADDRNOTAVAIL: "that is not an address of this machine",
-            errno.EACCES: "that port needs privileges; choose one above 1023",
-        }
-        raise TenfoldError(f"cannot listen on {address}: {causes.get(error.errno, error.strerror or error)}") from None
+        raise TenfoldError(cannot_listen(address, error)) from None
 
 
 def _allow_open_files() -> None:

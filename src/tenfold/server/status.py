@@ -1,15 +1,19 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
+from contextlib import closing
 from typing import TYPE_CHECKING
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.link import Link
 from tenfold.protocol.messages import Done
-from tenfold.protocol.status_messages import GetStatus, Leave, Status
+from tenfold.protocol.status_messages import GetStatus, Leave, Reach, Reached, Status
 from tenfold.server.connection import Connection
 
 if TYPE_CHECKING:
     from tenfold.server.server import Server
+
+REACH_S = 2.0
 
 
 class Reporter:
@@ -46,3 +50,12 @@ class Reporter:
             raise Refusal(Reason.NOT_ADMITTED, "only a server's own volunteer may tell it to leave")
         await self._server.membership.leave()
         return Done()
+
+    async def reach(self, peer: Connection, request: Reach) -> Reached:
+        """On a connection of its own, because one that is already open proves nothing about the port."""
+        peers = self._server.peers
+        entry = self._server.membership.book.find(peer.admission.key)
+        if not entry:
+            raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
+        with closing(Link(peers.host, peers.identity, entry)) as link:
+            return Reached(entry.address, isinstance(await link.ask(GetStatus(), REACH_S), Status))

@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from tenfold.client.overview import Overview
 from tenfold.errors import TenfoldError
-from tenfold.folders.text import is_loopback
+from tenfold.folders.text import cannot_listen, is_loopback
 from tenfold.frontends.status_page.render import REFRESH_S, render
 from tenfold.net.tls import split_address
 
@@ -30,7 +30,7 @@ class PageServer(ThreadingHTTPServer):
         try:
             super().__init__(split_address(address), _Handler)
         except OSError as error:
-            raise TenfoldError(f"cannot listen on {address}: {error.strerror}") from None
+            raise TenfoldError(cannot_listen(address, error)) from None
 
     def answers_to(self, host_header: str) -> bool:
         """On loopback, another site must not read the page by pointing its own name at this machine."""
