@@ -3,6 +3,7 @@
 import argparse
 import json
 import shlex
+from typing import Any
 
 import msgspec
 
@@ -60,7 +61,7 @@ def _down(arguments: argparse.Namespace) -> None:
 async def _status(arguments: argparse.Namespace) -> None:
     layout = Layout(arguments.dir)
     listing = layout.listing()
-    servers = []
+    servers: list[dict[str, Any]] = []
     for server, status in zip(listing.servers, await local.statuses(layout), strict=False):
         pid = running_pid(layout.server(server.index))
         state = "stopped" if not pid else "silent" if not status else "ready" if status.ready else "catching up"
@@ -72,5 +73,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     rows = [("INDEX", "STATE", "PID", "ADDRESS", "USED", "ID")]
     for row in servers:
         used = "-" if row["used_bytes"] is None else show_size(row["used_bytes"])
-        rows.append((row["index"], row["state"], row["pid"] if row["running"] else "-", row["address"], used, row["id"][:16]))
+        rows.append(
+            (row["index"], row["state"], row["pid"] if row["running"] else "-", row["address"], used, row["id"][:16])
+        )
     print_table(rows)

@@ -10,14 +10,13 @@ from importlib.resources import files
 from typing import cast
 
 import msgspec
-from msgspec.structs import replace
 
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
 from tenfold.client.census import Census
 from tenfold.client.overview import state_of
-from tenfold.errors import BadInputError, RefusedError, UnavailableError
+from tenfold.errors import RefusedError, UnavailableError
 from tenfold.folders.running import running_pid
 from tenfold.folders.server import ServerFolder, create_server, load_server, mount_point_of
 from tenfold.folders.settings import SETTINGS, SETTINGS_FILE, default_listen

@@ -99,7 +99,9 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
 
 
 def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
-    silent = [f"{server.name} ({server.address})" for server, status in zip(servers, statuses, strict=True) if not status]
+    silent = [
+        f"{server.name} ({server.address})" for server, status in zip(servers, statuses, strict=True) if not status
+    ]
     if not silent:
         return _ok(f"all {len(servers)} servers answer")
     names = ", ".join(silent[:NAMED_SERVERS]) + (" and more" if len(silent) > NAMED_SERVERS else "")
@@ -139,7 +141,9 @@ def _running(status: Status) -> Iterator[Finding]:
 async def _not_answering(server: ServerFolder) -> Finding:
     listen = server.settings.listen
     if pid := running_pid(server.path):
-        return _problem(f"process {pid} does not answer on {listen}; it is paused, or the settings changed since it started")
+        return _problem(
+            f"process {pid} does not answer on {listen}; it is paused, or the settings changed since it started"
+        )
     try:
         (await asyncio.get_running_loop().create_server(asyncio.Protocol, *split_address(listen))).close()
     except OSError as error:

@@ -14,8 +14,8 @@ from tenfold.folders.running import running_pid
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import ports, processes
 from tenfold.grid.layout import Layout
-from tenfold.protocol.status_messages import Status
 from tenfold.protocol.roster import ServerEntry
+from tenfold.protocol.status_messages import Status
 from tenfold.server.run import run_server
 
 READY_TIMEOUT_S = 180

@@ -191,7 +191,21 @@ class Pinned(Message):
     shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
 
 
-Request = Look | Propose | Withdraw | Write | Part | Commit | Announce | Fetch | GetHashes | Pin | Watch | GroupRequest | StatusRequest
+Request = (
+    Look
+    | Propose
+    | Withdraw
+    | Write
+    | Part
+    | Commit
+    | Announce
+    | Fetch
+    | GetHashes
+    | Pin
+    | Watch
+    | GroupRequest
+    | StatusRequest
+)
 Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | StatusReply
 
 encode = msgspec.msgpack.Encoder().encode

@@ -2,13 +2,15 @@
 
 from tenfold.client.peers import Peers
 from tenfold.net.host import Host, Listener
-from tenfold.protocol import messages
+from tenfold.protocol import messages, status_messages
 from tenfold.protocol.messages import Message
 from tenfold.protocol.roster import Identity, Roster
 from tenfold.server.connection import Connections, Handler
 from tenfold.server.membership import Membership
+from tenfold.server.quota import Quota
 from tenfold.server.reads import Reads
 from tenfold.server.shares import Shares
+from tenfold.server.status import Reporter
 from tenfold.server.writes import Writes
 from tenfold.store.store import Store
 
@@ -26,6 +28,9 @@ class Server:
         self.connections = Connections(identity.signer.key, lambda: self.membership.roster)
         self.reads = reads = Reads(self.shares, self.membership.standing)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing)
+        self.quota = Quota(self.peers, store, lambda: self.membership.roster)
+        writes.admit = self.quota.admit
+        self.reporter = Reporter(self)
         self._address = address
         self._listener: Listener | None = None
         self.membership.on_roster(lambda *_: self.connections.drop_revoked())
@@ -40,6 +45,10 @@ class Server:
         self.handle(messages.Part, writes.part)
         self.handle(messages.Commit, writes.commit)
         self.handle(messages.Announce, writes.announce)
+        self.handle(status_messages.GetUsage, self.quota.usage)
+        self.handle(status_messages.GetStatus, self.reporter.get_status)
+        self.handle(status_messages.Leave, self.reporter.leave)
+        self.handle(status_messages.Reach, self.reporter.reach)
 
     def handle(self, kind: type[Message], handler: Handler) -> None:
         self.connections.handlers[kind] = handler
@@ -56,5 +65,6 @@ class Server:
             self._listener.close()
         await self.membership.close()
         await self.connections.close()
+        await self.quota.close()
         self.writes.close()
         self.peers.close()

@@ -70,6 +70,10 @@ class Membership:
         """Whether this server is a witness in every slot that it holds."""
         return all(seat.witness for seat in self._held())
 
+    @property
+    def leaving(self) -> bool:
+        return self._local.leaving
+
     def start(self, handle: Handle) -> None:
         async def answer(peer: Peer, request: Message) -> Message:
             return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
