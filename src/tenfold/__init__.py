@@ -14,6 +14,7 @@ from tenfold.errors import (
 )
 
 if TYPE_CHECKING:
+    from tenfold.client.blocking import connect_blocking
     from tenfold.client.directory.entry import Entry, Kind
     from tenfold.client.directory.path import GridPath
     from tenfold.client.draft import Draft
@@ -37,6 +38,7 @@ __all__ = [
     "TenfoldError",
     "UnavailableError",
     "connect",
+    "connect_blocking",
 ]
 
 # Every command imports this package, and most need only a part of it.
@@ -49,6 +51,7 @@ _LAZY = {
     "Kind": "directory.entry",
     "Stat": "snapshot",
     "connect": "grid",
+    "connect_blocking": "blocking",
 }
 
 

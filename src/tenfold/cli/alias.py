@@ -5,12 +5,12 @@ import getpass
 import json
 import sys
 
-from tenfold.cli.local import STANDARD, open_input
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.grid import Grid
 from tenfold.format.caps import Cap
+from tenfold.frontends.local import STANDARD, open_input
 
 MAX_PASTED_BYTES = 1 << 16
 ACCESS = {"w": "write", "r": "read", "v": "verify"}

@@ -134,9 +134,6 @@ def add_rm(parser: argparse.ArgumentParser) -> None:
 
 async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
     for path in [grid.path(text) for text in arguments.paths]:
-        if isinstance(path.root, str) and not path.names:
-            # `rm -r home:$EMPTY` must not cost a member everything.
-            raise BadInputError(f"{path} is an alias: 'tenfold alias remove' prints the cap, which rm then takes")
         try:
             await path.remove(recursive=arguments.recursive)
         except NotEmptyError as error:

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from functools import cache
 from typing import IO, NamedTuple
 
-from tenfold.cli.local import open_output, pour
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import IsDirectoryError, PathError
@@ -16,6 +15,7 @@ from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.path import GridPath
 from tenfold.client.file import File
 from tenfold.client.source import Progress
+from tenfold.frontends.local import open_output, pour
 
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
 

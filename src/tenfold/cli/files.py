@@ -3,7 +3,6 @@
 import argparse
 import json
 
-from tenfold.cli.local import STANDARD, open_input, open_output, pour
 from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, on_grid
 from tenfold.cli.progress import progress_bar
@@ -11,6 +10,7 @@ from tenfold.client.directory.names import parse_location
 from tenfold.client.grid import Grid, connect
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
+from tenfold.frontends.local import STANDARD, open_input, open_output, pour
 
 INPUT = "a local file, or - for standard input"
 

@@ -1,6 +1,6 @@
 """A place on the grid, and everything that can be done there by name."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
@@ -67,7 +67,18 @@ class GridPath:
     # ---- Looking ----
 
     async def entry(self) -> Entry:
-        return (await self._trail())[-1]
+        return (await self.trail())[-1]
+
+    async def trail(self) -> list[Entry]:
+        """The entries from the root to here."""
+        root = self.root if isinstance(self.root, Cap) else await self.grid.aliases.get(self.root)
+        trail = [Entry.for_cap("", root)]
+        for depth, name in enumerate(self.names):
+            entry = await replace(self, names=self.names[:depth])._table_of(trail[-1]).get(name)
+            if entry is None:
+                raise NoSuchEntryError(f"{replace(self, names=self.names[: depth + 1])} does not exist")
+            trail.append(entry)
+        return trail
 
     async def find(self) -> Entry | None:
         """The entry, or None if there is none."""
@@ -81,10 +92,6 @@ class GridPath:
         if cap is None:
             raise PathError(f"{self} is a symlink")
         return cap
-
-    async def resolve(self) -> "GridPath":
-        """The same place, starting from its own cap, so that it needs no more lookups."""
-        return GridPath(self.grid, await self.cap())
 
     async def open(self) -> File:
         """The file here. Unlike `Grid.open`, this refuses a directory, which a stray write would ruin."""
@@ -105,7 +112,7 @@ class GridPath:
         stat = await self.grid.file(entry.cap).stat()
         return Info(entry, stat.size, entry.modified_ns(stat), stat.version)
 
-    async def walk(self) -> AsyncIterator[tuple["GridPath", Entry]]:
+    async def walk(self) -> AsyncGenerator[tuple["GridPath", Entry]]:
         """This place and all under it, parents first. A directory with several names is entered once."""
         stack, entered = [(self, await self.entry())], set()
         while stack:
@@ -215,7 +222,9 @@ class GridPath:
         Without `free`, a file outlives its name: delete it later if the returned entry is its `sole_name`.
         """
         if not self.names:
-            cap = (await self.cap()).write_cap()
+            if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
+                raise PathError(f"{self} is an alias; to delete what it names, remove its cap")
+            cap = self.root.write_cap()
             if cap.directory:
                 await removing.delete_directory(self.grid, cap, str(self), recursive=recursive)
             else:
@@ -234,17 +243,6 @@ class GridPath:
         return removed[0]
 
     # ---- Internals ----
-
-    async def _trail(self) -> list[Entry]:
-        """The entries from the root to here."""
-        root = self.root if isinstance(self.root, Cap) else await self.grid.aliases.get(self.root)
-        trail = [Entry.for_cap("", root)]
-        for depth, name in enumerate(self.names):
-            entry = await replace(self, names=self.names[:depth])._table_of(trail[-1]).get(name)
-            if entry is None:
-                raise NoSuchEntryError(f"{replace(self, names=self.names[: depth + 1])} does not exist")
-            trail.append(entry)
-        return trail
 
     def _table_of(self, entry: Entry) -> Table:
         if not (entry.cap and entry.cap.directory):
@@ -304,7 +302,7 @@ class GridPath:
             return await moving.move_within(source, self.name, target.name, replace=replace)
 
         async def clear_the_way(directory: Entry) -> None:
-            trail = await target.parent._trail()
+            trail = await target.parent.trail()
             if any(above.cap == directory.cap for above in trail):
                 raise PathError(f"{self} cannot be moved into itself")
             if trail[-1].cap != destination.file.cap:

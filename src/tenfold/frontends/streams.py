@@ -1,0 +1,192 @@
+"""Python file objects on grid files. The `io` module adds buffering and text."""
+
+import io
+import tempfile
+from collections.abc import Callable, Generator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import IO, Any
+
+from tenfold.client.blocking import File
+from tenfold.client.source import WINDOW_BYTES, check_size
+from tenfold.errors import BadInputError
+
+SEQUENTIAL_BYTES = 128 * 1024
+"""After this much without a seek, a reader is taken to want the rest."""
+
+
+class _Positioned(io.RawIOBase):
+    _position = 0
+
+    @property
+    def size(self) -> int:
+        raise NotImplementedError
+
+    def seekable(self) -> bool:
+        return True
+
+    def readable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        position = offset + (self.size if whence == io.SEEK_END else self._position if whence == io.SEEK_CUR else 0)
+        if position < 0:
+            raise ValueError("cannot seek before the start of the file")
+        self._position = position
+        return position
+
+    def readall(self) -> bytes:
+        return self._advance(self._read(None))
+
+    def readinto(self, buffer: Any) -> int:
+        view = memoryview(buffer).cast("B")
+        data = self._advance(self._read(len(view)))
+        view[: len(data)] = data
+        return len(data)
+
+    def _advance(self, data: bytes) -> bytes:
+        self._position += len(data)
+        return data
+
+    def _read(self, length: int | None) -> bytes:
+        raise NotImplementedError
+
+
+class Reader(_Positioned):
+    """Reads the version that was current when it was opened, whatever is saved later."""
+
+    def __init__(self, file: File) -> None:
+        self._stack = ExitStack()
+        self._parts: Generator[bytes] | None = None
+        self._part = b""
+        self._part_at = self._run_bytes = self._run_end = 0
+        self._snapshot = self._stack.enter_context(file.snapshot())
+
+    @property
+    def size(self) -> int:
+        return self._snapshot.size
+
+    def close(self) -> None:
+        with self._stack:
+            self._stop_reading_ahead()
+        super().close()
+
+    def _read(self, length: int | None) -> bytes:
+        if length is None or not 0 <= self._position - self._part_at <= len(self._part):
+            self._stop_reading_ahead()
+        if self._position != self._run_end:
+            self._run_bytes = 0
+        if length and (self._parts or self._run_bytes >= SEQUENTIAL_BYTES):
+            data = self._read_ahead(length)
+        else:
+            data = self._snapshot.read(self._position, length)
+        self._run_bytes += len(data)
+        self._run_end = self._position + len(data)
+        return data
+
+    def _read_ahead(self, length: int) -> bytes:
+        if not self._parts or self._position == self._part_at + len(self._part):
+            # A stream that fails is finished, and must not look like the end of the file when it is tried again.
+            parts, self._parts = self._parts or self._snapshot.stream(self._position), None
+            self._part, self._part_at, self._parts = next(parts, b""), self._position, parts
+        start = self._position - self._part_at
+        return self._part[start : start + length]
+
+    def _stop_reading_ahead(self) -> None:
+        if self._parts:
+            self._parts.close()
+        self._parts, self._part = None, b""
+
+
+class Editor(_Positioned):
+    """Reads and writes the current version in place. Each write is saved before it returns."""
+
+    def __init__(self, file: File, *, appending: bool = False) -> None:
+        file.cap.write_cap()
+        self._file = file
+        self._appending = appending
+        size = self.size
+        self._position = size if appending else 0
+
+    @property
+    def size(self) -> int:
+        return self._file.stat().size
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        data = bytes(data)
+        if self._appending:
+            self._position = self._file.append(data).size
+        else:
+            self._file.write(self._position, data)
+            self._position += len(data)
+        return len(data)
+
+    def truncate(self, size: int | None = None) -> int:
+        return self._file.truncate(self._position if size is None else size).size
+
+    def _read(self, length: int | None) -> bytes:
+        return self._file.read(self._position, length)
+
+
+class Replacement(io.BufferedIOBase):
+    """Collects a file's whole new content, and hands it to `save` in one piece when it is closed.
+
+    Nothing is saved if its `with` block fails. Without `autocommit`, saving waits for `commit`.
+    """
+
+    def __init__(self, save: Callable[[IO[bytes]], object], scratch: Path | None, *, autocommit: bool = True) -> None:
+        self._save = save
+        self._autocommit = autocommit
+        self._content = tempfile.SpooledTemporaryFile(WINDOW_BYTES, dir=str(scratch or "") or None)  # noqa: SIM115
+
+    def readable(self) -> bool:
+        return True
+
+    writable = seekable = readable
+
+    def read(self, size: int | None = -1) -> bytes:
+        return self._content.read(-1 if size is None else size)
+
+    read1 = read
+
+    def write(self, data: Any) -> int:
+        if self.closed:
+            raise ValueError("write to closed file")
+        try:
+            written = self._content.write(data)
+            check_size(self._content.tell())
+        except (OSError, BadInputError):
+            self.discard()  # Whoever closes it next must not save the part that fitted.
+            raise
+        return written
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        return self._content.seek(offset, whence)
+
+    def truncate(self, size: int | None = None) -> int:
+        size = self.tell() if size is None else size
+        self._content.rollover()  # Only a real file can grow by truncation.
+        self._content.truncate(size)
+        return size
+
+    def commit(self) -> None:
+        super().close()
+        if not self._content.closed:
+            with self._content:
+                self._content.seek(0)
+                self._save(self._content)
+
+    def discard(self) -> None:
+        super().close()
+        self._content.close()
+
+    def close(self) -> None:
+        super().close()
+        if self._autocommit:
+            self.commit()
+
+    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        self.discard() if failure else self.close()
