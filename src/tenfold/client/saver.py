@@ -179,7 +179,6 @@ class Saver:
         )
         started_at = self._peers.host.now()
         draft = Draft(base, save.spool)
-        upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
         try:
             results = self._earlier_results(save, base) or await self._apply(save.edits, draft)
             if all(failure for _, failure in results):
@@ -188,6 +187,7 @@ class Saver:
                 # An exposed attempt is certain not to take effect only once a version without it is saved above it.
                 if not save.exposed:
                     return results, draft.base
+            upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
         except FetchError:
             if base:
