@@ -12,7 +12,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.grid import Grid
-from tenfold.errors import BadInputError, UnavailableError
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 
 FILE_TYPES = {Kind.FILE: stat.S_IFREG, Kind.DIRECTORY: stat.S_IFDIR, Kind.SYMLINK: stat.S_IFLNK}
 
@@ -41,13 +41,15 @@ def add_ls(parser: argparse.ArgumentParser) -> None:
     on_grid(parser, _ls)
 
 
-async def _ls(grid: Grid, arguments: argparse.Namespace) -> int:
+async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
     path = grid.path(arguments.path)
     entry = await path.entry()
+    errors: list[TenfoldError] = []
     if not (entry.cap and entry.cap.directory):
         found = [(entry.name or str(path), entry)]
     elif arguments.recursive:
-        found = [("/".join(place.names), child) async for place, child in grid.path(entry.cap).walk()][1:]
+        under = grid.path(entry.cap).walk(on_error=lambda _, error: errors.append(error))
+        found = [("/".join(place.names), child) async for place, child in under][1:]
     else:
         found = [(child.name, child) for child in await grid.path(entry.cap).entries()]
 
@@ -62,6 +64,7 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> int:
                 row |= {"size": info.size, "mtime_ns": info.mtime_ns}
             except UnavailableError as error:
                 row["error"] = str(error)
+                errors.append(error)
         return row
 
     rows = await each(found, describe)
@@ -69,9 +72,8 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> int:
         print(json.dumps(rows))
     elif rows:
         print("\n".join(map(_long_line if arguments.long else _short_line, rows)))
-    if missing := sum("error" in row for row in rows):
-        raise UnavailableError(f"{missing} of the {len(rows)} entries could not be read")
-    return 0
+    if errors:
+        raise errors[0]
 
 
 def _short_line(row: dict[str, Any]) -> str:

@@ -2,6 +2,7 @@
 
 import enum
 import struct
+import unicodedata
 from typing import Self
 
 import msgspec
@@ -70,7 +71,7 @@ class Entry(msgspec.Struct, frozen=True):
     @classmethod
     def parse(cls, name: str, raw: bytes, parent: Cap) -> Self:
         # Whoever wrote the directory chose this name, and `cp -r` joins it to a local path.
-        if name in ("", ".", "..") or "/" in name or "\0" in name:
+        if name in ("", ".", "..") or "/" in name or "\0" in name or not unicodedata.is_normalized("NFC", name):
             raise MalformedDirectoryError(f"{name!r} is not a name")
         try:
             letter, owned, mode, mtime_ns, sequence, mover = _FIELDS.unpack_from(raw)

@@ -14,11 +14,24 @@ the tokens above its destination, so two directories that are moved into each ot
 
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import pairwise
+from typing import TYPE_CHECKING
 
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
+from tenfold.client.directory.errors import (
+    EntryExistsError,
+    IsDirectoryError,
+    NoSuchEntryError,
+    NotDirectoryError,
+    PathError,
+)
 from tenfold.client.directory.table import Change, Rows, Table
 from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError
+
+if TYPE_CHECKING:
+    from tenfold.client.grid import Grid
+
+ATTEMPTS = 3
 
 
 def displace(old: Entry | None, new: Entry, *, replace: bool) -> Entry | None:
@@ -93,6 +106,25 @@ async def move_between(
     if not alone:
         raise ConflictError(f"{name!r} was moved or changed by someone else meanwhile; it is under its new name too")
     return displace(replaced, moving, replace=True)
+
+
+async def clear_the_way(
+    grid: "Grid", trail: Callable[[], Awaitable[list[Entry]]], destination: Table, directory: Entry
+) -> None:
+    """Returns once the trail to the destination has been read with no move under way on it.
+
+    Calling a move off is not enough, because it may have finished in the meantime.
+    """
+    for _ in range(ATTEMPTS):
+        entries = await trail()
+        if any(above.cap == directory.cap for above in entries):
+            raise PathError(f"{directory.name!r} cannot be moved into itself")
+        marked = [(holder.cap, above.name) for holder, above in pairwise(entries) if above.mover and holder.cap]
+        if not marked and entries[-1].cap == destination.file.cap:
+            return
+        for holder, name in marked:
+            await Table(grid.file(holder)).swap(name, disowned)
+    raise ConflictError("someone else is moving the destination")
 
 
 def found(entry: Entry | None, name: str) -> Entry:

@@ -1,9 +1,9 @@
 """A place on the grid, and everything that can be done there by name."""
 
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
+from functools import partial
 from tempfile import SpooledTemporaryFile
 from typing import IO, TYPE_CHECKING
 
@@ -20,7 +20,7 @@ from tenfold.client.directory.names import split_path
 from tenfold.client.directory.table import Table
 from tenfold.client.file import File
 from tenfold.client.source import WINDOW_BYTES, Data, Progress
-from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError
+from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
 if TYPE_CHECKING:
@@ -112,16 +112,26 @@ class GridPath:
         stat = await self.grid.file(entry.cap).stat()
         return Info(entry, stat.size, entry.modified_ns(stat), stat.version)
 
-    async def walk(self) -> AsyncGenerator[tuple["GridPath", Entry]]:
-        """This place and all under it, parents first. A directory with several names is entered once."""
+    async def walk(
+        self, on_error: Callable[["GridPath", TenfoldError], None] | None = None
+    ) -> AsyncGenerator[tuple["GridPath", Entry]]:
+        """This place and all under it, parents first. A directory with several names is entered once.
+
+        One that cannot be read ends the walk, unless `on_error` takes the error.
+        """
         stack, entered = [(self, await self.entry())], set()
         while stack:
             path, entry = stack.pop()
             yield path, entry
             if entry.cap and entry.cap.directory and entry.cap.index not in entered:
                 entered.add(entry.cap.index)
-                with suppress(NotFoundError):
-                    children = await Table(self.grid.file(entry.cap)).entries()
+                try:
+                    children = await path._table_of(entry).entries()
+                except TenfoldError as error:
+                    if not on_error:
+                        raise
+                    on_error(path, error)
+                else:
                     stack += [(path / child.name, child) for child in reversed(children)]
 
     @asynccontextmanager
@@ -300,17 +310,7 @@ class GridPath:
     async def _move(self, source: Table, destination: Table, target: "GridPath", replace: bool) -> Entry | None:
         if source.file.cap == destination.file.cap:
             return await moving.move_within(source, self.name, target.name, replace=replace)
-
-        async def clear_the_way(directory: Entry) -> None:
-            trail = await target.parent.trail()
-            if any(above.cap == directory.cap for above in trail):
-                raise PathError(f"{self} cannot be moved into itself")
-            if trail[-1].cap != destination.file.cap:
-                raise NoSuchEntryError(f"{target.parent} has just been replaced")
-            for holder, above in pairwise(trail):
-                if above.mover:
-                    await self._table_of(holder).swap(above.name, moving.disowned)
-
+        clear_the_way = partial(moving.clear_the_way, self.grid, target.parent.trail, destination)
         token = self.grid.peers.host.random.randrange(1, 1 << 64)
         return await moving.move_between(
             source, self.name, destination, target.name, replace=replace, token=token, clear_the_way=clear_the_way

@@ -1,0 +1,115 @@
+"""The B+ tree and the entries in it."""
+
+import random
+
+import pytest
+
+from tenfold.client.directory.btree import BTree, scan
+from tenfold.client.directory.entry import MAX_TARGET_BYTES, Entry, Kind
+from tenfold.client.directory.errors import MalformedDirectoryError
+from tenfold.client.directory.names import MAX_NAME_BYTES
+from tenfold.client.directory.pages import Page
+from tenfold.errors import TenfoldError
+from tenfold.format.caps import WriteCap
+from tenfold.format.chunks import CHUNK_BYTES
+from tests.members.memory import Content
+
+PARENT = WriteCap(bytes(range(32)), directory=True)
+CHILD = WriteCap(bytes(range(32, 64)))
+VALUE = Entry.for_cap("", CHILD).pack(PARENT)
+LONGEST_VALUE = Entry("", Kind.SYMLINK, 0, target="x" * MAX_TARGET_BYTES).pack(PARENT)
+
+
+async def change(content, items):
+    tree = BTree(content)
+    for key, value in items:
+        await tree.set(key, value)
+    await tree.flush(content)
+
+
+def reachable(content, number=0):
+    page = Page.parse(bytes(content.data[number * CHUNK_BYTES : (number + 1) * CHUNK_BYTES]))
+    return [number, *(below for child in page.children for below in reachable(content, child))]
+
+
+@pytest.mark.parametrize("prefix_bytes", [0, 100, MAX_NAME_BYTES - 8])
+async def test_it_agrees_with_a_dict_and_has_no_gaps_while_growing_and_shrinking(prefix_bytes):
+    rng = random.Random(prefix_bytes)
+    content, model = Content(), {}
+    for share_of_adds, steps in ((0.85, 2500), (0.5, 1000), (0.0, 10_000)):
+        for step in range(steps):
+            if rng.random() < share_of_adds:
+                key = "x" * rng.choice([0, prefix_bytes, prefix_bytes]) + rng.choice("aé😀") + str(rng.randrange(9999))
+                value = model[key] = LONGEST_VALUE[: rng.choice([1, 125, 125, len(LONGEST_VALUE)])]
+            elif model:
+                key, value = rng.choice(list(model)), None
+                del model[key]
+            else:
+                break
+            await change(content, [(key, value)])
+            assert await BTree(content).get(key) == value
+            if step % 100 == 0 and model:
+                assert await scan(content) == sorted(model.items())
+                assert sorted(reachable(content)) == list(range(content.size // CHUNK_BYTES))
+    assert content.size == 0
+
+
+async def test_a_small_directory_is_one_chunk():
+    await change(content := Content(), [(f"ledger-2027-{month:02}.db", VALUE) for month in range(25)])
+    assert content.size == CHUNK_BYTES
+
+
+async def test_a_change_among_100_000_entries_touches_a_few_chunks():
+    rng = random.Random(1)
+    names = [f"IMG_{rng.randrange(10**12):012}.jpg" for _ in range(103_000)]
+    await change(content := Content(), [(name, VALUE) for name in names[:100_000]])
+    changes = [(name, VALUE) for name in names[100_000:]] + [(name, None) for name in sorted(names)[:3000]]
+    written = []
+    for name, value in changes:
+        content.chunks_read = content.chunks_written = 0
+        await BTree(content).get(name)
+        assert content.chunks_read == 3
+        await change(content, [(name, value)])
+        assert content.chunks_read <= 3 + 10
+        written.append(content.chunks_written)
+    assert max(written) <= 7
+    assert sum(written) < 1.5 * len(written)
+
+
+def test_a_reader_of_the_directory_gets_only_read_caps():
+    assert CHILD.body not in VALUE
+    assert Entry.parse("a", VALUE, PARENT).cap == CHILD
+    assert Entry.parse("a", VALUE, PARENT.read_cap()).cap == CHILD.read_cap()
+    for weak in (CHILD.read_cap(), CHILD.verify_cap()):
+        assert Entry.parse("a", Entry.for_cap("a", weak).pack(PARENT), PARENT).cap == weak
+
+
+@pytest.mark.parametrize("name", ["", ".", "..", "../x", "/etc", "a\0b"])
+def test_a_stored_name_cannot_lead_out_of_its_directory(name):
+    with pytest.raises(MalformedDirectoryError):
+        Entry.parse(name, VALUE, PARENT)
+
+
+async def test_a_newer_format_is_refused_by_name():
+    await change(content := Content(), [("a", VALUE)])
+    content.data[3] = 2
+    with pytest.raises(TenfoldError, match="newer release"):
+        await BTree(content).get("a")
+
+
+async def test_damaged_pages_give_a_typed_error_or_an_answer():
+    rng = random.Random(2)
+    names = [f"{number:03}" + "x" * 200 for number in range(60)]
+    await change(whole := Content(), [(name, VALUE) for name in names])
+    refused = 0
+    for _ in range(600):
+        content = Content(whole.data)
+        page = rng.choice([0, rng.randrange(whole.size // CHUNK_BYTES)])
+        content.data[page * CHUNK_BYTES + rng.randrange(rng.choice([60, 600]))] = rng.randrange(rng.choice([12, 256]))
+        try:
+            await change(content, [(name, None) for name in rng.sample(names, 40)])
+            for name, raw in await scan(content):
+                Entry.parse(name, raw, PARENT)
+        except TenfoldError:
+            refused += 1
+    assert refused > 50
