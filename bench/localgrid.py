@@ -25,6 +25,11 @@ def cpu_s(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) * _TICK_S
 
 
+def memory_mib(pid: int) -> float:
+    """Resident memory, counting in full the pages that are shared with other processes."""
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
+
+
 class LocalGrid:
     def __init__(self, folder: Path) -> None:
         self.folder = folder

@@ -1,0 +1,139 @@
+"""The whole cooperative under load. `run` does a scenario on one machine; docs/scale.md explains the rest."""
+
+import argparse
+import json
+import signal
+import sys
+import time
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from bench.localgrid import LocalGrid, fresh_grid
+from bench.scale import workers
+from bench.scale.faults import Faults
+from bench.scale.plan import Plan, found, lay_out_servers, write_plan
+from bench.scale.scenarios import SCENARIOS, Phase, phases_of
+from bench.scale.tally import Tally, combined
+from bench.scale.workers import Job, Machine, monotonic_of, run_together
+from tenfold.protocol.roster import Roster
+
+
+def run(options: argparse.Namespace) -> Tally:
+    with fresh_grid(options.servers, options.scratch) as grid:
+        plan = write_plan(grid.folder, options.files, options.devices, options.processes)
+        machine = Machine(plan, range(plan.processes), grid.folder / "mirrors")
+        made = _populate(machine)
+        faults = _faults(grid, plan, options)
+        return combined([made, run_together(_load_jobs(machine, options), faults=faults)])
+
+
+def plan(options: argparse.Namespace) -> None:
+    found(options.plan, options.hosts.split(","), options.servers, options.first_port)
+    write_plan(options.plan, options.files, options.devices, options.processes)
+
+
+def serve(options: argparse.Namespace) -> None:
+    LocalGrid(options.dir).command("start", *range(lay_out_servers(options.plan, options.host, options.dir)))
+
+
+def populate(options: argparse.Namespace) -> Tally:
+    return _populate(_machine(options))
+
+
+def load(options: argparse.Namespace) -> Tally:
+    return run_together(_load_jobs(_machine(options), options), options.at)
+
+
+def faults(options: argparse.Namespace) -> Tally:
+    schedule = _faults(LocalGrid(options.dir), Plan.load(options.plan), options)
+    schedule.run(monotonic_of(options.at))
+    return schedule.tally
+
+
+def report(options: argparse.Namespace) -> Tally:
+    return combined(msgspec.msgpack.decode(path.read_bytes(), type=Tally) for path in options.tallies)
+
+
+def _phases(options: argparse.Namespace) -> list[Phase]:
+    return phases_of(options.scenario, options.load, options.pace) if "scenario" in options else []
+
+
+def _machine(options: argparse.Namespace) -> Machine:
+    plan = Plan.load(options.plan)
+    return Machine(plan, range(options.machine, plan.processes, options.machines), options.dir)
+
+
+def _populate(machine: Machine) -> Tally:
+    started = time.monotonic()
+    tally = run_together([partial(workers.populate, machine, process) for process in machine.processes])
+    print(f"made {tally.totals['files']:.0f} files in {time.monotonic() - started:.0f} s", file=sys.stderr)
+    return tally
+
+
+def _load_jobs(machine: Machine, options: argparse.Namespace) -> list[Job]:
+    phases = _phases(options)
+    jobs: list[Job] = [partial(workers.load, machine, process, phases) for process in machine.processes]
+    if any(phase.fault == "vanish" for phase in phases):
+        jobs.append(partial(workers.sample_shares, machine, phases))
+    return jobs
+
+
+def _faults(grid: LocalGrid, plan: Plan, options: argparse.Namespace) -> Faults:
+    schedule = Faults(grid, Roster.verify(plan.roster, plan.members[0].cooperative), _phases(options))
+    schedule.prepare()
+    return schedule
+
+
+_OPTIONS: dict[str, dict[str, Any]] = {
+    "scenario": {"choices": SCENARIOS},
+    "tallies": {"type": Path, "nargs": "+", "help": "what the machines wrote with --out"},
+    "--load": {"type": float, "default": 1.0, "help": "multiplies the rates; 1 is 3,000 saves and reads a second"},
+    "--pace": {"type": float, "default": 1.0, "help": "multiplies the length of each phase"},
+    "--servers": {"type": int, "default": 900},
+    "--files": {"type": int, "default": 100_000},
+    "--devices": {"type": int, "default": 2000},
+    "--processes": {"type": int, "default": 100, "help": "for the devices, on all machines together"},
+    "--scratch": {"type": Path, "help": "where the grid goes"},
+    "--out": {"type": Path, "help": "keep the tally, second by second, for `report` and the plot"},
+    "--plan": {"type": Path, "required": True, "help": "the plan's folder"},
+    "--hosts": {"required": True, "help": "the servers' machines, with commas between"},
+    "--host": {"required": True, "help": "this machine, as in --hosts"},
+    "--first-port": {"type": int, "default": 9400},
+    "--dir": {"type": Path, "required": True, "help": "this machine's data"},
+    "--machine": {"type": int, "required": True, "help": "this machine's number among the devices' machines, from 0"},
+    "--machines": {"type": int, "required": True},
+    "--at": {"type": float, "required": True, "help": "when the load starts, in seconds since 1970"},
+}
+_SIZE, _SCENARIO = "--servers --files --devices --processes", "scenario --load --pace --out"
+_COMMANDS = {
+    run: ("a whole scenario on this machine", f"{_SCENARIO} {_SIZE} --scratch"),
+    plan: ("found a cooperative for several machines", f"--plan --hosts --first-port {_SIZE}"),
+    serve: ("start this machine's servers", "--plan --host --dir"),
+    populate: ("create this machine's part of the files", "--plan --dir --machine --machines"),
+    load: ("run this machine's devices", f"{_SCENARIO} --plan --dir --machine --machines --at"),
+    faults: ("hit and measure this machine's servers", f"{_SCENARIO} --plan --dir --at"),
+    report: ("add up the machines' tallies", f"{_SCENARIO} tallies"),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m bench.scale", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for command, (summary, names) in _COMMANDS.items():
+        subparser = commands.add_parser(command.__name__, help=summary)
+        subparser.set_defaults(command=command)
+        for name in names.split():
+            subparser.add_argument(name, **_OPTIONS[name])
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    if tally := options.command(options):
+        if getattr(options, "out", None):
+            options.out.write_bytes(msgspec.msgpack.encode(tally))
+        print(json.dumps(tally.report(_phases(options)), indent=1))
+        sys.exit(1 if tally.violations else 0)
+
+
+main()

@@ -1,0 +1,220 @@
+"""One process's devices, each a member with connections of its own, and the files that they work on."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import random
+import time
+from collections.abc import AsyncIterator, Iterable
+from dataclasses import dataclass
+
+from bench.figures import FAILED
+from bench.pacing import Weighted, arrivals, open_loop
+from bench.scale.faults import victims
+from bench.scale.history import FileHistory
+from bench.scale.mirror import Mirror
+from bench.scale.plan import Plan
+from bench.scale.scenarios import Phase
+from bench.scale.shares import shares_of
+from bench.scale.tally import Tally
+from tenfold import File, Grid, TenfoldError
+from tenfold.client.peers import Peers
+from tenfold.client.waiting import together
+from tenfold.folders.keys import Keys
+from tenfold.format.caps import WriteCap
+from tenfold.net.host import Host
+from tenfold.protocol.roster import Roster
+from tests.history.record import Outcome
+from tests.history.recorder import Recorder
+
+COLD_SHARE = 0.02
+"""Operations made by a device that has only just started, with no connections."""
+TWO_WRITERS_EVERY = 20
+EDIT_BYTES = Weighted((100, 1000, 4096, 16 << 10, 128 << 10), (25, 25, 45, 4.5, 0.5))
+READ_BYTES = 4096
+_AT_ONCE = 8
+
+
+def new_device(plan: Plan, keys: Keys, roster: Roster | None = None) -> Grid:
+    roster = roster or Roster.verify(plan.roster, keys.cooperative)
+    return Grid(Peers(Host(), keys.identity(), roster, plan.roster))
+
+
+@dataclass
+class Subject:
+    number: int
+    cap: WriteCap
+    history: FileHistory
+    writers: list[File]
+    readers: list[File]
+    keeps_seven: bool = True
+    """Seven of its holders are not among the storm's victims."""
+    last_saved: int = 0
+
+
+class Devices:
+    def __init__(self, plan: Plan, process: int, mirror: Mirror) -> None:
+        self.plan, self.process, self.mirror = plan, process, mirror
+        self.tally = Tally()
+        self.members = plan.members_of(process)
+        self.roster = Roster.verify(plan.roster, self.members[0].cooperative)
+        self.grids = [new_device(plan, keys, self.roster) for keys in self.members]
+        self.subjects: list[Subject] = []
+        self._rng = random.Random()
+        self._recorder = Recorder(time.monotonic, lambda call: None)
+        self._sessions = itertools.count()
+        self._start = 0.0
+
+    async def populate(self) -> None:
+        async def create(place: int, number: int) -> None:
+            content = os.urandom(self.plan.size(number))
+            await self.grids[place % len(self.grids)].create(content, cap=self.plan.cap(number))
+            self.mirror.write(number, content)
+            self.tally.count("files")
+            self.tally.count("bytes", len(content))
+
+        await together(itertools.starmap(create, enumerate(self.plan.files_of(self.process))), _AT_ONCE)
+
+    async def open_files(self) -> None:
+        """Make every file warm on the devices that use it: a writer, sometimes two, and more readers if popular."""
+        doomed = set(victims(self.roster))
+
+        async def open_file(number: int) -> Subject:
+            cap, place = self.plan.cap(number), number // self.plan.processes
+            writers = 2 if number % TWO_WRITERS_EVERY == TWO_WRITERS_EVERY - 1 else 1
+            users = [self.grids[(place + n) % len(self.grids)] for n in range(writers + 1 + 100 // (number + 5))]
+            files = [await grid.open(cap) for grid in users]
+            for file in files:
+                with contextlib.suppress(TenfoldError):
+                    await file.stat()
+            holders = users[0].peers.groups.holders(cap.index).servers
+            history = FileHistory(self.plan.size(number))
+            return Subject(number, cap, history, files[:writers], files[writers:], len({*holders} - doomed) >= 7)
+
+        self.subjects = await together(map(open_file, self.mirror.known()), _AT_ONCE)
+
+    async def load(self, phases: list[Phase], start: float) -> None:
+        self._start = start
+        shares = [self.plan.popularity(subject.number) for subject in self.subjects]
+        subjects, share, rng = Weighted(self.subjects, shares), sum(shares), self._rng
+        stormy = any(phase.fault == "vanish" for phase in phases)
+
+        def times(rates: Iterable[float]) -> Iterable[float]:
+            return arrivals(rng, start, [(share * rate, p.length_s) for rate, p in zip(rates, phases, strict=True)])
+
+        async def save(due: float) -> None:
+            subject = subjects.pick(rng)
+            async with self._opened(subject, subject.writers, due) as (file, session):
+                wait_s = await self._write(subject, file, session, EDIT_BYTES.pick(rng)) - due
+                kind = "cold" if session.startswith("cold") else "two_writers" if subject.writers[1:] else "warm"
+                kept = [f"save_{'keeps' if subject.keeps_seven else 'loses'}_seven"] if stormy else []
+                self._note(["save", f"save_{kind}", *kept], due, wait_s)
+
+        async def read(due: float) -> None:
+            subject = subjects.pick(rng)
+            size = subject.history.size
+            # Only a place that has just changed can show a stale answer.
+            offset = subject.last_saved if rng.random() < 0.5 else rng.randrange(size)
+            async with self._opened(subject, subject.readers, due) as (file, session):
+                answer = await self._read(subject, file, session, offset, min(READ_BYTES, size - offset))
+                self._note(["read"], due, FAILED if answer is None else time.monotonic() - due)
+
+        await asyncio.gather(
+            open_loop(iter(times(phase.saves_s for phase in phases)), save),
+            open_loop(iter(times(phase.reads_s for phase in phases)), read),
+            self._watch_cpu(int(sum(phase.length_s for phase in phases))),
+        )
+
+    async def verify(self) -> None:
+        """Count every file's shares, read it whole from a new device, and check its history."""
+        grid = new_device(self.plan, self.members[0], self.roster)
+        contents: dict[int, bytes | None] = {}
+
+        async def read_back(subject: Subject) -> None:
+            self.tally.count(f"files_with_{await shares_of(grid, subject.cap):02}_shares")
+            file = await grid.open(subject.cap)
+            # An edit that was not confirmed may yet take effect, until a later one is saved.
+            doubtful = any(write.outcome is not Outcome.DONE for write in subject.history.writes)
+            settled = not doubtful or await self._write(subject, file, "last", 1) != FAILED
+            content = await self._read(subject, file, "last", 0, subject.history.size)
+            contents[subject.number] = content if settled else None
+
+        for at in range(0, len(self.subjects), 64):
+            batch = self.subjects[at : at + 64]
+            await together(map(read_back, batch), 64)
+            for subject in batch:
+                self._judge(subject, contents.pop(subject.number))
+        await grid.close()
+
+    async def close(self) -> None:
+        await asyncio.gather(*(grid.close() for grid in self.grids))
+
+    def _judge(self, subject: Subject, content: bytes | None) -> None:
+        try:
+            self.tally.violations += map(str, subject.history.violations(self.mirror.read(subject.number)))
+            self.tally.count("files_checked")
+        except OverflowError:
+            self.tally.count("files_too_tangled_to_check")
+        if content is None:
+            self.tally.count("files_unavailable_at_the_end")
+            self.mirror.lose(subject.number)
+        elif subject.history.writes:
+            self.mirror.write(subject.number, content)
+
+    @contextlib.asynccontextmanager
+    async def _opened(self, subject: Subject, files: list[File], due: float) -> AsyncIterator[tuple[File, str]]:
+        self.tally.wait("start_lag", due - self._start, time.monotonic() - due)
+        if self._rng.random() < COLD_SHARE:
+            async with contextlib.AsyncExitStack() as stack:
+                grid = new_device(self.plan, self._rng.choice(self.members))
+                stack.push_async_callback(grid.close)
+                yield await grid.open(subject.cap), f"cold/{next(self._sessions)}"
+        else:
+            file = self._rng.choice(files)
+            yield file, f"warm/{id(file)}"
+
+    async def _write(self, subject: Subject, file: File, session: str, length: int) -> float:
+        """When it was confirmed."""
+        data = os.urandom(min(length, subject.history.size))
+        offset = self._rng.randrange(subject.history.size - len(data) + 1)
+        try:
+            with self._recorder.call(str(subject.number), session, "write", offset=offset, data=data) as call:
+                subject.history.writes.append(call)
+                stat = await file.write(offset, data)
+                call.version, call.size = (stat.sequence, stat.version), stat.size
+        except TenfoldError as error:
+            self._note_failure("save", error, call.start_s)
+            return FAILED
+        subject.last_saved = offset
+        return float(call.end_s)
+
+    async def _read(self, subject: Subject, file: File, session: str, offset: int, length: int) -> bytes | None:
+        try:
+            with self._recorder.call(str(subject.number), session, "read", offset=offset, length=length) as call:
+                answer = await file.read(offset, length)
+        except TenfoldError as error:
+            self._note_failure("read", error, call.start_s)
+            if call.outcome is Outcome.ABSENT:
+                self.tally.violations.append(f"file gone: {call}")
+            return None
+        subject.history.add_read(call, answer)
+        return answer
+
+    def _note(self, series: list[str], due: float, wait_s: float) -> None:
+        for name in series:
+            self.tally.wait(name, due - self._start, wait_s)
+        if wait_s != FAILED:
+            self.tally.add(f"{series[0]}s_done_s", due + wait_s - self._start)
+
+    def _note_failure(self, kind: str, error: TenfoldError, began: float) -> None:
+        self.tally.count(f"{kind} {type(error).__name__}: {error}")
+        self.tally.wait(f"{kind}_failed_after", began - self._start, time.monotonic() - began)
+
+    async def _watch_cpu(self, seconds: int) -> None:
+        await asyncio.sleep(self._start - time.monotonic())
+        for second in range(seconds):
+            before = time.process_time()
+            await asyncio.sleep(self._start + second + 1 - time.monotonic())
+            self.tally.add("device_cores", second, time.process_time() - before)
+            self.tally.peak("busiest_device_process_cores", second, time.process_time() - before)

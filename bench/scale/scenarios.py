@@ -1,0 +1,54 @@
+"""What each scenario asks of the grid, and what it does to the servers meanwhile."""
+
+from dataclasses import dataclass
+
+PEAK = 3000
+
+
+@dataclass(frozen=True)
+class Phase:
+    name: str
+    length_s: float
+    saves_s: float = PEAK
+    reads_s: float = PEAK
+    fault: str = ""
+    """A method of `faults.Faults`, which runs as the phase begins."""
+
+
+_START = (Phase("ramp", 10, PEAK / 2, PEAK / 2), Phase("settle", 10), Phase("calm", 30))
+
+SCENARIOS = {
+    "peak": (*_START[:2], Phase("peak", 60)),
+    "overload": (
+        *_START,
+        Phase("double", 30, 2 * PEAK),
+        Phase("surge", 20, 10 * PEAK),
+        Phase("recovering", 10),
+        Phase("after", 20),
+    ),
+    "capacity": (*_START[:2], *(Phase(f"x{times}", 15, times * PEAK, 0) for times in (1, 2, 3, 4, 6, 8))),
+    "storm": (
+        *_START,
+        Phase("first_30_s", 30, fault="vanish"),
+        Phase("storm", 150),
+        Phase("return", 60, fault="come_back"),
+    ),
+    # Where a file lacks only one or two shares, absent servers are given a quarter of an hour.
+    "long-storm": (
+        *_START,
+        Phase("first_30_s", 30, fault="vanish"),
+        Phase("storm", 150),
+        Phase("return", 60, fault="come_back"),
+        Phase("repair", 780),
+    ),
+    "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
+    # For faults that come from outside, such as a partition or a power cut, between 50 and 80 s.
+    "outside": (*_START, Phase("fault", 30), Phase("recovering", 30), Phase("after", 30)),
+}
+
+
+def phases_of(scenario: str, load: float, pace: float) -> list[Phase]:
+    return [
+        Phase(phase.name, max(1, round(phase.length_s * pace)), phase.saves_s * load, phase.reads_s * load, phase.fault)
+        for phase in SCENARIOS[scenario]
+    ]

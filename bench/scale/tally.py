@@ -1,0 +1,72 @@
+"""What a run measured, second by second. Tallies from any number of processes and machines add up."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from bench.figures import rounded_up, summary
+from bench.scale.scenarios import Phase
+
+
+class Tally(msgspec.Struct):
+    waits: dict[str, dict[int, dict[float, int]]] = {}
+    """By series and by the second in which the operation was due: how many waited how long."""
+    sums: dict[str, dict[int, float]] = {}
+    peaks: dict[str, dict[int, float]] = {}
+    totals: dict[str, float] = {}
+    violations: list[str] = []
+
+    def wait(self, series: str, at_s: float, wait_s: float) -> None:
+        counts = self.waits.setdefault(series, {}).setdefault(int(at_s), {})
+        wait_s = rounded_up(wait_s)
+        counts[wait_s] = counts.get(wait_s, 0) + 1
+
+    def add(self, series: str, at_s: float, amount: float = 1) -> None:
+        seconds = self.sums.setdefault(series, {})
+        seconds[int(at_s)] = seconds.get(int(at_s), 0) + amount
+
+    def peak(self, series: str, at_s: float, value: float) -> None:
+        seconds = self.peaks.setdefault(series, {})
+        seconds[int(at_s)] = max(seconds.get(int(at_s), value), value)
+
+    def count(self, name: str, amount: float = 1) -> None:
+        self.totals[name] = self.totals.get(name, 0) + amount
+
+    def between(self, series: str, start: int, stop: int) -> dict[str, float | None]:
+        counts: Counter[float] = Counter()
+        for second in range(start, stop):
+            counts.update(self.waits.get(series, {}).get(second, {}))
+        return summary(counts)
+
+    def report(self, phases: list[Phase]) -> dict[str, Any]:
+        """Sums are given as means over the seconds that have one."""
+        report: dict[str, Any] = {}
+        edges = itertools.pairwise(itertools.accumulate((int(phase.length_s) for phase in phases), initial=0))
+        for phase, (start, stop) in zip(phases, edges, strict=True):
+            figures: dict[str, Any] = {series: self.between(series, start, stop) for series in sorted(self.waits)}
+            for series, seconds in sorted((self.sums | self.peaks).items()):
+                if values := [value for second, value in seconds.items() if start <= second < stop]:
+                    figures[series] = round(max(values) if series in self.peaks else sum(values) / len(values), 2)
+            report[phase.name] = {name: value for name, value in figures.items() if value != {"count": 0}}
+        return report | {"totals": dict(sorted(self.totals.items())), "violations": self.violations}
+
+
+def combined(tallies: Iterable[Tally]) -> Tally:
+    whole = Tally()
+    waits: defaultdict[str, defaultdict[int, Counter[float]]] = defaultdict(lambda: defaultdict(Counter))
+    for tally in tallies:
+        for series, by_second in tally.waits.items():
+            for second, counts in by_second.items():
+                waits[series][second].update(counts)
+        for merge, source in (whole.add, tally.sums), (whole.peak, tally.peaks):
+            for series, values in source.items():
+                for second, value in values.items():
+                    merge(series, second, value)
+        for name, amount in tally.totals.items():
+            whole.count(name, amount)
+        whole.violations += tally.violations
+    whole.waits = {series: {at: dict(counts) for at, counts in by.items()} for series, by in waits.items()}
+    return whole
