@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from bench.localgrid import LocalGrid, fresh_grid
-from bench.scale import workers
+from bench.scale import followers, workers
 from bench.scale.faults import Faults
 from bench.scale.plan import Plan, found, lay_out_servers, write_plan
 from bench.scale.scenarios import SCENARIOS, Phase, phases_of
@@ -28,6 +28,14 @@ def run(options: argparse.Namespace) -> Tally:
         made = _populate(machine)
         faults = _faults(grid, plan, options)
         return combined([made, run_together(_load_jobs(machine, options), faults=faults)])
+
+
+def follow(options: argparse.Namespace) -> Tally:
+    with fresh_grid(10, options.scratch) as grid:
+        plan = write_plan(grid.folder, 1, options.followers, options.processes)
+        [phase] = _phases(options)
+        jobs: list[Job] = [partial(followers.follow, plan, process, phase) for process in range(plan.processes)]
+        return run_together([partial(followers.write, plan, phase), *jobs], faults=_faults(grid, plan, options))
 
 
 def plan(options: argparse.Namespace) -> None:
@@ -58,6 +66,8 @@ def report(options: argparse.Namespace) -> Tally:
 
 
 def _phases(options: argparse.Namespace) -> list[Phase]:
+    if "followers" in options:
+        return [Phase("following", 30, options.appends, 0)]
     return phases_of(options.scenario, options.load, options.pace) if "scenario" in options else []
 
 
@@ -96,6 +106,8 @@ _OPTIONS: dict[str, dict[str, Any]] = {
     "--files": {"type": int, "default": 100_000},
     "--devices": {"type": int, "default": 2000},
     "--processes": {"type": int, "default": 100, "help": "for the devices, on all machines together"},
+    "--followers": {"type": int, "default": 1000},
+    "--appends": {"type": float, "default": 10, "help": "a second"},
     "--scratch": {"type": Path, "help": "where the grid goes"},
     "--out": {"type": Path, "help": "keep the tally, second by second, for `report` and the plot"},
     "--plan": {"type": Path, "required": True, "help": "the plan's folder"},
@@ -110,6 +122,7 @@ _OPTIONS: dict[str, dict[str, Any]] = {
 _SIZE, _SCENARIO = "--servers --files --devices --processes", "scenario --load --pace --out"
 _COMMANDS = {
     run: ("a whole scenario on this machine", f"{_SCENARIO} {_SIZE} --scratch"),
+    follow: ("a busy file on ten servers on this machine", "--followers --appends --processes --scratch"),
     plan: ("found a cooperative for several machines", f"--plan --hosts --first-port {_SIZE}"),
     serve: ("start this machine's servers", "--plan --host --dir"),
     populate: ("create this machine's part of the files", "--plan --dir --machine --machines"),
