@@ -1,0 +1,128 @@
+"""A server's rules for one file."""
+
+import contextlib
+import itertools
+import random
+
+from tenfold.format.refusal import Refusal
+from tenfold.protocol import accept
+from tenfold.protocol.state import Copy, FileState
+from tests.protocol.versions import claim, notice, version
+from tests.refusals import refused
+
+SHARE = 4
+
+
+def holding(*headers, state=None):
+    state = state or FileState()
+    for header in headers:
+        state = accept.with_copy(state, Copy(header, SHARE, 0))
+    return state
+
+
+def held(state):
+    return [copy.header for copy in state.copies]
+
+
+def test_a_lower_number_is_refused_even_after_the_share_is_lost():
+    state = holding(version(5))
+    for before in state, accept.without_share(state, SHARE):
+        with refused("stale"):
+            holding(version(4), state=before)
+
+
+def test_every_order_of_arrival_picks_the_same_sibling():
+    siblings = [version(5, by) for by in range(4)]
+    for order in itertools.permutations(siblings):
+        state = FileState()
+        for header in order:
+            with contextlib.suppress(Refusal):
+                state = holding(header, state=state)
+        assert state.head.id == max(header.id for header in siblings)
+
+
+def test_the_same_version_again_changes_nothing_and_is_acknowledged():
+    state = holding(version(5))
+    assert holding(version(5), state=state) is state
+    assert accept.acknowledges(state, version(5), SHARE)
+    assert not accept.acknowledges(state, version(5), SHARE + 1)
+
+
+def test_interrupted_writes_never_push_the_saved_version_out():
+    saved = version(1)
+    attempts = [version(number, saved=saved) for number in range(2, 100)]
+    state = holding(saved, *attempts)
+    assert held(state) == [saved, *attempts]
+    assert held(accept.with_notice(state, notice(attempts[-2]))) == attempts[-2:]
+
+
+def test_a_server_that_is_behind_keeps_its_copy_to_catch_up_from_but_does_not_acknowledge_it():
+    state = accept.with_notice(holding(version(1)), notice(version(9)))
+    assert held(state) == [version(1)]
+    assert not accept.acknowledges(state, version(1), SHARE)
+
+
+def test_a_lost_share_is_not_denied_and_can_be_refilled():
+    state = accept.without_share(holding(version(5)), SHARE)
+    assert (state.copies, state.doubts) == ((), (version(5),))
+    assert not accept.acknowledges(state, version(5), SHARE)
+    assert holding(version(5), state=state) == holding(version(5))
+
+
+def test_holding_a_version_promises_the_next_number():
+    state = holding(version(5))
+    assert [accept.may_grant(state, claim(number, by=1)) for number in (4, 5, 6, 7)] == [False, False, False, True]
+
+
+def test_a_claim_is_granted_again_only_to_its_session_and_only_until_it_is_used():
+    state = accept.with_claim(FileState(), claim(7))
+    assert accept.may_grant(state, claim(7))
+    assert not accept.may_grant(state, claim(7, by=1))
+    assert not accept.may_grant(holding(version(7), state=state), claim(7))
+
+
+def test_an_overtaken_write_is_stored_but_not_acknowledged_and_neither_is_a_resend():
+    rival = claim(9, by=1)
+    for state in (
+        holding(version(7), state=accept.with_claim(FileState(), rival)),
+        accept.with_claim(holding(version(7)), rival),
+    ):
+        assert held(state) == [version(7)]
+        assert not accept.acknowledges(state, version(7), SHARE)
+        assert accept.highest(state) == rival
+
+
+def test_no_sequence_of_events_takes_back_what_a_server_has_said():
+    rng = random.Random(1)
+    headers = [version(1)]
+    for number in range(2, 16):
+        headers += [version(number, by, rng.choice([h for h in headers if h.sequence < number])) for by in range(2)]
+    notices = {header.id: notice(header) for header in headers}
+    for _ in range(500):
+        state, stored, promised, granted = FileState(), [], 0, {}
+        for step in range(30):
+            old, event = state, rng.randrange(7)
+            header = rng.choice(headers[max(0, step - 6) : step + 4])
+            if event < 2:
+                with contextlib.suppress(Refusal):
+                    state = holding(header, state=state)
+                    stored.append(header)
+                if accept.acknowledges(state, header, SHARE):
+                    assert header.sequence >= promised
+                    assert header.version == max(other.version for other in stored)
+                    granted.setdefault(header.sequence + 1, "the writer's next")
+            elif event == 2 and accept.may_grant(state, asked := claim(header.sequence + 1, rng.randrange(2))):
+                assert asked.sequence >= promised
+                assert all(asked.sequence > other.sequence for other in stored)
+                assert granted.setdefault(asked.sequence, asked) == asked
+                state, promised = accept.with_claim(state, asked), asked.sequence
+            elif event == 3:
+                state = accept.with_notice(state, notices[header.id])
+            elif event == 4:
+                state = accept.with_doubt(state, header)
+            elif event == 5:
+                state = accept.without_share(state, SHARE, header.id)
+            assert state.high >= old.high
+            assert state.floor() >= old.floor()
+            assert all(other in state.headers() for other in stored if other.version >= state.floor())
+            assert FileState.decode(state.encode()) == state

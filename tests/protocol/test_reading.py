@@ -1,0 +1,98 @@
+"""Which version a reader or a writer trusts."""
+
+import random
+
+from tenfold.format.statements import parse_statement
+from tenfold.protocol.messages import Report
+from tenfold.protocol.reading import Answer, Verdict, choose, is_settled
+from tests.protocol.versions import claim, notice, version
+from tests.refusals import refused
+
+V1 = version(1)
+V2 = version(2, saved=V1)
+V3 = version(3, saved=V1)
+NAMES = {"1": V1, "2": V2, "3": V3}
+
+
+def answer(server, text):
+    """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness."""
+    copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
+    doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
+    report = Report(None, copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
+    return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
+
+
+def answers(text):
+    return [answer(server, one) for server, one in enumerate(text.split())]
+
+
+def chosen(text, more=False, **options):
+    choice = choose(answers(text), more=more, **options)
+    return choice.header if choice.verdict is Verdict.FOUND else choice.verdict
+
+
+def test_three_witnesses_are_never_enough():
+    assert chosen("1 1 1") == chosen("1 1 1 1x 1x 1x 1x") == Verdict.UNAVAILABLE
+
+
+def test_four_are_settled_for_only_when_no_more_will_come():
+    assert chosen("1 1 1 1") == chosen("1 1 1 1 1 1 1", more=True) == V1
+    assert chosen("1 1 1 1 1 1", more=True) == Verdict.WAIT
+
+
+def test_one_witness_of_four_keeps_an_older_version_from_being_returned():
+    assert chosen("1 1 1 12") == chosen("1 1 1 1d") == Verdict.SHORT
+
+
+def test_a_version_is_passed_over_on_seven_denials_or_on_four_when_the_rest_are_late():
+    assert chosen("1 1 1 1 1 1 1 12", more=True) == chosen("1 1 1 1 12") == V1
+    assert chosen("1 1 1 1 1 1 12", more=True) == Verdict.WAIT
+
+
+def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():
+    assert chosen("1 1 1 1 1 1 1 1 2s") == Verdict.SHORT
+    assert chosen("1 1 1 1 1 1 1 1 1s") == chosen("1 1 1 1 1 1 1", floor=V2.version) == Verdict.UNAVAILABLE
+
+
+def test_shares_count_from_any_server_but_only_if_they_are_distinct():
+    assert chosen("1 1 1 12 2x 2x") == V2
+    same_share = [*answers("1 1 1 12"), answer(3, "2x"), answer(3, "2x")]
+    assert choose(same_share, more=False).verdict is Verdict.SHORT
+
+
+def test_a_writer_does_not_build_on_what_seven_deny():
+    assert chosen("1 1 1 1 1 1 1 12 12 12") == V2
+    assert chosen("1 1 1 1 1 1 1 12 12 12", writing=True) == V1
+
+
+def test_a_file_is_absent_only_if_nothing_shows_it_saved():
+    assert chosen("- - - -") == Verdict.ABSENT
+    assert chosen("- - - s") == Verdict.UNAVAILABLE
+
+
+def test_a_version_is_settled_if_known_saved_or_unrivalled_on_seven():
+    assert is_settled(answers("12 12 12 12 12 12 12"), V2, V1.version)
+    assert is_settled(answers("2s 12c 12c 1"), V2, V2.version)
+    for last in "1", "12c", "123", "12x":
+        assert not is_settled(answers(f"12 12 12 12 12 12 {last}"), V2, V1.version)
+
+
+def test_a_claim_cannot_pose_as_a_version():
+    with refused("malformed"):
+        Answer.of(b"a", True, Report(None, [(claim(9).raw, 0)], [], b"", b"", 0), parse_statement)
+
+
+def test_a_saved_version_is_never_passed_over_whoever_answers_and_seven_outvote_three_liars():
+    rng = random.Random(1)
+    known, ignorant = ["12", "12", "123", "1d", "2s"], ["1", "1", "13", "-"]
+    made = {(server, text): answer(server, text) for server in range(10) for text in known + ignorant}
+    found = 0
+    for _ in range(20_000):
+        liars = rng.choice([0, 3])
+        texts = [rng.choice(ignorant if server < 3 + liars else known) for server in range(10)]
+        heard = [made[server, texts[server]] for server in rng.sample(range(10), rng.randint(0, 10))]
+        choice = choose(heard, more=bool(liars) or rng.random() < 0.5, writing=rng.random() < 0.5)
+        assert choice.verdict is not Verdict.ABSENT
+        assert choice.header in (None, V2, V3)
+        found += choice.verdict is Verdict.FOUND
+    assert found > 2000
