@@ -58,6 +58,8 @@ class Fetcher:
         """Hashes that have been proved to belong to this version."""
         self.let_down: dict[bytes, None] = {}
         """Servers that were asked for a part of this version and did not deliver it."""
+        self.hedge_s = 0.002
+        """How much later than usual a small reply may be before another server is asked as well."""
         self._pinned_at = -PIN_EVERY_S
 
     @property
@@ -211,7 +213,7 @@ class Fetcher:
                 self.let_down |= {key: None for (key, _), outstanding in asked.items() if outstanding and overdue}
                 raise FetchError(f"only {len(good)} of the {needed} shares needed could be fetched")
             usual_s = min(peers.link(key).round_trip_s for (key, _), outstanding in asked.items() if outstanding)
-            if not await signal.until(worth_waking, (LATE_S if bulk else 0.002) + 3 * min(usual_s, LATE_S)):
+            if not await signal.until(worth_waking, (LATE_S if bulk else self.hedge_s) + 3 * min(usual_s, LATE_S)):
                 if unasked:
                     spare += 1
                 elif not searched:

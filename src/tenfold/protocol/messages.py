@@ -12,6 +12,7 @@ from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.group_messages import GroupReply, GroupRequest
 from tenfold.protocol.message import Message as Message
+from tenfold.protocol.repair_messages import RepairReply, RepairRequest
 from tenfold.protocol.status_messages import StatusReply, StatusRequest
 from tenfold.protocol.view import Standing as Standing
 
@@ -204,9 +205,10 @@ Request = (
     | Pin
     | Watch
     | GroupRequest
+    | RepairRequest
     | StatusRequest
 )
-Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | StatusReply
+Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | RepairReply | StatusReply
 
 encode = msgspec.msgpack.Encoder().encode
 

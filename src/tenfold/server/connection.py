@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from tenfold.format import crypto
-from tenfold.format.deed import Pass
+from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.channel import Channel
 from tenfold.protocol import messages
@@ -41,6 +42,8 @@ class Connections:
         self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
         self.request_bytes = 0
+        self.member_request_at = -math.inf
+        """On the event loop's clock. Repair gives way to members."""
 
     def accept(self, channel: Channel) -> "Connection":
         if len(self.strangers) >= MAX_STRANGERS:
@@ -95,6 +98,8 @@ class Connection:
             self._requests += 1
             everyone.request_bytes += len(body)
             task = asyncio.create_task(self._serve(number, body))
+            if self.admission.role == Role.MEMBER:
+                everyone.member_request_at = task.get_loop().time()
             everyone.tasks[task] = None
             task.add_done_callback(everyone.tasks.pop)
 

@@ -58,7 +58,15 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
     async with AsyncExitStack() as stack:
         store = Store.open(FolderDisk(settings.data), folder.disk_bytes)
         stack.push_async_callback(store.close)
-        server = Server(Host(), folder.identity, folder.roster, folder.roster_raw, store, folder.address)
+        server = Server(
+            Host(),
+            folder.identity,
+            folder.roster,
+            folder.roster_raw,
+            store,
+            folder.address,
+            folder.settings.bandwidth_bytes_s,
+        )
         stack.push_async_callback(server.close)
         if folder.never_started:
             await found(store)

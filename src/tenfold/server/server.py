@@ -9,6 +9,7 @@ from tenfold.server.connection import Connections, Handler
 from tenfold.server.membership import Membership
 from tenfold.server.quota import Quota
 from tenfold.server.reads import Reads
+from tenfold.server.repair.service import Repair
 from tenfold.server.shares import Shares
 from tenfold.server.status import Reporter
 from tenfold.server.writes import Writes
@@ -19,7 +20,14 @@ class Server:
     """`address` is where others reach it. The caller opens the store, and closes it after the server."""
 
     def __init__(
-        self, host: Host, identity: Identity, roster: Roster, roster_raw: bytes, store: Store, address: str
+        self,
+        host: Host,
+        identity: Identity,
+        roster: Roster,
+        roster_raw: bytes,
+        store: Store,
+        address: str,
+        bandwidth_bytes_s: int | None = None,
     ) -> None:
         self.store = store
         self.peers = Peers(host, identity, roster, roster_raw)
@@ -30,6 +38,7 @@ class Server:
         self.writes = writes = Writes(self.shares, reads, self.membership.standing)
         self.quota = Quota(self.peers, store, lambda: self.membership.roster)
         writes.admit = self.quota.admit
+        self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
         self.reporter = Reporter(self)
         self._address = address
         self._listener: Listener | None = None
@@ -59,12 +68,14 @@ class Server:
             listen_address or self._address, peers.identity, self.connections.accept
         )
         self.membership.start(self.handle)
+        self.repair.start()
 
     async def close(self) -> None:
         if self._listener:
             self._listener.close()
         await self.membership.close()
         await self.connections.close()
+        await self.repair.close()
         await self.quota.close()
         self.writes.close()
         self.peers.close()

@@ -31,8 +31,8 @@ class Shares:
     def __init__(self, peers: Peers, store: Store) -> None:
         self.peers = peers
         self.store = store
-        self.on_behind: Callable[[bytes], None] = lambda index: None
-        """Called when a request shows that a file has a version that this server lacks."""
+        self.on_behind: Callable[[bytes, bool], None] = lambda index, waiting: None
+        """Called when a request shows that a file has a version that this server lacks, and whether it waits for it."""
         self.on_damage: Callable[[Header, int, Span], None] = lambda header, share, span: None
         """Called when stored chunks fail validation."""
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}

@@ -13,20 +13,23 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.protocol.state import FileState
 from tenfold.server.shares import Shares
-from tenfold.store.store import Extent
+from tenfold.store.store import Extent, Run
 
 
 class StagedPart(msgspec.Struct):
     count: int
     nodes: dict[Node, bytes]
     """The hashes that cover it."""
-    extent: Extent
+    data: Extent | Run
 
 
 class Staging:
-    """Parts outlive the version that they came for, since the next attempt usually has them too."""
+    """Parts outlive the version that they came for, since the next attempt usually has them too.
 
-    def __init__(self, shares: Shares, header: Header, share: int) -> None:
+    The first `memory_chunks` stay in memory, so that a small change costs one entry in the log and no more.
+    """
+
+    def __init__(self, shares: Shares, header: Header, share: int, memory_chunks: int = 0) -> None:
         self.header = header
         self.share = share
         self.parts: dict[int, StagedPart] = {}
@@ -35,6 +38,7 @@ class Staging:
         """The parts known to belong to `header`."""
         self.staged_chunks = 0
         self._shares = shares
+        self._memory_chunks = memory_chunks
         self._closed = False
 
     def aim(self, header: Header) -> None:
@@ -48,7 +52,11 @@ class Staging:
         leaves, proved = await self._shares.peers.host.offload(check) if large else check()
         count = len(leaves) // HASH_BYTES
         nodes = {node: proved[node] for node in tree.cover(first, count)}
-        part = StagedPart(count, nodes, await self._shares.store.stage(first, records, leaves))
+        if count <= self._memory_chunks:
+            self._memory_chunks -= count
+            part = StagedPart(count, nodes, Run(first, records, leaves))
+        else:
+            part = StagedPart(count, nodes, await self._shares.store.stage(first, records, leaves))
         self._drop(first)
         self.parts[first] = part
         self.staged_chunks += count
@@ -64,6 +72,14 @@ class Staging:
         around = tree.around([(first, part.count)], self.header.chunks)
         validate.check_tiling(self.header, tree.unpack(around, proof) | part.nodes)
         self.chosen[first] = part
+
+    def keep_matching(self, proved: dict[Node, bytes]) -> None:
+        """Choose the parts that agree with these hashes of the version, and free the rest."""
+        for first, part in list(self.parts.items()):
+            if part.nodes.items() <= proved.items():
+                self.chosen[first] = part
+            else:
+                self._drop(first)
 
     async def commit(self, base: Header | None, holes: Sequence[Span]) -> FileState:
         """Keep the version, if the base, the holes and the chosen parts make all of it. Not yet durable."""
@@ -84,9 +100,10 @@ class Staging:
             raise Refusal(Reason.UNKNOWN_BASE, "the base has just been dropped")
         if any(self.parts.get(first) is not part for first, part in chosen.items()):
             raise Refusal(Reason.INCOMPLETE, "a part has been replaced")
-        extents = [part.extent for part in chosen.values()]
+        runs = [part.data for part in chosen.values() if isinstance(part.data, Run)]
+        extents = [part.data for part in chosen.values() if isinstance(part.data, Extent)]
         added = sum(count for _, count in spans)
-        state = shares.keep(state, header, self.share, base.id if base else None, (), extents, change.holes, added)
+        state = shares.keep(state, header, self.share, base.id if base else None, runs, extents, change.holes, added)
         for first in chosen:
             del self.parts[first]
         self.staged_chunks -= added
@@ -103,4 +120,5 @@ class Staging:
         self.chosen.pop(first, None)
         if part := self.parts.pop(first, None):
             self.staged_chunks -= part.count
-            self._shares.store.release([part.extent])
+            if isinstance(part.data, Extent):
+                self._shares.store.release([part.data])

@@ -115,8 +115,13 @@ class Writes:
         if state.copies or state.doubts:
             self._shares.update(notice.index, state, accept.with_notice(state, notice))
         if state.high < notice.saved:
-            self._shares.on_behind(notice.index)
+            self._shares.on_behind(notice.index, False)
         return Done()
+
+    def upload_quiet_s(self, header: Header, share: int) -> float:
+        """How long ago this version's writer last sent a part."""
+        upload = self._uploads.get((header.index, header.session, share))
+        return UPLOAD_IDLE_S - (upload[1].when() - asyncio.get_running_loop().time() if upload else 0.0)
 
     def close(self) -> None:
         for key in list(self._uploads):
@@ -189,7 +194,7 @@ class Writes:
         """Wait until this server has the base or the version itself, from an earlier write or from its peers."""
         deadline = self._now() + CATCH_UP_S
         while header.version > state.high and not state.find(base, share) and self._now() < deadline:
-            self._shares.on_behind(header.index)
+            self._shares.on_behind(header.index, True)
             if self._catching_up >= MAX_CATCHING_UP:
                 break
             self._catching_up += 1

@@ -1,0 +1,200 @@
+"""How many shares a file has, by proof and not by anyone's word, and asking its servers to restore them."""
+
+import asyncio
+from collections.abc import Iterable
+from functools import partial
+
+import msgspec
+
+from tenfold.client.inquiry import Inquiry
+from tenfold.client.peers import Peers
+from tenfold.client.possession import proves
+from tenfold.client.round import LATE_S
+from tenfold.client.waiting import together
+from tenfold.errors import NotFoundError, RefusedError, UnavailableError
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.format.statements import Header
+from tenfold.protocol import recovery
+from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
+from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.repair_messages import Hurry, Mend, Mending
+
+STALL_S = 25.0
+"""A repair gives up after this long without progress."""
+_MEND_TIMEOUT_S = 15.0
+_PAUSE_S = 0.3
+
+
+class Holding(msgspec.Struct, frozen=True):
+    """The newest share that one server proved it has."""
+
+    id: str
+    share: int
+    sequence: int
+    version: str
+
+
+class Health(msgspec.Struct, frozen=True):
+    shares: int
+    """Distinct shares of `version`, at most one for each server. With fewer than three the file cannot be read."""
+    servers: list[Holding]
+    sequence: int | None = None
+    version: str | None = None
+    """The newest version that can be recovered or, if none can, the one nearest to it."""
+    deleted: bool = False
+    damaged: list[str] = []
+    """Servers that said they had a share and could not prove it."""
+
+    def summary(self) -> str:
+        if not self.version:
+            return "no reachable server has a share of this file"
+        text = f"{self.shares} of {TOTAL_SHARES} shares"
+        if self.shares < NEEDED_SHARES:
+            text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
+        elif self.shares < WRITE_QUORUM:
+            text += f": the file cannot be saved to until {WRITE_QUORUM} servers hold it"
+        if self.damaged:
+            text += f"; {len(self.damaged)} more could not prove their data"
+        return f"deleted; {text}" if self.deleted else text
+
+
+class _Inspection:
+    def __init__(self, peers: Peers, index: bytes) -> None:
+        self.peers = peers
+        self.inquiry = Inquiry(peers, index)
+        self.header: Header | None = None
+        self.offers: list[tuple[bytes, int]] = []
+        """The proved shares of `header`."""
+        self._proofs: dict[tuple[bytes, bytes, int], bool] = {}
+
+    async def run(self) -> Health:
+        inquiry, groups = self.inquiry, self.peers.groups
+        first_asked = [*inquiry.holders.servers, *groups.stand_ins(inquiry.index)]
+        await asyncio.gather(inquiry.take(first_asked), groups.refresh(inquiry.index))
+        await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
+        if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
+            raise refusal
+        for header in recovery.candidates(inquiry.heard):
+            offers = await self._prove_all(header)
+            if not self.header or _distinct(offers) > _distinct(self.offers):
+                self.header, self.offers = header, offers
+            if _distinct(offers) >= NEEDED_SHARES:
+                break
+        holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
+        servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
+        damaged = sorted({key.hex() for (key, _, _), proved in self._proofs.items() if not proved})
+        if not self.header:
+            return Health(0, servers, damaged=damaged)
+        chosen = self.header
+        return Health(
+            len(recovery.placed(self.offers)), servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged
+        )
+
+    async def _prove_all(self, header: Header) -> list[tuple[bytes, int]]:
+        """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
+
+        async def prove(key: bytes) -> list[tuple[bytes, int]]:
+            reply = await self.peers.call(key, Pin(header.index, header.id), LATE_S)
+            shares = dict.fromkeys(reply.shares) if isinstance(reply, Pinned) else ()
+            return [(key, share) for share in shares if await self._proves(key, header, share)]
+
+        keys = [key for key, answer in self.inquiry.answers.items() if answer.known]
+        return [offer for offers in await together(map(prove, keys), len(keys) or 1) for offer in offers]
+
+    async def _proves(self, key: bytes, header: Header, share: int) -> bool:
+        if (key, header.id, share) not in self._proofs:
+            self._proofs[key, header.id, share] = await proves(self.peers, key, header, share)
+        return self._proofs[key, header.id, share]
+
+    async def _holding(self, key: bytes) -> Holding | None:
+        copies = list(self.inquiry.answers[key].copies)
+        if self.header:
+            copies += [(self.header, share) for server, share in self.offers if server == key]
+        counted = {server: share for share, server in recovery.placed(self.offers).items()}.get(key)
+        copies.sort(key=lambda copy: (copy[0].version, copy[1] == counted), reverse=True)
+        for header, share in copies[:TOTAL_SHARES]:
+            if await self._proves(key, header, share):
+                return Holding(key.hex(), share, header.sequence, header.id.hex())
+        return None
+
+
+def _distinct(offers: Iterable[tuple[bytes, int]]) -> int:
+    return len({share for _, share in offers})
+
+
+async def check(peers: Peers, index: bytes) -> Health:
+    """Bad news is a result, not an error."""
+    return await _Inspection(peers, index).run()
+
+
+async def repair(peers: Peers, index: bytes) -> Health:
+    """Have the servers restore the file now. Returns once every server that can keep a share has one."""
+    now = peers.host.now
+    progressed_at, best = now(), 0
+    hurried = False
+    while True:
+        inspection = _Inspection(peers, index)
+        health = await inspection.run()
+        if not health.version and len(inspection.inquiry.counted) >= WRITE_QUORUM:
+            raise NotFoundError("no server that should hold this file has it")
+        if _distinct(inspection.offers) < NEEDED_SHARES:
+            raise UnavailableError(health.summary())
+        if not hurried and any(key not in inspection.inquiry.answers for key in peers.groups.holders(index).servers):
+            hurried = True
+            await _replace_absent(inspection.inquiry)
+            continue
+        tasks = _tasks(inspection)
+        if not tasks:
+            return health
+        ask = partial(peers.call, timeout_s=_MEND_TIMEOUT_S)
+        replies: list[Message | None] = [Mending()]
+        while any(isinstance(reply, Mending) for reply in replies):
+            replies = await together((ask(key, Mend(index, share)) for key, share in tasks), len(tasks))
+        if health.shares > best:
+            progressed_at, best = now(), health.shares
+        if now() - progressed_at > STALL_S:
+            raise _stalled(health, replies)
+        await asyncio.sleep(_PAUSE_S)
+
+
+async def _replace_absent(inquiry: Inquiry) -> None:
+    witness = next(iter(inquiry.counted), None)
+    if witness:
+        await inquiry.peers.call(witness, Hurry(inquiry.index), STALL_S)
+
+
+def _tasks(inspection: _Inspection) -> list[tuple[bytes, int]]:
+    """Who should fetch which share: each holder its own, and a server with none those that no holder can take."""
+    inquiry, header = inspection.inquiry, inspection.header
+    assert header
+    holders = inquiry.peers.groups.holders(inquiry.index).servers
+
+    def accepts(key: bytes) -> bool:
+        answer = inquiry.answers.get(key)
+        return answer is not None and all(held.version <= header.version for held, _ in answer.copies)
+
+    def slot_of(key: bytes) -> int | None:
+        report = inquiry.replies.get(key)
+        return report.standing.slot if isinstance(report, Report) else None
+
+    placed = recovery.placed(inspection.offers)
+    tasks = [
+        (key, share)
+        for share, key in enumerate(holders)
+        if slot_of(key) == share and accepts(key) and (key, share) not in inspection.offers
+    ]
+    busy = {*placed.values(), *(key for key, _ in tasks)}
+    free = [key for key in inquiry.peers.groups.stand_ins(inquiry.index) if accepts(key) and key not in busy]
+    orphans = [share for share in range(TOTAL_SHARES) if share not in placed and all(share != s for _, s in tasks)]
+    return tasks + list(zip(free, orphans, strict=False))
+
+
+def _stalled(health: Health, replies: list[Message | None]) -> RefusedError | UnavailableError:
+    refusal = next((reply for reply in replies if isinstance(reply, Refused)), None)
+    start = f"the repair stopped at {health.shares} of {TOTAL_SHARES} shares"
+    if refusal and refusal.reason == Reason.DISK_FULL:
+        return RefusedError(f"{start}: a server's disk is full")
+    if refusal and refusal.reason == Reason.BAD_PROOF:
+        return RefusedError(f"{start}: the writer coded this version wrongly; saving the file again mends it")
+    return UnavailableError(f"{start}: some servers could not fetch theirs")

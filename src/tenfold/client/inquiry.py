@@ -1,0 +1,44 @@
+"""Asking who has which shares of a file. Unlike a survey it needs no quorum, and says nothing about freshness."""
+
+from collections.abc import Callable, Iterable
+
+from tenfold.client.fetch import Fetcher
+from tenfold.client.round import LATE_S
+from tenfold.client.survey import Survey
+from tenfold.format.statements import Claim, Header, Notice
+from tenfold.protocol import messages, recovery
+from tenfold.protocol.messages import Look, Report
+from tenfold.protocol.reading import Answer
+
+
+class Inquiry(Survey):
+    @property
+    def heard(self) -> list[Answer]:
+        return list(self.answers.values())
+
+    async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
+        """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
+        started_at = self.peers.host.now()
+        request = messages.encode(Look(self.holders.stamp, self.index))
+        for key in dict.fromkeys(servers):
+            if key not in self.pending and key not in self.replies:
+                self.send(key, request)
+        await self.signal.until(lambda: not self.expects_more() or enough(), LATE_S)
+        await self.signal.until(lambda: not self.expects_more(), min(self.peers.host.now() - started_at + 0.005, 0.5))
+
+    def newest_recoverable(self) -> Header | None:
+        heard = self.heard
+        return next((header for header in recovery.candidates(heard) if recovery.is_recoverable(heard, header)), None)
+
+    def floor_statement(self) -> Header | Notice | None:
+        """The signed statement that shows the newest version to be saved."""
+        statements: list[Header | Claim | Notice] = []
+        for key, answer in self.answers.items():
+            report = self.replies[key]
+            statements += answer.known.values()
+            if isinstance(report, Report) and report.notice:
+                statements.append(self.peers.verified(report.notice))
+        return max((s for s in statements if not isinstance(s, Claim)), key=lambda s: s.saved, default=None)
+
+    def fetcher(self, header: Header) -> Fetcher:
+        return Fetcher(self.peers, header, self.sources(header))

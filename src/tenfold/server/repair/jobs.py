@@ -1,0 +1,249 @@
+"""The shares that this server has yet to get, most endangered first, and the workers that get them."""
+
+import asyncio
+import heapq
+import itertools
+import logging
+from collections import Counter, deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.tree import Span
+from tenfold.net.host import Host
+from tenfold.protocol.danger import RANKS, ROUTINE
+from tenfold.protocol.placement import Group
+from tenfold.server.repair.pull import Pull
+from tenfold.server.writes import CATCH_UP_S
+from tenfold.store.store import StoreError
+
+log = logging.getLogger(__name__)
+
+MAX_JOBS = 50_000
+WORKERS = 16
+EXPRESS_WORKERS = 128
+RETRY_S = (0.5, 900.0)
+_LATE_BASE_S = 0.02
+"""A base that another device sent may be only a moment behind the write that builds on it."""
+_EXPRESS_GAP_S = 0.5
+_FAILURES_WITH_PARTS = 10
+"""After this many failures in a row, what has been staged is freed."""
+_FAR = float("inf")
+
+
+class Postponed(Exception):
+    """A write waits for this share but does not need it, and files in more danger have all the workers."""
+
+
+@dataclass(slots=True, eq=False)
+class Job:
+    index: bytes
+    share: int
+    rank: int = ROUTINE
+    spare: bool = False
+    """The share is not that of this server's slot."""
+    verify: bool = False
+    """Read the whole share for rot as well."""
+    damaged: tuple[Span, ...] = ()
+    waited_at: float = -_FAR
+    """When a member last waited for it."""
+    failures: int = 0
+    running: bool = False
+    queued: bool = False
+    again: bool = False
+    """There has been news since this run began."""
+    due_at: float = _FAR
+    express_at: float = -_FAR
+    pull: Pull | None = None
+    """What earlier attempts have staged."""
+    outcome: asyncio.Future[Refusal | None] | None = None
+
+
+class Jobs:
+    """`work` raises a refusal if the job should be tried again later."""
+
+    def __init__(self, host: Host, work: Callable[[Job], Awaitable[None]]) -> None:
+        self.jobs: dict[tuple[bytes, int], Job] = {}
+        self.drained = asyncio.Event()
+        """Set whenever a job has had its turn."""
+        self._now = host.now
+        self._work = work
+        self._queues: list[deque[Job]] = [deque() for _ in range(RANKS)]
+        self._queued_by_bucket: Counter[int] = Counter()
+        self._resting: list[tuple[float, int, Job]] = []
+        self._numbers = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+        self._workers: dict[Job, asyncio.Task[None]] = {}
+        self._express: dict[Job, asyncio.Task[None]] = {}
+        self._closed = False
+
+    @property
+    def full(self) -> bool:
+        return len(self.jobs) >= MAX_JOBS
+
+    def queued_in(self, group: Group) -> int:
+        return sum(count for bucket, count in self._queued_by_bucket.items() if group.lo <= bucket < group.hi)
+
+    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0) -> Job:
+        """Beyond MAX_JOBS only a share that a member waits for is taken on. Digests will show the others again."""
+        job = self.jobs.get((index, share))
+        if not job:
+            job = Job(index, share, rank)
+            if self.full:
+                return job
+            self.jobs[index, share] = job
+        if job.running:
+            job.again = True
+        elif after_s and not job.queued:
+            self._rest(job, after_s)
+        elif not job.queued or rank < job.rank:
+            job.rank = min(rank, job.rank)
+            self._enqueue(job)
+            self._dispatch()
+        return job
+
+    def hurry(self, index: bytes, share: int) -> Job:
+        """A member is waiting."""
+        job = self.jobs.get((index, share)) or Job(index, share)
+        if len(self.jobs) < 2 * MAX_JOBS:
+            self.jobs[index, share] = job
+            job.waited_at = self._now()
+            job.again = True
+            if not job.running:
+                self._rest(job, max(_LATE_BASE_S, job.express_at - self._now()))
+        return job
+
+    async def outcome(self, job: Job) -> Refusal | None:
+        """Wait for the job's next attempt to end, and say why it failed if it did."""
+        if self.jobs.get((job.index, job.share)) is not job:
+            return Refusal(Reason.BUSY, "too many repairs are waiting")
+        job.outcome = job.outcome or asyncio.get_running_loop().create_future()
+        return await asyncio.shield(job.outcome)
+
+    def retry(self, groups: Callable[[bytes], bool]) -> None:
+        """Something has changed for these files, so those that failed may now succeed."""
+        for _, _, job in list(self._resting):
+            if job.failures and job.due_at != _FAR and groups(job.index):
+                job.failures = 1
+                self._enqueue(job)
+        self._dispatch()
+
+    def demote(self, job: Job) -> None:
+        """Make way for jobs that a save does need. This one goes on as an ordinary one, now or later."""
+        if job in self._express:
+            if len(self._workers) >= 2 * WORKERS:
+                raise Postponed
+            self._workers[job] = self._express.pop(job)
+
+    async def close(self) -> None:
+        self._closed = True
+        if self._timer:
+            self._timer.cancel()
+        tasks = [*self._workers.values(), *self._express.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _is_awaited(self, job: Job) -> bool:
+        return self._now() - job.waited_at < CATCH_UP_S
+
+    def _enqueue(self, job: Job) -> None:
+        if not self._is_awaited(job):
+            job.due_at = _FAR
+        self._mark_queued(job, True)
+        self._queues[job.rank].append(job)
+
+    def _mark_queued(self, job: Job, queued: bool) -> None:
+        bucket = int.from_bytes(job.index[:2])
+        self._queued_by_bucket[bucket] += queued - job.queued
+        if not self._queued_by_bucket[bucket]:
+            del self._queued_by_bucket[bucket]
+        job.queued = queued
+
+    def _rest(self, job: Job, for_s: float) -> None:
+        due_at = self._now() + for_s
+        if due_at < job.due_at:
+            job.due_at = due_at
+            heapq.heappush(self._resting, (due_at, next(self._numbers), job))
+            if self._resting[0][2] is job:
+                self._set_timer()
+
+    def _set_timer(self) -> None:
+        if len(self._resting) > 2 * len(self.jobs) + MAX_JOBS // 50:
+            self._resting = sorted(entry for entry in self._resting if entry[0] == entry[2].due_at)
+        if self._timer:
+            self._timer.cancel()
+        if self._resting and not self._closed:
+            wait_s = self._resting[0][0] - self._now()
+            self._timer = asyncio.get_running_loop().call_later(max(0.0, wait_s) + 0.001, self._wake)
+
+    def _wake(self) -> None:
+        now = self._now()
+        while self._resting and self._resting[0][0] <= now:
+            due_at, _, job = heapq.heappop(self._resting)
+            if due_at != job.due_at:
+                continue
+            job.due_at = _FAR
+            if self._is_awaited(job) and len(self._express) < EXPRESS_WORKERS:
+                self._start(job, self._express)
+            elif self._is_awaited(job):
+                self._rest(job, _EXPRESS_GAP_S)
+            elif not job.queued:
+                self._enqueue(job)
+        self._set_timer()
+        self._dispatch()
+
+    def _dispatch(self) -> None:
+        for rank, queue in enumerate(self._queues):
+            while queue and len(self._workers) < WORKERS and not self._closed:
+                job = queue.popleft()
+                if job.queued and job.rank == rank:
+                    self._start(job, self._workers)
+
+    def _start(self, job: Job, lane: dict[Job, asyncio.Task[None]]) -> None:
+        self._mark_queued(job, False)
+        job.running, job.again, job.due_at = True, False, _FAR
+        lane[job] = asyncio.create_task(self._run(job))
+
+    async def _run(self, job: Job) -> None:
+        failure: Refusal | None = None
+        postponed = False
+        try:
+            await self._work(job)
+        except Postponed:
+            postponed = True
+        except Refusal as refusal:
+            failure = refusal.with_traceback(None)
+        except StoreError:
+            return
+        except Exception:
+            log.exception("a repair failed")
+            failure = Refusal(Reason.FAILED)
+        finally:
+            job.running = False
+            self._workers.pop(job, None)
+            self._express.pop(job, None)
+        if postponed:
+            job.express_at = self._now() + _EXPRESS_GAP_S
+            self._enqueue(job)
+        else:
+            self._settle(job, failure)
+        self.drained.set()
+        self._dispatch()
+
+    def _settle(self, job: Job, failure: Refusal | None) -> None:
+        if job.outcome and (failure or not job.verify):
+            job.outcome.set_result(failure)
+            job.outcome = None
+        job.failures = job.failures + 1 if failure else 0
+        if job.pull and not 0 < job.failures <= _FAILURES_WITH_PARTS:
+            job.pull.close()
+            job.pull = None
+        if not (failure or job.again or job.damaged or job.verify):
+            del self.jobs[job.index, job.share]
+            return
+        rest_s = _LATE_BASE_S * 2 ** min(job.failures, 5)
+        job.express_at = self._now() + rest_s
+        if failure and not self._is_awaited(job):
+            rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), RETRY_S[1])
+        self._rest(job, rest_s)

@@ -1,0 +1,250 @@
+"""Bringing one share of one file up to the newest version that can be recovered."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.inquiry import Inquiry
+from tenfold.format import tree
+from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.protocol import accept, danger, recovery
+from tenfold.protocol.messages import Done
+from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.repair_messages import Mend, Mending
+from tenfold.protocol.state import FileState
+from tenfold.server.membership import Membership
+from tenfold.server.repair.jobs import Job
+from tenfold.server.repair.pace import Pace
+from tenfold.server.repair.pull import BadVersionError, Pull
+from tenfold.server.repair.rot import STEP_CHUNKS, rotten
+from tenfold.server.shares import Shares
+from tenfold.server.writes import CATCH_UP_S, Writes
+from tenfold.store.store import DamagedError, DiskFullError
+
+log = logging.getLogger(__name__)
+
+MEND_S = 5.0
+"""How long a server works on a Mend before it answers that it is still at it."""
+_PRESSING_S = 120.0
+"""A member whose save needed this server will try again, long after that write has stopped waiting."""
+_UPLOAD_QUIET_S = 3.0
+_IN_FLIGHT_TRIES = 2
+"""A version that few servers have may be on its way to the rest, so it gets this many more looks."""
+_BAD = b"repair/bad/"
+_MAX_BAD = 2048
+
+
+def held(state: FileState, share: int) -> Header | None:
+    """The newest version that this share number is held of."""
+    return next((copy.header for copy in reversed(state.copies) if copy.share == share), None)
+
+
+class Mender:
+    def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace) -> None:
+        self.demote: Callable[[Job], None] = lambda job: None
+        self.rebuilt = 0
+        self.refilled_chunks = 0
+        self._shares = shares
+        self._store = shares.store
+        self._peers = shares.peers
+        self._key = shares.peers.identity.signer.key
+        self._writes = writes
+        self._membership = membership
+        self._pace = pace
+
+    async def mend(self, job: Job) -> None:
+        """Raises a refusal that says why, if there is more to do."""
+        if not job.spare and self._membership.seat(job.index).share != job.share:
+            job.damaged, job.verify, job.again = (), False, False
+            return
+        try:
+            if job.verify:
+                await self._verify(job)
+            if job.damaged:
+                await self._refill(job)
+            else:
+                await self._catch_up(job)
+        except FetchError as error:
+            raise Refusal(Reason.NOT_HELD, str(error)) from None
+        except DiskFullError as error:
+            raise Refusal(Reason.DISK_FULL, str(error)) from None
+        except (DamagedError, KeyError):
+            raise Refusal(Reason.DAMAGED, "this server's own copy was lost meanwhile") from None
+
+    async def _catch_up(self, job: Job) -> None:
+        inquiry = await self._inquiry(job)
+        header = self._target(inquiry)
+        state = await self._learn_floor(job, inquiry)
+        base = held(state, job.share)
+        if not header or (base and base.version >= header.version):
+            self._check_current(job, inquiry, state)
+        elif job.spare and job.share in {share for _, share in inquiry.sources(header)}:
+            pass
+        elif header.version < state.high:
+            await self._place_spare(job, inquiry, header)
+        elif not self._is_awaited(job) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
+            job.failures = 0
+            raise Refusal(Reason.BUSY, "the writer is still sending this version")
+        else:
+            self._shares.check_header(state, header)
+            await self._pull(job, inquiry, header, base)
+
+    async def _inquiry(self, job: Job) -> Inquiry:
+        """Ask the holders, and others too if those cannot supply the newest version that they know of."""
+        inquiry, seat = Inquiry(self._peers, job.index), self._membership.seat(job.index)
+        base = held(await self._store.load(job.index), job.share)
+
+        def newest_is_recoverable() -> bool:
+            heard = inquiry.heard
+            return all(recovery.is_recoverable(heard, header) for header in recovery.candidates(heard)[:1])
+
+        def enough() -> bool:
+            if len(inquiry.answers) < NEEDED_SHARES:
+                return False
+            header = inquiry.newest_recoverable()
+            news = header and (not base or header.version > base.version)
+            return bool(news) or len(inquiry.answers) >= WRITE_QUORUM
+
+        await inquiry.take(self._others(seat.holders), enough)
+        if job.spare or job.failures or not (self._is_awaited(job) or newest_is_recoverable()):
+            await inquiry.take(self._others([*seat.former, *seat.stand_ins]), lambda: enough() and not job.spare)
+        if job.spare or not (enough() and newest_is_recoverable()):
+            await inquiry.take([self._key], lambda: self._key in inquiry.replies)
+        return inquiry
+
+    def _others(self, keys: Sequence[bytes]) -> list[bytes]:
+        return [key for key in keys if key != self._key and not self._membership.is_absent(key)]
+
+    def _target(self, inquiry: Inquiry) -> Header | None:
+        heard = inquiry.heard
+        usable = (header for header in recovery.candidates(heard) if not self._store.get_meta(_BAD + header.id))
+        return next((header for header in usable if recovery.is_recoverable(heard, header)), None)
+
+    async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
+        state = await self._store.load(job.index)
+        proof = inquiry.floor_statement()
+        if not (proof and (state.copies or state.doubts)):
+            return state
+        learnt = accept.with_notice(state, proof)
+        self._shares.update(job.index, state, learnt)
+        return learnt
+
+    def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
+        """Nothing newer can be had now. Raise if there is reason to look again."""
+        base = held(state, job.share)
+        version = base.version if base else NO_VERSION
+        newer = [header for header in (*recovery.candidates(inquiry.heard), *state.doubts) if header.version > version]
+        if newer and all(self._store.get_meta(_BAD + header.id) for header in newer):
+            return
+        floor: Version = max(state.floor(), recovery.floor_of(inquiry.heard))
+        missed = version < floor or any(header in state.doubts for header in newer)
+        unsure = newer or len(inquiry.answers) < NEEDED_SHARES
+        if (missed and not job.spare) or (unsure and job.failures < _IN_FLIGHT_TRIES):
+            raise Refusal(Reason.NOT_HELD, "fewer than three shares of the newest version are within reach")
+        if newer and self._is_awaited(job):
+            job.again = True
+
+    async def _pull(self, job: Job, inquiry: Inquiry, header: Header, base: Header | None) -> None:
+        live = {
+            answer.server: None
+            for answer in inquiry.heard
+            if answer.server != self._key and any(held.version >= header.saved for held, _ in answer.copies)
+        }
+        pull = job.pull = job.pull or Pull(self._shares, self._pace, job.share)
+        pull.rank = partial(self._rank, job, pull, [key for key in live if key in inquiry.counted])
+        job.rank = min(job.rank, danger.rank(job.index, job.share, len(live), ()))
+        fetcher = inquiry.fetcher(header)
+        await pull.aim(fetcher, base)
+        if pull.rank() != danger.WAITED_FOR:
+            self.demote(job)
+        await self._fetch(pull, fetcher)
+        await pull.commit()
+        # Whoever had news during the pull will see the file change, and ask again if this was not enough.
+        job.again = False
+        self.rebuilt += 1
+        await self._learn_floor(job, inquiry)
+
+    def _rank(self, job: Job, pull: Pull, witnesses: list[bytes]) -> int:
+        if self._peers.host.now() - job.waited_at > _PRESSING_S:
+            return job.rank
+        able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
+        needed = len(able) < WRITE_QUORUM or sum(count for _, count in pull.wanted[:64]) <= SEGMENT_CHUNKS
+        return danger.WAITED_FOR if needed else job.rank
+
+    async def _fetch(self, pull: Pull, fetcher: Fetcher) -> None:
+        try:
+            await pull.fetch(fetcher)
+        except BadVersionError:
+            header = fetcher.header
+            log.warning("a version does not re-encode to its own leaves", extra={"version": header.id.hex()})
+            for key, _ in self._store.meta_items(_BAD)[_MAX_BAD:]:
+                self._store.put_meta(key, None)
+            self._store.put_meta(_BAD + header.id, b"1")
+            raise Refusal(Reason.BAD_PROOF, "the writer coded this version wrongly") from None
+
+    async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
+        """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""
+        seat = self._membership.seat(job.index)
+        if job.spare or job.failures < _IN_FLIGHT_TRIES:
+            if job.spare and job.failures >= _IN_FLIGHT_TRIES:
+                return
+            raise Refusal(Reason.STALE, "this server has held a newer version")
+        sources = inquiry.sources(header)
+        if job.share in {share for _, share in sources}:
+            return
+        loads = [key for key, _ in sources]
+        order = [*seat.stand_ins, *seat.holders[job.share + 1 :], *seat.holders[: job.share]]
+        for key in sorted((key for key in self._others(order) if key in inquiry.answers), key=loads.count):
+            reply = await self._peers.call(key, Mend(job.index, job.share), 2 * MEND_S)
+            if isinstance(reply, Done):
+                return
+            if isinstance(reply, Mending):
+                break
+        raise Refusal(Reason.STALE, "this server has held a newer version, and no other has a spare copy yet")
+
+    async def _verify(self, job: Job) -> None:
+        header = held(await self._store.load(job.index), job.share)
+        job.verify = False
+        for first in range(0, header.chunks if header else 0, STEP_CHUNKS):
+            header = held(await self._store.load(job.index), job.share)
+            if header:
+                job.damaged += tuple(await rotten(self._shares, header, job.share, first, STEP_CHUNKS))
+                await asyncio.sleep(0)
+
+    async def _refill(self, job: Job) -> None:
+        """Newest first. Versions share most of their records, and each needs its own refill."""
+        suspected, job.damaged, job.again = job.damaged, (), True
+        try:
+            copies = [copy for copy in (await self._store.load(job.index)).copies if copy.share == job.share]
+            for copy in reversed(copies):
+                await self._refill_version(job, copy.header, tree.merge(suspected))
+        except BaseException:
+            job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
+            raise
+        newest = held(await self._store.load(job.index), job.share)
+        if newest and copies and newest.id != copies[-1].header.id:
+            job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
+
+    async def _refill_version(self, job: Job, header: Header, suspected: list[tree.Span]) -> None:
+        damaged = [span for place in suspected for span in await rotten(self._shares, header, job.share, *place)]
+        if not damaged:
+            return
+        fetcher = Fetcher(self._peers, header, [])
+        await fetcher.find_sources(beyond=[(self._key, job.share)])
+        pull = Pull(self._shares, self._pace, job.share)
+        pull.rank = lambda: job.rank
+        try:
+            pull.aim_at_damage(fetcher, damaged)
+            await self._fetch(pull, fetcher)
+            await pull.commit_refill(held(await self._store.load(job.index), job.share))
+        finally:
+            pull.close()
+        self.refilled_chunks += sum(count for _, count in damaged)
+        await self._store.durable(job.index)
+
+    def _is_awaited(self, job: Job) -> bool:
+        return self._peers.host.now() - job.waited_at < CATCH_UP_S
