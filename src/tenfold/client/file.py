@@ -166,14 +166,14 @@ class File:
 
         return await self._change(Edit(apply, _hint(0, None)), None)
 
-    async def delete(self, *, if_version: str | None = None) -> None:
+    async def delete(self, *, if_version: str | None = None) -> Stat:
         """Free the file's space for good."""
 
         async def apply(draft: Draft) -> None:
             await draft.truncate(0)
             draft.deleted = True
 
-        await self._change(Edit(apply, alone=True), if_version)
+        return await self._change(Edit(apply, alone=True), if_version)
 
     async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
         """Run `function` on a draft and save what it changed, atomically and exactly once.
