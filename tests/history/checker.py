@@ -1,0 +1,117 @@
+"""Checks a history against the promises. It imports nothing from Tenfold, so it cannot share a mistake with it."""
+
+from collections import defaultdict
+
+from tests.history.lineage import check_lineage
+from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
+
+SAVED_ON = 7
+
+
+def check(history):
+    """Every violation found, or an empty list."""
+    calls, holdings = defaultdict(list), defaultdict(list)
+    for call in history.calls:
+        calls[call.file].append(call)
+    for holding in sorted(history.holdings, key=lambda holding: holding.at_s):
+        holdings[holding.file].append(holding)
+    found = []
+    for file, made in calls.items():
+        found += _outcomes(made)
+        found += check_lineage(made)
+        found += _watches(made)
+        if history.complete:
+            found += _quorums(made, holdings[file], SAVED_ON - history.liars)
+    for held in holdings.values():
+        found += _servers_only_advance(held)
+        if history.complete:
+            found += _nothing_dropped_early(holding for holding in held if holding.whole)
+        if not history.siblings:
+            found += _one_version_per_number(held)
+    return found
+
+
+def _outcomes(calls):
+    edits = [call for call in calls if call.kind in EDITS]
+    confirmed = {edit.version for edit in edits if edit.outcome is Outcome.DONE}
+    for call in calls:
+        if call.outcome is Outcome.BROKE or (call.outcome is Outcome.UNKNOWN and call.kind not in EDITS):
+            yield Violation("unexpected error", str(call))
+        if call.outcome is Outcome.CONFLICT and (not call.if_version or call.if_version in confirmed):
+            rivals = (edit for edit in edits if edit is not call and edit.start_s < call.end_s)
+            if not call.if_version or all(edit.version and edit.version <= call.if_version for edit in rivals):
+                yield Violation("false conflict", str(call))
+
+
+def _watches(calls):
+    last = {}
+    for call in calls:
+        if call.kind == "watch" and call.version:
+            if call.version <= last.get((call.session, call.start_s), NO_VERSION):
+                yield Violation("watch went back", str(call))
+            last[call.session, call.start_s] = call.version
+
+
+def _quorums(calls, holdings, needed):
+    """A save is confirmed, and a server is told so, only after seven servers have held seven different shares."""
+    first_held = defaultdict(dict)
+    for holding in holdings:
+        for version, share in holding.shares:
+            first_held[version].setdefault((holding.server, share), holding.at_s)
+
+    def spread(version, at_s):
+        held = [place for place, since_s in first_held[version].items() if since_s <= at_s]
+        return min(len({server for server, _ in held}), len({share for _, share in held}))
+
+    for call in calls:
+        if call.kind in EDITS and call.version and (count := spread(call.version, call.end_s)) < needed:
+            yield Violation("confirmed by too few", f"{count} servers had held {call}")
+    checked = {NO_VERSION}
+    for holding in holdings:
+        if holding.floor not in checked and (count := spread(holding.floor, holding.at_s)) < needed:
+            yield Violation("called saved too early", f"{count} servers had held {short(holding.floor)}")
+        checked.add(holding.floor)
+
+
+def _servers_only_advance(holdings):
+    """On one disk a server never goes back: while it runs, from what it held; after a restart, from what it told."""
+    in_run, on_disk, before = {}, {}, {}
+    for holding in holdings:
+        disk, run = (holding.server, holding.disk), (holding.server, holding.disk, holding.run)
+        held = {version for version, _ in holding.shares}
+        if holding.told:
+            on_disk[disk] = max([on_disk.get(disk, NO_VERSION), *held])
+        if not holding.whole:
+            continue
+        where = f"{holding.server} at {holding.at_s:.4f}"
+        for check, high in (("sequence lowered", in_run.get(run)), ("acknowledged but lost", on_disk.get(disk))):
+            if high and max(holding.known, holding.floor) < high:
+                yield Violation(check, f"{where} knows only {short(holding.known)}, after {short(high)}")
+                return
+        if run in before and (added := held - before[run]) and max(added) < in_run[run]:
+            yield Violation("sequence lowered", f"{where} took {short(max(added))} after {short(in_run[run])}")
+            return
+        before[run] = held
+        in_run[run] = max([in_run.get(run, NO_VERSION), *held])
+
+
+def _nothing_dropped_early(holdings):
+    """A server forgets a version that it holds only once a newer one is saved."""
+    before = {}
+    for holding in holdings:
+        run = holding.server, holding.disk, holding.run
+        held = {version for version, _ in holding.shares}
+        for version in before.get(run, set()) - held:
+            if version >= holding.floor and version not in holding.lost:
+                yield Violation("pruned early", f"{holding.server} dropped {short(version)} at {holding.at_s:.4f}")
+                return
+        before[run] = held
+
+
+def _one_version_per_number(holdings):
+    ids = {}
+    for holding in holdings:
+        for version, _ in holding.shares:
+            if ids.setdefault(version[0], version) != version:
+                yield Violation("two versions under one number", f"{short(version)} and {short(ids[version[0]])}")
+                return

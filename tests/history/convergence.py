@@ -1,0 +1,75 @@
+"""What must come true, unaided, once the faults have stopped."""
+
+import asyncio
+from collections import defaultdict
+
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tests.history.record import Violation, short
+from tests.history.recorder import version_of
+
+CALM_S = 40.0
+"""How long each step may take: the time that a repair is allowed."""
+
+
+def places_of_newest(states):
+    """The newest recoverable version, and each (server, share number) that has it."""
+    places = defaultdict(list)
+    for server, state in states.items():
+        for copy in state.copies:
+            places[copy.header.version].append((server, copy.share))
+    recoverable = [version for version in places if len({share for _, share in places[version]}) >= NEEDED_SHARES]
+    return max(((version, places[version]) for version in recoverable), default=(None, []))
+
+
+async def eventually(attempt, limit_s=CALM_S):
+    """Repeat `attempt` until it has no complaint. Returns the last complaint if time runs out."""
+    loop = asyncio.get_running_loop()
+    start_s = loop.time()
+    while (complaint := await attempt()) and loop.time() < start_s + limit_s:
+        await asyncio.sleep(0.02 + (loop.time() - start_s) / 8)
+    return complaint
+
+
+async def converge(file, look):
+    """Violations of: reads work, ten shares return without a save, a save works, and ten servers then hold it.
+
+    `await look(index)` gives the state of the file on each server that is up.
+    """
+
+    def works(method, *args):
+        async def attempt():
+            try:
+                await method(*args)
+            except NotFoundError:
+                return None  # The history checker knows whether the file was deleted.
+            except TenfoldError as error:
+                return repr(error)
+
+        return attempt
+
+    def ten_shares(on_servers):
+        async def attempt():
+            states = await look(file.cap.index)
+            version, places = places_of_newest(states)
+            if len({share for _, share in places}) == TOTAL_SHARES and len({at for at, _ in places}) >= on_servers:
+                return None
+            held = {
+                at: [(short(version_of(copy.header.version)), copy.share) for copy in state.copies]
+                for at, state in states.items()
+            }
+            return f"{len(places)} shares of {version and short(version_of(version))} in {held}"
+
+        return attempt
+
+    steps = (
+        ("reads do not return", works(file.read)),
+        ("shares are not restored", ten_shares(1)),
+        ("saves do not return", works(file.append, b"calm")),
+        ("a save does not reach ten servers", ten_shares(TOTAL_SHARES)),
+        ("reads do not return", works(file.read)),
+    )
+    for check, attempt in steps:
+        if complaint := await eventually(attempt):
+            return [Violation(check, f"{file.cap.index.hex()[:6]}: {complaint}")]
+    return []

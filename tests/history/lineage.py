@@ -1,0 +1,164 @@
+"""Whether one file's calls can be explained by a single line of versions.
+
+Each confirmed edit names a version that contains it. In order, those versions are *checkpoints*. From one checkpoint
+to the next the file takes every edit confirmed there, and perhaps others that had begun: ones confirmed later, and
+ones whose outcome nobody knows. Never one that failed, and never one twice. The search keeps every state that is
+still possible, and the sizes and bytes that callers saw rule states out.
+
+A read shows a checkpoint that is no older than the last one confirmed before it began. On top it may show edits that
+were under way, even ones that later fail.
+"""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+
+from tests.history.record import EDITS, NO_VERSION, READS, Outcome, Violation, digest_of, short, updated
+
+MAX_STATES = 200_000
+IMPOSSIBLE = object()
+NOT_APPLIED = (Outcome.FAILED, Outcome.CONFLICT, Outcome.ABSENT)
+
+
+def apply(content, edit):
+    """A deleted file's content is None."""
+    if content is None or (edit.if_digest and edit.if_digest != digest_of(content)):
+        return IMPOSSIBLE
+    match edit.kind:
+        case "write" if edit.data:
+            return (
+                content[: edit.offset].ljust(edit.offset, b"\0") + edit.data + content[edit.offset + len(edit.data) :]
+            )
+        case "write" | "append":
+            return content + edit.data
+        case "truncate":
+            return content[: edit.offset].ljust(edit.offset, b"\0")
+        case "replace":
+            return edit.data
+        case "update":
+            return updated(content, edit.data)
+    return None
+
+
+def precedes(first, second):
+    """Whether `first` cannot be applied after `second`."""
+    if first.session == second.session:
+        return first.start_s < second.start_s
+    return first.end_s < second.start_s and first.outcome is not Outcome.CANCELLED
+
+
+def shows(read, content):
+    if content is None or read.outcome is Outcome.ABSENT:
+        return content is None and read.outcome is Outcome.ABSENT
+    if read.size not in (None, len(content)):
+        return False
+    stop = None if read.length is None else read.offset + read.length
+    return read.digest is None or read.digest == digest_of(content[read.offset : stop])
+
+
+def extensions(content, waiting, usable):
+    """Every (content, edits still waiting) that some of the usable edits lead to, the empty choice first."""
+    states = [(content, waiting)]
+    seen = set(states)
+    for content, waiting in states:
+        yield content, waiting
+        for edit in waiting:
+            if not usable(edit):
+                continue
+            passed = [other for other in waiting if precedes(other, edit)]
+            if any(other.outcome is Outcome.DONE for other in passed):
+                continue
+            state = apply(content, edit), waiting.difference(passed, [edit])
+            if state[0] is not IMPOSSIBLE and state not in seen:
+                seen.add(state)
+                states.append(state)
+        if len(states) > MAX_STATES:
+            raise OverflowError(f"{len(waiting)} edits at once are too many to check")
+
+
+class Checkpoint:
+    def __init__(self, version, edits):
+        self.version = version
+        self.edits = frozenset(edits)
+        self.signed_after_s = max((edit.start_s for edit in edits), default=-math.inf)
+        self.confirmed_s = min((edit.end_s for edit in edits), default=-math.inf)
+        self.first_chance = []
+        self.last_chance = set()
+        """The reads that this is the first, and the last, checkpoint to be able to explain."""
+
+    def fits(self, content):
+        return all(edit.size == len(content or b"") for edit in self.edits)
+
+
+def check_lineage(calls):
+    created = next(call for call in calls if call.kind == "create")
+    edits = sorted((call for call in calls if call.kind in EDITS), key=lambda call: call.start_s)
+    by_version = defaultdict(list)
+    for edit in edits:
+        if edit.outcome is Outcome.DONE:
+            by_version[edit.version].append(edit)
+    checkpoints = [Checkpoint(NO_VERSION, []), *(Checkpoint(*item) for item in sorted(by_version.items()))]
+    # From each checkpoint on, the earliest confirmation; and up to each, the latest start.
+    confirmed = [*itertools.accumulate((point.confirmed_s for point in reversed(checkpoints)), min)][::-1]
+    signed = [*itertools.accumulate((point.signed_after_s for point in checkpoints), max)]
+    versions = [point.version for point in checkpoints]
+    for call in calls:
+        oldest = bisect.bisect_left(confirmed, call.start_s) - 1
+        if call.version and call.version < versions[oldest]:
+            check = "stale read" if call.kind in READS else "save below a saved version"
+            yield Violation(check, f"{call} although {short(versions[oldest])} was confirmed before")
+            return
+        if call.outcome is Outcome.ABSENT or (call.kind in READS and call.outcome is Outcome.DONE):
+            newest = max(oldest, bisect.bisect_left(signed, call.end_s) - 1)
+            if call.version:
+                oldest = newest = bisect.bisect_right(versions, call.version) - 1
+            checkpoints[oldest].first_chance.append(call)
+            checkpoints[newest].last_chance.add(call)
+    yield from _search(created.data, edits, checkpoints)
+
+
+def _search(content, edits, checkpoints):
+    states = {(content, frozenset(), frozenset())}
+    begun = 0
+    starts = [edit.start_s for edit in edits]
+    for point in checkpoints:
+        stop = max(begun, bisect.bisect_left(starts, point.confirmed_s))
+        new, begun = edits[begun:stop], stop
+        states = {
+            (after, left, unexplained.union(point.first_chance))
+            for content, waiting, unexplained in states
+            for after, left in extensions(content, waiting.union(new), _may_be_in(point))
+            if left.isdisjoint(point.edits) and point.fits(after)
+        }
+        if not states:
+            yield Violation(
+                "edit not applied exactly once", f"no order of edits gives {', '.join(map(str, point.edits))}"
+            )
+            return
+        unexplained_reads, survivors = set(), set()
+        for content, waiting, reads in states:
+            reads = frozenset(read for read in reads if not _explains(read, point, content, waiting, edits, begun))
+            if reads.isdisjoint(point.last_chance):
+                survivors.add((content, waiting, reads))
+            unexplained_reads |= reads & point.last_chance
+        states = survivors
+        if not states:
+            read = max(unexplained_reads, key=lambda read: read.end_s)
+            yield Violation("wrong data", f"no version since {short(point.version)} could give {read}")
+            return
+
+
+def _may_be_in(point):
+    return lambda edit: edit.outcome not in NOT_APPLIED and edit.start_s < point.confirmed_s
+
+
+def _explains(read, point, content, waiting, edits, begun):
+    if read.version == point.version:
+        return shows(read, content)
+    later = itertools.takewhile(lambda edit: edit.start_s < read.end_s, (edits[at] for at in range(begun, len(edits))))
+
+    def visible(edit):
+        return edit.start_s < read.end_s and not (edit.outcome in NOT_APPLIED and edit.end_s < read.start_s)
+
+    return any(shows(read, after) for after, _ in extensions(content, waiting.union(later), visible))
