@@ -1,0 +1,65 @@
+"""`python -m tests.simulation COUNT` runs that many random schedules; `--seed N` replays one and tells its story."""
+
+import argparse
+import collections
+import contextlib
+import gc
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+
+from tests.history.record import EDITS, Violation
+from tests.simulation.planted import BUGS
+from tests.simulation.schedule import run_schedule
+
+
+def summarise(seed):
+    counts = collections.Counter()
+    try:
+        world, violations = run_schedule(seed)
+    except Exception:
+        return seed, [Violation("the schedule raised", traceback.format_exc())], counts
+    counts.update(f"{'edits' if call.kind in EDITS else 'reads'} {call.outcome.value}" for call in world.history.calls)
+    counts.update({"frames": world.network.frames, "simulated seconds": round(world.scheduler.now)})
+    return seed, violations, counts
+
+
+def run_many(seeds, jobs):
+    totals, failures, started = collections.Counter(), collections.defaultdict(list), time.monotonic()
+    gc.freeze()
+    with multiprocessing.get_context("fork").Pool(jobs) as pool:
+        for seed, violations, counts in pool.imap_unordered(summarise, seeds, chunksize=8):
+            totals += counts
+            if violations:
+                failures[violations[0].check].append(seed)
+                lines = violations[0].detail.strip().splitlines()
+                print(f"seed {seed}: {violations[0].check}: {lines[-1][:200]}", flush=True)
+    for name, count in sorted(totals.items()):
+        print(f"{count:12,} {name}")
+    for check, failed in failures.items():
+        print(f"{len(failed):12,} FAILED {check}: seeds {sorted(failed)[:10]}")
+    failed = sum(map(len, failures.values()))
+    print(f"{len(seeds):,} schedules in {time.monotonic() - started:.0f} s on {jobs} processes; {failed} failed")
+    return failed
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
+    parser.add_argument("count", type=int, nargs="?", default=1000)
+    parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seed", type=int)
+    parser.add_argument("--plant", choices=BUGS, help="run with this bug in the product")
+    args = parser.parse_args()
+    with BUGS[args.plant]() if args.plant else contextlib.nullcontext():
+        if args.seed is None:
+            return bool(run_many(range(args.first, args.first + args.count), args.jobs))
+        world, violations = run_schedule(args.seed)
+    print(world.story(), f"trace {world.network.trace.hexdigest()}", *violations, sep="\n")
+    return bool(violations)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,199 @@
+"""The faults that a random schedule draws from. Each returns a function that undoes it, if it can be undone."""
+
+import contextlib
+
+from tenfold.errors import TenfoldError
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.protocol.messages import Part, Write
+from tenfold.protocol.quorum import ROLLBACKS
+from tests.history.record import NO_VERSION
+from tests.simulation.liars import flip
+from tests.simulation.taps import kind_of
+
+_OF_DEVICES = {"kill_device": 3, "pause_device": 1, "step_clock": 0.5, "probe": 2}
+_OF_THE_GRID = {
+    "kill": 4, "kill_while_writing": 3, "pause": 2, "hang_disk": 0.7, "fill_disk": 0.5, "power_cut": 1.5,
+    "partition": 3, "cut_device_off": 4, "reset": 1, "corrupt_writes": 0.5,
+    "old_disk": 2, "empty_disk": 1, "rot": 1, "grow": 0.15,
+}
+
+
+class Faults:
+    """With liars about the grid is not `honest`, and the promises hold only while the other servers respond."""
+
+    def __init__(self, world, devices, files, *, honest):
+        self.world = world
+        self.random = rng = world.random
+        self.devices = devices
+        self.files = files
+        self.holders = world.holders(files[0])
+        self.dead = []
+        """Servers that never come back."""
+        self.long_s = 15.0 if len(world.servers) > 10 else 1.0
+        """How long a long wait is: enough for stand-ins to take over, where there are any."""
+        self._honest = honest
+        # Leaving some kinds out of each schedule makes runs of the others likelier.
+        kinds = _OF_DEVICES | (_OF_THE_GRID if honest else {})
+        self._weights = {kind: weight for kind, weight in kinds.items() if rng.random() < 0.6} or kinds
+        self._forgetful = rng.sample(self.holders, ROLLBACKS)
+        self._snapshots = {server: [server.snapshot()] for server in self._forgetful}
+        self._undo = []
+
+    async def change(self):
+        rng = self.random
+        for server in self._forgetful:
+            if rng.random() < 0.2:
+                self._snapshots[server].append(server.snapshot())
+        if self._undo and rng.random() < 0.4:
+            name, undo = self._undo.pop(rng.randrange(len(self._undo)))
+            self.world.note(f"undo {name}")
+            undo()
+        (name,) = rng.choices(list(self._weights), self._weights.values())
+        if undo := await getattr(self, name)():
+            self._undo.append((name, undo))
+
+    def _pick(self, what, among=None, counts=(1, 2, 3, 3, 3, 4, 4, 5, 6, 7)):
+        among = among or (self.holders if self.random.random() < 0.7 else self.world.servers)
+        chosen = self.random.sample(among, min(len(among), self.random.choice(counts)))
+        self.world.note(f"{what} {chosen}")
+        return chosen
+
+    def _restart(self, servers):
+        """At once, or when undone."""
+
+        def start():
+            for server in servers:
+                server.start()
+
+        return start() if self.random.random() < 0.4 else start
+
+    # ---- Servers ----
+
+    async def kill(self):
+        power = self.random.random() < 0.5
+        for server in (servers := self._pick("cut the power of" if power else "kill")):
+            server.kill(power=power)
+        return self._restart(servers)
+
+    async def kill_while_writing(self):
+        for server in (servers := self._pick("kill while writing", counts=(1, 3, 4, 7, 10))):
+            server.kill_after(
+                self.random.choice((1, 1, 2, 3, self.random.randint(1, 30))), power=self.random.random() < 0.8
+            )
+        return lambda: [server.start() for server in servers]
+
+    async def power_cut(self):
+        self.world.note("cut the power everywhere")
+        for server in self.world.servers:
+            server.kill(power=True)
+        return self._restart(self.world.servers)
+
+    async def pause(self):
+        suspend = self.random.random() < 0.3
+        for server in (servers := self._pick("suspend" if suspend else "pause")):
+            server.pause(suspend=suspend)
+        return lambda: [server.resume() for server in servers]
+
+    async def hang_disk(self):
+        until_s = self.world.scheduler.now + self.random.random() * 2 * self.long_s
+        for server in self._pick(f"hang until {until_s:.3f} the disks of"):
+            server.drive.hung_until = until_s
+
+    async def fill_disk(self):
+        for server in (servers := self._pick("fill the disks of")):
+            server.drive.fill(self.random.choice((0, 1000, 100_000)))
+        return lambda: [server.drive.make_room() for server in servers]
+
+    async def old_disk(self):
+        for server in (servers := self._pick("roll back", self._forgetful, (1, 3, 3))):
+            server.restore(self.random.choice(self._snapshots[server]))
+        return self._restart(servers)
+
+    async def empty_disk(self):
+        for server in (servers := self._pick("wipe", self._forgetful, (1, 3))):
+            server.wipe()
+        return self._restart(servers)
+
+    async def rot(self):
+        for server in self._pick("rot", self._forgetful, (1, 3)):
+            for _ in range(self.random.choice((1, 3, 20))):
+                server.rot()
+
+    async def grow(self):
+        self.world.note(f"add {await self.world.add_servers(self.random.randint(1, 4), wait=False)}")
+
+    # ---- The network ----
+
+    async def partition(self):
+        world, one_way = self.world, self.random.random() < 0.3
+        side = self._pick("cut off one way" if one_way else "cut off")
+        side += self._pick("with", self.devices, (0, 1))
+        sides = [side, [machine for machine in world.network.machines.values() if machine not in side]]
+        self.random.shuffle(sides)
+        world.network.partition(*sides, one_way=one_way)
+        return world.network.heal
+
+    async def cut_device_off(self):
+        one_way = self.random.random() < 0.4
+        sides = [
+            self._pick("cut", self.devices, (1,)),
+            self._pick("one way from" if one_way else "from", counts=(3, 3, 4, 5, 7, 8, 9)),
+        ]
+        self.random.shuffle(sides)
+        self.world.network.partition(*sides, one_way=one_way)
+        return self.world.network.heal
+
+    async def reset(self):
+        for machine in self._pick("break the connections of", self.world.servers + self.devices):
+            for end in list(machine.host.ends if machine.up else ()):
+                end.close()
+
+    async def corrupt_writes(self):
+        """A device with bad memory spoils some records after it has signed them."""
+        servers, left = self._pick("corrupt writes to"), [self.random.randint(1, 10)]
+        kinds = {kind.__name__ for kind in (Write, Part)}
+
+        def tap(end, number, body):
+            if not (left[0] and end.remote in servers and kind_of(body) in kinds and len(body) > 2 * RECORD_BYTES):
+                return body
+            left[0] -= 1
+            middle = len(body) // 2
+            return body[:middle] + flip(self.random, body[middle : middle + 1]) + body[middle + 1 :]
+
+        tap.stop = lambda: self.world.network.taps.remove(tap)
+        self.world.network.taps.append(tap)
+
+    # ---- Devices ----
+
+    async def kill_device(self):
+        for device in self._pick("kill", self.devices, (1,)):
+            device.kill(power=self.random.random() < 0.5)
+
+    async def pause_device(self):
+        suspend = self.random.random() < 0.5
+        (device,) = self._pick("suspend" if suspend else "pause", self.devices, (1,))
+        device.pause(suspend=suspend)
+        return device.resume
+
+    async def step_clock(self):
+        for machine in self._pick("step the clocks of", self.world.servers + self.devices):
+            machine.skew_s += self.random.choice((1, 1000, 1e8)) * self.random.uniform(-1, 1)
+
+    async def probe(self):
+        """A new device reads from the few servers that know least."""
+        world, rng = self.world, self.random
+        cap, device = rng.choice(self.files).cap, world.device(timeout_s=0.5)
+        if self._honest:
+            known = dict.fromkeys((server.name for server in world.servers), NO_VERSION)
+            known |= {
+                held.server: held.known
+                for held in world.history.holdings
+                if held.whole and held.file == cap.index.hex()
+            }
+            ranked = sorted(self.holders, key=lambda server: (not server.up, known[server.name], rng.random()))
+            near = ranked[: rng.choice((3, 4, 4, 4, 5, 6))]
+            world.note(f"{device} reaches only {near}")
+            world.network.partition([device], [server for server in world.servers if server not in near])
+        with contextlib.suppress(TenfoldError):
+            await (await device.open(cap)).snapshot()
+        device.kill()

@@ -1,0 +1,121 @@
+"""One random schedule, drawn from a seed: a few rounds of calls and faults, and then a calm."""
+
+import asyncio
+import contextlib
+
+from tenfold.errors import TenfoldError
+from tenfold.format.chunks import CHUNK_BYTES
+from tests.history.convergence import CALM_S, eventually
+from tests.history.record import EDITS, Violation
+from tests.history.workload import Workload
+from tests.simulation.faults import Faults
+from tests.simulation.liars import LIES, Liar
+from tests.simulation.loop import KilledError, StuckError
+from tests.simulation.world import World
+
+LONGEST_CALL_S = 600.0
+
+
+def run_schedule(seed):
+    """Returns the world and the violations."""
+    world = World(seed)
+    return world, world.run(lambda world: Schedule(world).run())
+
+
+class Schedule:
+    def __init__(self, world):
+        self.world = world
+        self.random = rng = world.random
+        (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
+        (world.group_bits,) = rng.choices((0, 1, 16), (80, 19, 1))
+        self.lying = rng.random() < 0.12
+        self.trip_s = rng.choice((0.001, 0.004, 0.04))
+        large = rng.random() < 0.03
+        self.workload = Workload(
+            rng,
+            span_bytes=rng.choice((2, 5, 5, 40, 5000 if large else 9)) * CHUNK_BYTES // (16 if large else 1) + 1,
+            large=0.3 if large else 0.0,
+            cancel=rng.choice((0, 0, 0.2)),
+            patience_s=4 * self.trip_s,
+        )
+        self._busy = {}
+        self._watchers = []
+
+    async def run(self):
+        world, rng = self.world, self.random
+        world.network.jitter_s = self.trip_s / 2
+        await world.add_servers(self.server_count)
+        devices = [world.device(timeout_s=rng.choice((3, 10))) for _ in range(rng.choice((1, 2, 2, 3, 3, 4)))]
+        for machine in (*world.servers, *devices):
+            machine.latency_s = self.trip_s * rng.choice((0.1, 0.25, 0.25, 0.25, 1)) * rng.uniform(0.5, 1.5)
+            machine.skew_s = rng.choice((0, 0, 0, 0.01, 100, 1e8)) * rng.uniform(-1, 1)
+        for server in world.servers:
+            server.drive.latency_s = rng.choice((0.0002, self.trip_s))
+        files = [await devices[0].create(self.workload.data()) for _ in range(rng.choice((1, 1, 1, 2)))]
+        world.note(f"{self.server_count} servers, held by {world.holders(files[0])}")
+        if self.lying:
+            for server in rng.sample(world.holders(files[0]), rng.choice((1, 3, 3))):
+                lies, often = rng.sample(LIES, rng.randint(1, 4)), rng.choice((0.3, 1))
+                world.note(f"{server} lies: {lies}, {often}")
+                Liar(server, rng, lies, often)
+        else:
+            world.network.loss = rng.choice((0, 0, 0.01, 0.1))
+            world.network.resets = rng.choice((0, 0, 0, 0.01))
+        if rng.random() < 0.15:
+            file = await world.device().open(files[0].cap)
+            self._watchers.append((file.watch(seen := []), seen))
+        faults = Faults(world, devices, files, honest=not self.lying)
+        for _ in range(rng.randint(2, 5)):
+            await self._round(devices, faults)
+        world.note("calm")
+        world.calm(dead=faults.dead)
+        if self._busy and (await asyncio.wait(self._busy.values(), timeout=LONGEST_CALL_S))[1]:
+            raise StuckError("a call never returned")
+        for task in self._busy.values():
+            task.result()
+        await world.converge()
+        await self._check_watchers()
+
+    async def _round(self, devices, faults):
+        rng = self.random
+        for device in devices:
+            if rng.random() < 0.85 and (device not in self._busy or self._busy[device].done()):
+                self._busy[device] = asyncio.create_task(self._work(device, self._busy.get(device)))
+        for _ in range(rng.choice((0, 1, 1, 2, 3))):
+            await asyncio.sleep(rng.random() * 3 * self.trip_s)
+            await faults.change()
+        await asyncio.sleep(
+            rng.choice((3 * self.trip_s, 20 * self.trip_s, 20 * self.trip_s, 0.5, 5, faults.long_s))
+            * rng.uniform(0.5, 1.5)
+        )
+
+    async def _work(self, device, earlier):
+        rng = self.random
+        if earlier:
+            earlier.result()
+        with contextlib.suppress(KilledError):
+            for _ in range(rng.randint(1, 3)):
+                await asyncio.sleep(rng.random() * self.trip_s)
+                device.start()
+                file = await device.open(rng.choice(self.world.caps))
+                if rng.random() < 0.004:
+                    with contextlib.suppress(TenfoldError):
+                        await file.delete()
+                elif device.up and file.alive:
+                    await device.run(self.workload.step(file.recorded))
+
+    async def _check_watchers(self):
+        """A watch that has begun outlasts every outage, and reaches the last save."""
+        calls = [call for call in self.world.history.calls if call.file == self.world.caps[0].index.hex()]
+        last = max((call.version for call in calls if call.kind in EDITS and call.version), default=None)
+        for watching, seen in self._watchers:
+
+            async def behind(watching=watching, seen=seen):
+                return not watching.done() and not (seen and seen[-1].sequence >= last[0])
+
+            if last and await eventually(behind):
+                self.world.found.append(Violation("watch fell behind", f"after {CALM_S} s it had seen {seen}"))
+            if watching.done():
+                watching.exception()
+                if seen and not any(call.kind == "delete" for call in calls):
+                    self.world.found.append(Violation("watch ended", repr(watching.exception())))

@@ -1,0 +1,95 @@
+"""Listening to the simulated network, and meddling with chosen messages."""
+
+from tenfold.format import validate
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import Header
+from tenfold.protocol import messages
+from tenfold.protocol.messages import Commit, Fetch, Records, Stored, Write
+from tests.history.record import Holding, Violation
+from tests.history.recorder import version_of
+
+
+def kind_of(body):
+    """A message's name, which is the first item of its array."""
+    return body[2 : 2 + (body[1] & 31)].decode()
+
+
+def decode(end, body):
+    return (messages.decode_request if end.dialed else messages.decode_reply)(body)
+
+
+class Rule:
+    """Holds back messages of some kinds between some machines, until `release` or for ever.
+
+    `caught` has each as (sender, receiver, message). Those for which `where(message)` is false pass.
+    """
+
+    def __init__(self, network, kinds, sources, targets, where):
+        self.caught = []
+        self._network = network
+        self._kinds = {kind.__name__ for kind in kinds}
+        self._sources, self._targets, self._where = sources, targets, where
+        self._frames = []
+        network.taps.append(self)
+
+    def __call__(self, end, number, body):
+        if (
+            kind_of(body) not in self._kinds
+            or (self._sources is not None and end.local not in self._sources)
+            or (self._targets is not None and end.remote not in self._targets)
+            or not self._where(message := decode(end, body))
+        ):
+            return body
+        self.caught.append((end.local, end.remote, message))
+        self._frames.append((end, number, body))
+        return None
+
+    def lift(self):
+        """Let later messages pass. Those already caught stay caught."""
+        if self in self._network.taps:
+            self._network.taps.remove(self)
+
+    def release(self):
+        """Lift the rule, and deliver what it caught over the connections that are still open."""
+        self.lift()
+        frames, self._frames = self._frames, []
+        for end, number, body in frames:
+            end.inject(number, body)
+
+
+class Observer:
+    """Notes each acknowledgement in the history, and checks what servers with rotten disks send."""
+
+    _KINDS = frozenset(kind.__name__ for kind in (Write, Commit, Fetch))
+
+    def __init__(self, world):
+        self._world = world
+
+    def __call__(self, end, number, body):
+        if end.dialed:
+            if kind_of(body) in self._KINDS:
+                end.asked[number] = body
+        elif asked := end.peer.asked.pop(number, None):
+            kind, server = kind_of(body), end.local
+            if kind == Stored.__name__:
+                self._stored(server, messages.decode_request(asked))
+            elif kind == Records.__name__ and server.rotted:
+                self._served(server, messages.decode_request(asked), messages.decode_reply(body))
+        return body
+
+    def _stored(self, server, request):
+        header, world = Header.parse(request.header), self._world
+        shares = [(version_of(header.version), request.share)]
+        world.history.holdings.append(
+            Holding(world.clock(), server.name, header.index.hex(), shares, disk=server.disks, whole=False)
+        )
+
+    def _served(self, server, request, reply):
+        try:
+            if len(reply.records) == request.count * RECORD_BYTES:
+                validate.check_records(
+                    self._world.headers[request.version], request.share, reply.first, reply.records, reply.proof
+                )
+        except Refusal:
+            self._world.found.append(Violation("invalid share served", f"by {server}"))

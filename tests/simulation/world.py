@@ -1,0 +1,260 @@
+"""A simulated grid, and the API for scripting one.
+
+    @simulated(servers=10)
+    async def test_a_save_needs_seven(world):
+        file = await world.device().create(b"old")
+        for server in world.holders(file)[:4]:
+            server.kill()
+        assert isinstance(await outcome(file.append(b"new")), UnavailableError)
+
+A script runs in virtual time, so `asyncio.sleep` is free. When it returns, the faults are undone, every file must
+converge, and the whole history goes through the checker.
+"""
+
+import asyncio
+import contextlib
+import functools
+import gc
+import inspect
+import logging
+import random
+import traceback
+from unittest import mock
+
+from msgspec.structs import replace
+from nacl import bindings
+
+from tenfold.format import validate
+from tenfold.format.crypto import Signer, tagged_hash
+from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Refusal
+from tenfold.protocol.placement import bits_for, free_spot
+from tenfold.protocol.roster import Identity, Roster, ServerEntry
+from tenfold.store.errors import ForgottenError
+from tests.history.checker import check
+from tests.history.convergence import converge, eventually
+from tests.history.record import History, Violation
+from tests.simulation.loop import Loop, Scheduler, StuckError
+from tests.simulation.machines import SimDevice, SimServer
+from tests.simulation.network import Network
+from tests.simulation.taps import Observer, Rule
+
+COOPERATIVE = Signer(bytes(32))
+LIMIT_S = 24 * 3600.0
+
+# Signing and verifying are pure functions, and every process of a simulation repeats the same ones.
+_REMEMBERED = {name: functools.lru_cache(8192)(getattr(bindings, name)) for name in ("crypto_sign", "crypto_sign_open")}
+
+
+@functools.cache
+def identity(name, role):
+    signer = Signer(tagged_hash("simulation", name.encode()))
+    return Identity(signer, Pass.issue(COOPERATIVE, role, signer.key, 1 << 40))
+
+
+class World:
+    """Above ten servers the product has two to four groups for each, and joining them all costs most of a run.
+
+    So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
+    """
+
+    def __init__(self, seed, group_bits=1):
+        self.group_bits = group_bits
+        self.random = random.Random(seed)
+        self.scheduler = Scheduler()
+        self.loop = Loop(self.scheduler, "the script")
+        self.network = Network(self.scheduler, random.Random(self.random.getrandbits(64)))
+        self.network.taps.append(Observer(self))
+        self.history = History(complete=True)
+        self.servers = []
+        self.devices = []
+        self.caps = []
+        self.headers = {}
+        """Every version that any server has held, by id."""
+        self.found = []
+        self.notes = []
+        self.roster = self.roster_raw = None
+        self._clock_s = 0.0
+
+    def clock(self):
+        """The time, made to differ from every earlier reading."""
+        self._clock_s = max(self.scheduler.now, self._clock_s + 1e-9)
+        return self._clock_s
+
+    def note(self, text):
+        self.notes.append((self.clock(), text))
+
+    # ---- Building ----
+
+    async def add_servers(self, count, *, wait=True):
+        """Admit and start more servers. Only they are given the new roster."""
+        entries = list(self.roster.servers if self.roster else ())
+        names = [f"s{number}" for number in range(len(entries), len(entries) + count)]
+        added = [SimServer(self, name, identity(name, Role.SERVER)) for name in names]
+        for server in added:
+            entries.append(ServerEntry(server.key, server.address, 1 << 40, "", server.name, free_spot(entries)))
+        self.amend(servers=tuple(entries))
+        self.servers += added
+        for server in added:
+            server.roster = self.roster, self.roster_raw
+            server.start()
+        if wait:
+            await self.until(lambda: all(server.server and server.server.membership.ready for server in added))
+        return added
+
+    def amend(self, **changes):
+        """Sign the next roster."""
+        self.roster = self.roster.amended(**changes) if self.roster else Roster(COOPERATIVE.key, 1, **changes)
+        self.roster_raw = self.roster.sign(COOPERATIVE)
+
+    def retire(self, *servers):
+        keys = {server.key for server in servers}
+        self.amend(
+            servers=tuple(replace(entry, retired=entry.retired or entry.key in keys) for entry in self.roster.servers)
+        )
+
+    def device(self, **options):
+        """A new device with the newest roster, no connections and no memory of any file."""
+        device = SimDevice(self, f"d{len(self.devices)}", identity("member", Role.MEMBER), **options)
+        self.devices.append(device)
+        return device
+
+    # ---- Faults, besides those of `SimServer`, `Machine` and `Network` ----
+
+    def isolate(self, *machines):
+        """Cut these off from all others, but not from each other."""
+        self.network.partition(machines, [other for other in self.network.machines.values() if other not in machines])
+
+    def hold(self, *kinds, sources=None, targets=None, where=lambda message: True):
+        return Rule(self.network, kinds, sources, targets, where)
+
+    def calm(self, *, dead=()):
+        """End every fault, and start every server but the `dead`."""
+        network = self.network
+        network.loss = network.resets = 0.0
+        for tap in network.taps[1:]:
+            (tap.release if isinstance(tap, Rule) else tap.stop)()
+        network.heal()
+        for machine in network.machines.values():
+            machine.resume()
+        for server in self.servers:
+            server.drive.tripwire = None
+            server.drive.make_room()
+            if server not in dead:
+                server.start()
+
+    # ---- Looking ----
+
+    def holders(self, file):
+        """The file's ten holders by share number, as most running servers see them."""
+        views = [server.server.peers.groups.holders(file.cap.index).servers for server in self.servers if server.server]
+        by_key = {server.key: server for server in self.servers}
+        return [by_key[key] for key in max(views, key=views.count)]
+
+    async def states(self, index):
+        """The file's state on each server that is running and not paused."""
+        states = {}
+        for server in self.servers:
+            if server.server and server.host.loop.held is None:
+                with contextlib.suppress(ForgottenError):
+                    states[server] = await server.state(index)
+        return states
+
+    async def until(self, condition, limit_s=60.0):
+        async def attempt():
+            return not condition()
+
+        if await eventually(attempt, limit_s):
+            raise StuckError(f"still not true after {limit_s} s: {inspect.getsource(condition).strip()}")
+
+    async def converge(self):
+        """Demand what `history.convergence` does of every file, and that what the servers then hold is valid."""
+        judge = self.device()
+        for cap in self.caps:
+            self.found += await converge(await judge.open(cap), self.states)
+            for server, state in (await self.states(cap.index)).items():
+                if not server.rotted:
+                    await server.run(self._validate(server, state))
+
+    async def _validate(self, server, state):
+        for copy in state.copies:
+            header = copy.header
+            with contextlib.suppress(KeyError):
+                records = await server.server.store.read(header.index, header.id, copy.share, 0, header.chunks)
+                try:
+                    header.verify(header.index)
+                    if records:
+                        validate.check_records(header, copy.share, 0, records, b"")
+                except Refusal as refusal:
+                    self.found.append(Violation("invalid share stored", f"on {server}: {refusal}"))
+
+    # ---- Running ----
+
+    def run(self, script):
+        """Run `await script(world)`. Returns the violations."""
+        handler = _LogHandler(self)
+        logger = logging.getLogger("tenfold")
+        collecting = gc.isenabled()
+        gc.disable()  # A collection could run finalizers at a moment that the seed does not fix.
+        try:
+            with (
+                mock.patch.multiple(bindings, **_REMEMBERED),
+                mock.patch("tenfold.protocol.roster.bits_for", lambda count: min(bits_for(count), self.group_bits)),
+                mock.patch.multiple(logger, handlers=[handler], propagate=False),
+            ):
+                self.scheduler.run(self.loop.create_task(script(self)), LIMIT_S)
+        except StuckError as error:
+            self.found.append(Violation("stuck", str(error)))
+        finally:
+            if collecting:
+                gc.enable()
+        for name, error in self.scheduler.errors:
+            self.found.append(Violation("unexpected error", f"in {name}: {''.join(traceback.format_exception(error))}"))
+        return check(self.history) + self.found
+
+    def story(self):
+        """The faults, calls and log messages, in order."""
+        lines = [(call.start_s, str(call)) for call in self.history.calls]
+        lines += [(at_s, f"[{at_s:.4f}] {text}") for at_s, text in self.notes]
+        return "\n".join(line for _, line in sorted(lines))
+
+
+class _LogHandler(logging.Handler):
+    def __init__(self, world):
+        super().__init__()
+        self._world = world
+
+    def emit(self, record):
+        loop = asyncio.get_running_loop()
+        if loop.alive:
+            self._world.note(f"{loop.name} logs: {record.getMessage()}")
+            if record.exc_info:
+                loop.call_exception_handler({"exception": record.exc_info[1]})
+
+
+def simulated(servers=10, seeds=(0,), converges=True, group_bits=1):
+    """Turn `async def test(world, ...)` into a test that runs once for each seed."""
+
+    def decorate(script):
+        @functools.wraps(script)
+        def test(**arguments):
+            async def whole(world):
+                await world.add_servers(servers)
+                await script(world, **arguments)
+                if converges:
+                    world.calm()
+                    await world.converge()
+
+            for seed in seeds:
+                world = World(seed, group_bits)
+                try:
+                    assert [str(violation) for violation in world.run(whole)] == []
+                except BaseException:
+                    print(f"seed {seed}", world.story(), *world.scheduler.errors, sep="\n")
+                    raise
+
+        test.__signature__ = inspect.Signature(list(inspect.signature(script).parameters.values())[1:])
+        del test.__wrapped__
+        return test
+
+    return decorate
