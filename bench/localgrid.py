@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -15,8 +16,9 @@ _TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 
 
 def tenfold(*arguments: object) -> str:
-    """Run the command that is installed beside this interpreter, and return what it printed."""
-    command = [str(Path(sys.executable).with_name("tenfold")), *map(str, arguments)]
+    """Run the command that is installed beside this interpreter, or else on the path. Returns what it printed."""
+    program = shutil.which("tenfold", path=Path(sys.executable).parent) or "tenfold"
+    command = [program, *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout.strip()
 
 
