@@ -123,7 +123,7 @@ class Groups:
         for _ in range(MAX_ROSTERS):
             known = self._of(index)
             news = self.roster.serial, self.book.digest
-            polled = known.is_polled(await known.poll(known.is_polled))
+            polled = known.is_polled(await known.poll(known.is_polled, mend=thorough))
             if thorough or not polled:
                 await self._contacts.settle_news(POLL_TIMEOUT_S)
             if polled and known is self._of(index):

@@ -45,15 +45,16 @@ class Known:
         enough: Callable[[Answers], bool],
         *,
         push: bool = False,
+        mend: bool = False,
         patience_s: float = 0.0,
         awaited: Iterable[bytes] | None = None,
     ) -> Answers:
         """Ask everyone whom the view names, as it rises. Each answer's `view` is filled in.
 
         Once there are enough answers, wait up to `patience_s` more for the `awaited` servers, or for all.
-        With `push` they get this view first; otherwise those that turn out to be behind get it afterwards.
+        With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
         """
-        return await _Round(self, enough, push, patience_s, awaited).run()
+        return await _Round(self, enough, push, mend, patience_s, awaited).run()
 
 
 class _Round:
@@ -62,6 +63,7 @@ class _Round:
         known: Known,
         enough: Callable[[Answers], bool],
         push: bool,
+        mend: bool,
         patience_s: float,
         awaited: Iterable[bytes] | None,
     ) -> None:
@@ -69,6 +71,7 @@ class _Round:
         self._contacts = known.contacts
         self._enough = enough
         self._push = push
+        self._mend = mend
         self._patience_s = patience_s
         self._awaited = None if awaited is None else tuple(awaited)
         self._answers: Answers = {}
@@ -131,6 +134,6 @@ class _Round:
             self._known.believe(seen.view)
         except (Refusal, TenfoldError):  # a server's disk may fail to keep it
             return False
-        if not self._push and seen.bits == self._known.group.bits and not seen.view.includes(sent):
+        if self._mend and seen.bits == self._known.group.bits and not seen.view.includes(sent):
             self._contacts.send(key, self._request(push=True), lambda _: None)
         return True

@@ -61,8 +61,8 @@ class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
 
 def bits_for(servers: int) -> int:
-    """Two to four groups for each server. Ten servers all hold everything, so one group will do."""
-    return 0 if servers <= TOTAL_SHARES else min(BUCKET_BITS, (2 * servers - 1).bit_length())
+    """One or two groups for each server. Ten servers all hold everything, so one group will do."""
+    return 0 if servers <= TOTAL_SHARES else min(BUCKET_BITS, (servers - 1).bit_length())
 
 
 def free_spot(servers: Iterable["ServerEntry"]) -> int:

@@ -1,6 +1,7 @@
 """Fetching what the other holders know of a group's files, where it differs. Only headers move; shares follow later."""
 
 import asyncio
+from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -33,8 +34,10 @@ def _encode(total: int) -> bytes:
 async def sum_ranges(local: Local, request: SumRanges) -> Sums:
     if any(lo >= hi for lo, hi in pairwise(request.edges)):
         raise Refusal(Reason.MALFORMED, "the edges must rise")
-    sums = [_encode(sum(local.store.digests(lo, hi).values())) for lo, hi in pairwise(request.edges)]
-    return Sums(local.boot, sums)
+    sums = [0] * (len(request.edges) - 1)
+    for bucket, digest in local.store.digests(request.edges[0], request.edges[-1]).items():
+        sums[bisect_right(request.edges, bucket) - 1] += digest
+    return Sums(local.boot, [_encode(total) if total else b"" for total in sums])
 
 
 async def list_files(local: Local, request: ListFiles) -> Files:
@@ -62,6 +65,8 @@ class Adoption:
     async def run(self) -> None:
         self._drop([])
         group = self._seat.group
+        if not await self._differing(group.lo, group.hi, parts=1):
+            return
         spans = await self._differing(group.lo, group.hi)
         queue = iter(spans.items())
 
@@ -86,9 +91,9 @@ class Adoption:
         if not quorum.may_adopt_from(self._view, self._told):
             raise Setback("too few holders answered")
 
-    async def _differing(self, lo: int, hi: int) -> dict[tuple[int, int], dict[bytes, bytes]]:
+    async def _differing(self, lo: int, hi: int, parts: int = MAX_RANGES) -> dict[tuple[int, int], dict[bytes, bytes]]:
         """The parts of a range in which some source differs from this server, with each source's digest."""
-        request = SumRanges(list(range(lo, hi + 1, max(1, (hi - lo) // MAX_RANGES))))
+        request = SumRanges(list(range(lo, hi + 1, max(1, (hi - lo) // parts))))
         own = (await sum_ranges(self._local, request)).sums
         sources = self._sources
         sums: dict[bytes, list[bytes]] = {}

@@ -85,14 +85,15 @@ class Duty:
             raise Setback("the disk has hung")
         if seat.invitation:
             await self._accept(seat.invitation)
+        if seat.slot != NO_SLOT and not seat.witness:
+            await self._rejoin()
+            if seat.witness and not self._needs_care():
+                return STEWARD_S
         answers = await joining.look(seat, LATE_S if seat.term else 0.0)
         if seat.slot == NO_SLOT:
             return None
         if not seat.witness:
-            await self._rejoin(answers)
-            if not self._needs_care():
-                return STEWARD_S
-            answers = await joining.look(seat, LATE_S)
+            return 0.0
         await doubts.examine(seat)
         rest_s = await self._supervise(answers)
         if doubts.has_cases(seat):
@@ -111,11 +112,12 @@ class Duty:
             or doubts.has_cases(seat)
         )
 
-    async def _rejoin(self, answers: Answers) -> None:
+    async def _rejoin(self) -> None:
+        """A new run of its own tenure can displace nobody, so that needs no poll first."""
         seat, now = self.seat, self._local.host.now()
-        rival = seat.view.bids[seat.slot].tenure.server
-        if rival != self._local.key:
+        if seat.view.bidders[seat.slot] != self._local.key:
             answers = await joining.look(seat, LATE_S)
+            rival = seat.view.bidders[seat.slot]
             self._contested_at = self._contested_at or now
             at_work = rival in answers and answers[rival].aim == seat.slot
             if seat.slot == NO_SLOT or (at_work and now - self._contested_at < CONTEST_S):

@@ -19,7 +19,7 @@ MAX_ROUNDS = 4
 
 
 async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
-    answers = await seat.poll(seat.is_polled, patience_s=patience_s)
+    answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s)
     if patience_s or not seat.is_polled(answers):
         council = seat.local.book.roster.placement.council(seat.group)
         seat.missed = [key for key in (*seat.view.everyone, *(server.key for server in council)) if key not in answers]
@@ -64,12 +64,14 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
         patience_s = LATE_S if wanted else 0.0
         answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=seat.view.servers)
         if is_published(answers):
+            seat.informed = True
             return holding(answers)
+    seat.missed = [key for key in seat.view.everyone if key not in answers]
     raise Setback("too few of the council recorded the view")
 
 
 async def join(seat: Seat, slot: int) -> None:
-    """Become the slot's witness. Call it straight after `look`."""
+    """Become the slot's witness."""
     local = seat.local
     term = await _next_term(seat, slot)
     held = seat.view.holders[slot].rank == term.tenure.rank
