@@ -9,9 +9,6 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 
-from tests.history.record import Outcome
-from tests.history.recorder import Recorder
-
 from bench.figures import FAILED
 from bench.pacing import Weighted, arrivals, open_loop
 from bench.scale.faults import victims
@@ -28,6 +25,8 @@ from tenfold.folders.keys import Keys
 from tenfold.format.caps import WriteCap
 from tenfold.net.host import Host
 from tenfold.protocol.roster import Roster
+from tests.history.record import Outcome
+from tests.history.recorder import Recorder
 
 COLD_SHARE = 0.02
 """Operations made by a device that has only just started, with no connections."""

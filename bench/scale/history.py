@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from msgspec.structs import replace
+
 from tests.history.checker import check
 from tests.history.record import Call, History, Outcome, Violation, digest_of
 

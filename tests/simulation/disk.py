@@ -177,7 +177,7 @@ class SimDisk:
         return self._hardware.random.randbytes(length)
 
     async def run(self, work):
-        """The work takes one instant, some time before the caller hears of it. Like a thread, it goes on if cancelled."""
+        """The work takes one instant, a while before the caller hears of it. Like a thread, it outlives a cancel."""
         drive, loop = self._hardware, self._loop
         future = loop.create_future()
         start_s = max(loop.scheduler.now, drive.hung_until) + drive.random.random() * drive.latency_s
