@@ -64,8 +64,16 @@ class ModelFile:
             delta = Delta(header.id, SHARE, chunks, base.header.id if base else None, new_runs, extents, holes)
             store.save(self.index, state, delta)
         finally:
-            store.release(extents) if extents else None
+            store.release(extents)
         self.head = self.versions[header.id] = Content(header, content)
+        return state
+
+    async def refill(self, store):
+        """Send some of the head's records again, as repair does for damaged ones."""
+        header, chunks = self.head
+        runs = [Run(at, *chunks[at]) for at in self.random.sample(sorted(chunks), min(3, len(chunks)))]
+        state = await store.load(self.index)
+        store.save(self.index, state, Delta(header.id, SHARE, header.chunks, header.id, runs))
         return state
 
     async def delete(self, store):

@@ -37,22 +37,26 @@ def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
     return sorted(chosen, key=lambda pack: pack.live / pack.size)
 
 
-async def clean(parts: Parts, chosen: list[Pack]) -> None:
-    packs = parts.packs
+async def clean(parts: Parts, chosen: list[Pack]) -> bool:
+    """False if some had to be left for lack of room."""
+    packs, all_fitted = parts.packs, True
     for pack in chosen:
         packs.seal(pack)
     while chosen:
-        room = min(BATCH_BYTES, parts.volume.disk.free_bytes() // 4)
+        # Moving a record also rewrites the pages above it.
+        room = (parts.volume.disk.free_bytes() + parts.volume.ballast_bytes - 2 * parts.dirty_bytes) // 3
         batch = [chosen.pop(0)]
-        while chosen and sum(pack.live for pack in batch) + chosen[0].live < room:
+        while chosen and sum(pack.live for pack in batch) + chosen[0].live < min(room, BATCH_BYTES):
             batch.append(chosen.pop(0))
-        batch = [pack for pack in batch if 0 < pack.live < parts.volume.disk.free_bytes() // 2]
+        all_fitted &= all(pack.live < room for pack in batch)
+        batch = [pack for pack in batch if 0 < pack.live < room]
         packs.victims = {pack.number for pack in batch}
         for pack in batch:
             await _mark_users(parts, pack)
         if batch:
             await _checkpoint(parts)
         packs.victims = set()
+    return all_fitted
 
 
 async def _checkpoint(parts: Parts) -> None:

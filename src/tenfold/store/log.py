@@ -9,7 +9,6 @@ import asyncio
 import struct
 import zlib
 from collections import deque
-from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -209,6 +208,7 @@ class Log:
 
     def _shrink(self) -> None:
         for file, name in enumerate(LOG_NAMES):
-            with suppress(FileNotFoundError):
+            if self.sizes[file] > MIN_LOG_BYTES:
                 self._volume.disk.truncate(name, MIN_LOG_BYTES)
-            self.sizes[file] = MIN_LOG_BYTES
+                self._volume.sync(name)
+                self.sizes[file] = MIN_LOG_BYTES

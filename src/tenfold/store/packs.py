@@ -18,7 +18,7 @@ from tenfold.store.errors import DamagedError
 from tenfold.store.volume import Volume
 
 OFFSET_BITS = 28
-MIN_PACK_BYTES = 4 << 20
+MIN_PACK_BYTES = 2 << 20
 MAX_PACK_BYTES = 128 << 20
 FLUSH_BYTES = 2 << 20
 SYNC_BYTES = 16 << 20
@@ -84,9 +84,13 @@ class Packs:
     def rows(self) -> list[PackRow]:
         return [PackRow(pack.number, pack.synced, pack.live, pack.notes) for pack in self.all.values() if pack.live]
 
+    def _is_full(self, pack: Pack) -> bool:
+        """Small packs let a small store free space with little copying; large ones keep a large store's list short."""
+        return pack.size >= min(max(MIN_PACK_BYTES, self.size >> 4), MAX_PACK_BYTES)
+
     def current(self, stream: Stream = Stream.DATA) -> Pack:
         pack = self.filling[stream]
-        if pack is None or pack.size >= min(max(MIN_PACK_BYTES, self.size >> 6), MAX_PACK_BYTES):
+        if pack is None or self._is_full(pack):
             pack = self.all[self.next_number] = self.filling[stream] = Pack(PackRow(self.next_number, 0, 0, 0))
             self.next_number += 1
         return pack
@@ -115,7 +119,7 @@ class Packs:
             data, offset, new = bytes(pack.tail), pack.written, not pack.synced
             end = offset + len(data)
             # Syncing in steps keeps a bulk upload from piling up work ahead of the log's next sync.
-            sync = end - pack.synced > (0 if sync else SYNC_BYTES)
+            sync = end - pack.synced > (0 if sync or self._is_full(pack) else SYNC_BYTES)
 
             def work() -> None:
                 if data:

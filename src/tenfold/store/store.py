@@ -144,9 +144,10 @@ class Store:
     def release(self, extents: Iterable[Extent]) -> None:
         """Give up staged chunks. Harmless for those that a save has used."""
         for extent in extents:
-            self._parts.staged.pop(extent, None)
-        self._parts.saves += 1
-        self._parts.wake()
+            if extent in self._parts.staged:
+                del self._parts.staged[extent]
+                self._parts.saves += 1
+                self._parts.wake()
 
     async def read(self, index: bytes, version: bytes, share: int, first: int, count: int) -> bytes:
         """Records, not validated; zeros for holes. Raises KeyError if the copy is gone, or DamagedError."""

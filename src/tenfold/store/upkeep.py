@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from tenfold.store import cleaner
 from tenfold.store.checkpoint import Checkpoint
+from tenfold.store.packs import Pack
 from tenfold.store.parts import Parts
 
 TICK_S = 1.0
@@ -26,6 +27,8 @@ class Upkeep:
         self._cleaned_at_saves = -1
         self._tidy = False
         """Nothing has been saved since an idle store was last cleaned. Cleaning must not feed on its own garbage."""
+        self._cramped = False
+        """The cleaner lacked room, and should try again once some is freed."""
         parts.wake = self.wake
 
     def _pressing(self) -> bool:
@@ -82,6 +85,8 @@ class Upkeep:
             for pack in dead:
                 if pack.number not in needed:
                     await packs.remove(pack)
+                    if self._cramped:
+                        self._cramped = self._tidy = False
 
     async def _tick(self, elapsed_s: float) -> None:
         parts, now = self._parts, self._parts.now()
@@ -97,14 +102,14 @@ class Upkeep:
         ):
             self._tidy, self._cleaned_at_saves = idle, parts.saves
             if chosen := cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s):
-                self._cleaner = parts.volume.spawn(cleaner.clean(parts, chosen))
-                self._cleaner.add_done_callback(self._cleaned)
+                self._cleaner = parts.volume.spawn(self._clean(chosen))
             await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
         if idle:
             parts.log.trim()
         await self._remove_dead_packs()
 
-    def _cleaned(self, _: object) -> None:
+    async def _clean(self, chosen: list[Pack]) -> None:
+        self._cramped = not await cleaner.clean(self._parts, chosen)
         self._cleaner = None
 
     async def close(self) -> None:

@@ -158,18 +158,24 @@ class Volume:
                 self.full = True
             await asyncio.sleep(RETRY_S)
 
+    def _write_ballast(self, start: int, stop: int) -> None:
+        for offset in range(start, stop, MIN_BALLAST_BYTES):
+            self.disk.write(BALLAST, offset, bytes(min(MIN_BALLAST_BYTES, stop - offset)))
+        self.sync(BALLAST)
+        self.sync(None)
+
     def _drop_ballast(self) -> None:
         with suppress(FileNotFoundError):
             self.disk.remove(BALLAST)
 
     async def fill_ballast(self, live_bytes: int) -> None:
         """Hold room for recording deletions after some other program has filled the disk."""
-        wanted = min(max(MIN_BALLAST_BYTES, live_bytes // 32), MAX_BALLAST_BYTES)
+        wanted = min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
         held = self.ballast_bytes
         if held * 2 <= wanted and self.disk.free_bytes() > 4 * wanted:
             self.ballast_bytes = wanted
             with suppress(DiskFullError):
-                await self.try_write(lambda: self.disk.write(BALLAST, held, bytes(wanted - held)))
+                await self.try_write(lambda: self._write_ballast(held, wanted))
         elif held > 4 * wanted:
             self.ballast_bytes = 0
             await self.try_write(self._drop_ballast)

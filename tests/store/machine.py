@@ -1,0 +1,192 @@
+"""One store on a simulated drive, under a random workload that remembers what it was promised."""
+
+import asyncio
+import random
+from collections import Counter
+
+from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
+from tenfold.protocol.state import FileState
+from tenfold.store.packs import OFFSET_BITS
+from tenfold.store.store import DiskFullError, Store
+from tests.simulation.disk import Drive, SimDisk
+from tests.simulation.loop import Loop, Scheduler
+from tests.store.model import MEMBER, SHARE, ModelFile
+
+
+def simulate(scenario, seed=0):
+    """Run `scenario(machine)` in virtual time."""
+    scheduler = Scheduler()
+    machine = Machine(scheduler, seed)
+    result = scheduler.run(Loop(scheduler, "test").create_task(scenario(machine)), limit_s=1e6)
+    assert not scheduler.errors
+    return result
+
+
+class Machine:
+    def __init__(self, scheduler, seed):
+        self.scheduler = scheduler
+        self.random = random.Random(seed)
+        self.drive = Drive(random.Random(seed))
+        self.loop = self.store = None
+
+    async def start(self, capacity_bytes=None):
+        async def open_store():
+            return Store.open(SimDisk(self.drive, self.loop), capacity_bytes)
+
+        self.loop = Loop(self.scheduler, "server")
+        self.store = await self.loop.run(open_store())
+        return self.store
+
+    def run(self, work):
+        return self.loop.run(work)
+
+    def kill(self):
+        self.loop.kill()
+
+    def cut_power(self):
+        self.loop.kill()
+        self.drive.lose_power()
+
+    @property
+    def disk_bytes(self):
+        return sum(len(file.data) for file in self.drive.files.values())
+
+
+class History:
+    """Every value that something has had since the last one that was durable."""
+
+    def __init__(self, value):
+        self.values = [value]
+        self.promised = 0
+
+    async def add(self, value, wait):
+        self.values.append(value)
+        position = len(self.values) - 1
+        if wait:
+            await wait()
+            self.promised = max(self.promised, position)
+
+    def resume(self, found):
+        assert found in self.values[self.promised :], "the store lost something that it had called durable"
+        self.values, self.promised = [found], 0
+
+
+class Workload:
+    def __init__(self, seed, files):
+        self.random = random.Random(seed)
+        self.files = [ModelFile(f"{seed} {number}") for number in range(files)]
+        self.states = {file.index: History(FileState()) for file in self.files}
+        self.meta = History(None)
+        self.pinned = {}
+        self.refusals = 0
+
+    async def run(self, store, steps):
+        await asyncio.gather(self._count(store, steps), *(self._use(store, file, steps) for file in self.files))
+
+    async def _pause(self):
+        await asyncio.sleep(self.random.choice((0, 0, 0, 0.001, 0.01, 0.5, 1, 7)) * self.random.random())
+
+    async def _count(self, store, steps):
+        for _ in range(1 + steps // 3):
+            value = self.random.randbytes(8)
+            try:
+                store.put_meta(b"count", value)
+                await self.meta.add(value, store.sync)
+            except DiskFullError:
+                self.refusals += 1
+            await self._pause()
+
+    async def _use(self, store, file, steps):
+        rng = self.random
+        for _ in range(steps):
+            try:
+                state = await self._edit(store, file)
+            except DiskFullError:
+                self.refusals += 1
+                continue
+            await self.states[file.index].add(state, rng.random() < 0.7 and (lambda: store.durable(file.index)))
+            if rng.random() < 0.15:
+                self._pin(store, file, file.head)
+            if rng.random() < 0.5:
+                await file.check(store, rng.choice(state.copies).header.id)
+            if (pinned := self._still_pinned(file)) and rng.random() < 0.4:
+                await file.check(store, pinned.header.id)
+            await self._pause()
+
+    def _pin(self, store, file, content):
+        store.pin(file.index, content.header.id, 60)
+        self.pinned[file.index] = content, asyncio.get_running_loop().time() + 30
+
+    def _still_pinned(self, file):
+        content, until = self.pinned.get(file.index, (None, 0))
+        return content if asyncio.get_running_loop().time() < until else None
+
+    async def _edit(self, store, file):
+        rng = self.random
+        base = rng.choice([file.head] * 8 + [None, self._still_pinned(file) or file.head])
+        if base and base is file.head and rng.random() < 0.1:
+            return await file.refill(store)
+        chunks = base.header.chunks if base and rng.random() < 0.8 else rng.choice((0, 1, 33, 70, 1100, MAX_CHUNKS))
+
+        def spans(chance, longest):
+            found = []
+            while chunks and rng.random() < chance:
+                near = rng.choice([0, chunks - 1, rng.randrange(chunks), *list(base.chunks if base else ())[:2]])
+                first = min(max(0, near - rng.randrange(3)), chunks - 1)
+                found.append((first, min(rng.choice((1, 2, longest)), chunks - first)))
+            return found
+
+        changes = {"runs": spans(0.55, 34), "staged": spans(0.15, 70), "holes": spans(0.2, rng.choice((40, 40000)))}
+        return await file.edit(store, chunks, base=base, saved=rng.random() < 0.75, **changes)
+
+    async def resume(self, store):
+        """After a restart: nothing durable is missing, every copy is whole, and the totals are right."""
+        self.pinned.clear()
+        self.meta.resume(store.get_meta(b"count"))
+        for file in self.files:
+            state = await store.load(file.index)
+            self.states[file.index].resume(state)
+            file.head = file.versions[state.head.id] if state.head else None
+            for copy in state.copies:
+                await file.check(store, copy.header.id)
+        await check_totals(store, self.files)
+
+
+async def check_totals(store, files):
+    states = {file.index: await store.load(file.index) for file in files}
+    known = sorted((index, state) for index, state in states.items() if state != FileState())
+    assert await store.scan(0, 1 << 16) == known
+    assert store.usage(MEMBER.key) == sum(state.charges().get(MEMBER.key, 0) for state in states.values())
+    sums = Counter()
+    for index, state in known:
+        sums[int.from_bytes(index[:2])] += state.fingerprint()
+    assert store.digests(0, 1 << 16) == {bucket: total % (1 << 128) for bucket, total in sums.items()}
+
+
+async def check_live_bytes(store):
+    """On a store at rest: each pack's count equals what a walk of every tree finds there."""
+    parts, sizes = store._parts, {}
+
+    async def walk(place, depth):
+        if depth == 4:
+            sizes[place] = RECORD_BYTES
+            return
+        page = await parts.pages.load(place)
+        sizes[place] = page.size
+        for slot in filter(None, page.slots):
+            await walk(slot, depth + 1)
+
+    for leaf in filter(None, parts.index.places):
+        entries = list(await parts.index.entries(leaf))
+        sizes[leaf] = parts.index.leaf_bytes(len(entries))
+        for index, place in entries:
+            file = await parts.files.read_row(index, place)
+            sizes[place] = file.row_bytes
+            assert all(copy.share == SHARE for copy in file.state.copies)
+            for root in filter(None, file.roots):
+                await walk(root, 0)
+    live = Counter()
+    for place, size in sizes.items():
+        live[place >> OFFSET_BITS] += size
+    assert live == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}
+    return live.total()

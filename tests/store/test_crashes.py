@@ -1,0 +1,84 @@
+"""Whatever was called durable survives, and what survives is whole."""
+
+import asyncio
+import os
+from contextlib import suppress
+
+import pytest
+
+from tenfold.store.store import StoreError
+from tests.simulation.loop import KilledError
+from tests.store.machine import Workload, check_live_bytes, simulate
+
+pytestmark = pytest.mark.usefixtures("small_limits")
+SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "12"))
+
+
+async def come_to_rest(machine):
+    await asyncio.sleep(90)
+    assert not machine.store._volume.tasks
+    return await machine.run(check_live_bytes(machine.store))
+
+
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_random_edits_agree_with_the_model_through_crashes(seed):
+    async def scenario(machine):
+        workload, rng = Workload(seed, files=6), machine.random
+        for _ in range(6):
+            machine.drive.latency_s = rng.choice((0.0001, 0.001, 0.05))
+            store = await machine.start()
+            await machine.run(workload.resume(store))
+            ending = rng.choice((machine.kill, machine.cut_power, machine.cut_power, None))
+            if ending:
+                machine.drive.tripwire = machine.drive.changes + rng.randrange(250), ending
+            with suppress(KilledError):
+                await machine.run(workload.run(store, steps=12))
+                await machine.run(store.close())
+            machine.drive.tripwire = None
+            (ending or machine.cut_power)()
+        store = await machine.start()
+        await machine.run(workload.resume(store))
+        live_bytes = await come_to_rest(machine)
+        assert machine.disk_bytes < 1.5 * live_bytes + (260 << 10)
+
+    simulate(scenario, seed)
+
+
+@pytest.mark.parametrize("part", range(4))
+def test_a_power_cut_after_each_disk_change_loses_nothing(part):
+    """From the store's creation to the end of cleaning, each followed by a second cut during recovery."""
+
+    async def scenario(machine, change):
+        workload = Workload(1, files=2)
+        machine.drive.tripwire = change, machine.cut_power
+        with suppress(KilledError, StoreError):
+            store = await machine.start()
+            await machine.run(workload.run(store, steps=9))
+            await asyncio.sleep(90)
+        if machine.drive.tripwire:
+            return machine.store._parts.packs.removals
+        machine.drive.tripwire = machine.drive.changes + 1 + change % 9, machine.cut_power
+        with suppress(KilledError, StoreError):
+            await machine.start()
+        machine.drive.tripwire = None
+        machine.cut_power()
+        store = await machine.start()
+        await machine.run(workload.resume(store))
+        await come_to_rest(machine)
+
+    for change in range(1 + part, 1000, 4):
+        removals = simulate(lambda machine, change=change: scenario(machine, change))
+        if removals is not None:
+            assert change > 100 and removals
+            return
+    pytest.fail("the workload never ended")
+
+
+def test_a_seed_replays_exactly():
+    async def scenario(machine):
+        store = await machine.start()
+        await machine.run(Workload(3, files=4).run(store, steps=10))
+        await come_to_rest(machine)
+        return machine.drive.snapshot()
+
+    assert simulate(scenario) == simulate(scenario)

@@ -1,0 +1,137 @@
+"""Full disks, the volunteer's limit, and space that comes back."""
+
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.store.store import DiskFullError
+from tests.store.machine import Workload, check_live_bytes, simulate
+from tests.store.model import SHARE, ModelFile
+
+EMPTY_STORE_BYTES = 200 << 10
+
+
+async def fill(store, *, staged):
+    """Add files until a store at rest refuses one, which must leave no trace."""
+    files, rested = [], False
+    while True:
+        file = ModelFile(len(files))
+        try:
+            await file.edit(store, 64, **{"staged" if staged else "runs": [(0, 64)]})
+        except DiskFullError:
+            assert not (await store.load(file.index)).copies
+            if rested:
+                return files
+            await asyncio.sleep(20)
+            rested = True
+        else:
+            await store.durable(file.index)
+            files.append(file)
+            rested = False
+
+
+@pytest.mark.parametrize("staged", [False, True])
+@pytest.mark.parametrize("limit", ["disk", "capacity", "another program"])
+def test_a_full_store_reads_restarts_and_deletes(limit, staged):
+    async def scenario(machine):
+        capacity_bytes = 12 << 20 if limit == "capacity" else None
+        machine.drive.capacity_bytes = 1 << 30 if capacity_bytes else 24 << 20
+        store = await machine.start(capacity_bytes)
+        files = await machine.run(fill(store, staged=staged))
+        await asyncio.sleep(20)
+        assert len(files) >= 10 and machine.disk_bytes < (capacity_bytes or 24 << 20)
+        if limit == "another program":
+            machine.drive.capacity_bytes = machine.disk_bytes
+        machine.cut_power()
+        store = await machine.start(capacity_bytes)
+        for file in files:
+            await machine.run(file.check(store, file.head.header.id))
+        with pytest.raises(DiskFullError):
+            await machine.run(files[0].edit(store, 400, runs=[(0, 400)]))
+        for file in files[1:]:
+            await machine.run(file.delete(store))
+            await machine.run(store.durable(file.index))
+        await asyncio.sleep(20)
+        assert machine.disk_bytes < 1 << 20
+        await machine.run(files[0].edit(store, 64, runs=[(1, 2)]))
+        await machine.run(files[0].check(store, files[0].head.header.id))
+
+    simulate(scenario)
+
+
+@pytest.mark.usefixtures("small_limits")
+@pytest.mark.parametrize("seed", range(6))
+def test_space_that_comes_and_goes_costs_only_time(seed):
+    async def squeeze(machine):
+        while True:
+            await asyncio.sleep(machine.random.random() * 2)
+            machine.drive.capacity_bytes = machine.disk_bytes + machine.random.choice((0, 3000, 1 << 30, 1 << 30))
+
+    async def scenario(machine):
+        workload, store = Workload(seed, files=6), await machine.start()
+        squeezer = asyncio.create_task(squeeze(machine))
+        await machine.run(workload.run(store, steps=30))
+        assert workload.refusals
+        squeezer.cancel()
+        machine.cut_power()
+        machine.drive.capacity_bytes = 1 << 30
+        store = await machine.start()
+        await machine.run(workload.resume(store))
+        await asyncio.sleep(90)
+        await machine.run(check_live_bytes(store))
+
+    simulate(scenario, seed)
+
+
+@pytest.mark.parametrize("ending", ["release", "cancel", "crash"])
+def test_an_abandoned_upload_is_freed(ending):
+    async def upload(store):
+        extents = [await store.stage(first, b"r" * 500 * RECORD_BYTES, b"l" * 500 * 32) for first in (0, 500, 1000)]
+        await asyncio.sleep(30)
+        assert store.used_bytes > 1500 * RECORD_BYTES
+        if ending == "cancel":
+            task = asyncio.create_task(store.stage(1500, b"r" * 500 * RECORD_BYTES, b"l" * 500 * 32))
+            await asyncio.sleep(0)
+            task.cancel()
+            with suppress(asyncio.CancelledError):
+                await task
+        if ending != "crash":
+            store.release(extents)
+
+    async def scenario(machine):
+        await machine.run(upload(await machine.start()))
+        if ending == "crash":
+            machine.kill()
+            await machine.start()
+        await asyncio.sleep(10)
+        assert machine.disk_bytes < EMPTY_STORE_BYTES
+
+    simulate(scenario)
+
+
+def test_a_pin_keeps_a_deleted_version_and_its_space_until_it_ends():
+    async def work(store, machine):
+        file = ModelFile(0)
+        await file.edit(store, 1000, staged=[(0, 1000)])
+        await file.edit(store, 1000, runs=[(7, 1)])
+        pinned = file.head.header.id
+        await file.edit(store, 1000, runs=[(8, 1)])
+        unpinned = file.head.header.id
+        store.pin(file.index, pinned, 60)
+        await file.delete(store)
+        await asyncio.sleep(3)
+        await file.check(store, unpinned)
+        await asyncio.sleep(50)
+        await file.check(store, pinned)
+        with pytest.raises(KeyError):
+            await store.read(file.index, unpinned, SHARE, 0, 1)
+        await asyncio.sleep(15)
+        assert not store.has(file.index, pinned, SHARE)
+        assert machine.disk_bytes < EMPTY_STORE_BYTES
+
+    async def scenario(machine):
+        await machine.run(work(await machine.start(), machine))
+
+    simulate(scenario)
