@@ -63,7 +63,7 @@ class Checkpoint:
             pack.notes = packs.append_blob(pack, msgspec.msgpack.encode(Note(pack.notes, files)))
         for pack in [pack for pack in packs.all.values() if pack.live and pack.synced < pack.size]:
             await packs.flush(pack, sync=True)
-        await packs.drain(0)
+        await packs.drain()
         await parts.reach_frame(self._position.number - 1)
         filling = [pack.number if pack else 0 for pack in packs.filling]
         listing = packs.rows(), filling, packs.next_number, parts.index.keys, parts.index.places
@@ -103,8 +103,7 @@ class Checkpoint:
             self._notes.setdefault(file.place >> OFFSET_BITS, {}).setdefault(file.index, [])
         if BROKEN in roots:
             self._parts.doubt_broken(file)
-        await packs.drain()
-        await self._parts.volume.breathe()
+        await packs.pace()
         return file.place
 
     async def _move(self, roots: list[int], keys: set[int]) -> None:
@@ -121,7 +120,8 @@ class Checkpoint:
             return {}
         try:
             change = await self._measure(file.roots, roots)
-            change.bytes.update(file.packs)
+            for number, size in file.packs.items():
+                change.bytes[number] += size
         except DamagedError:
             for at, root in enumerate(roots):
                 try:

@@ -1,12 +1,13 @@
 """Applies deltas to a tree of pages, copying only the pages that they touch."""
 
+from array import array
 from collections.abc import Iterator
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES
 from tenfold.format.tree import EMPTY, cover
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.packs import Pack
-from tenfold.store.pages import NOTHING, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Slot
+from tenfold.store.pages import NOTHING, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Root
 
 
 def _by_segment(first: int, count: int) -> Iterator[tuple[int, int]]:
@@ -19,25 +20,36 @@ def _by_segment(first: int, count: int) -> Iterator[tuple[int, int]]:
 
 
 def _opened(page: Page) -> Page:
-    copy = Page(bytearray(page.hashes), page.slots.copy())
-    copy.opened = []
+    copy = Page(bytearray(page.hashes), page.places[:])
+    copy.children, copy.records, copy.open = page.children.copy(), page.records.copy(), True
     return copy
 
 
-def _set(page: Page, at: int, hashes: bytes | bytearray, slots: list[Slot]) -> None:
+def _set(page: Page, at: int, hashes: bytes | bytearray, places: "array[int]") -> None:
     assert isinstance(page.hashes, bytearray)
-    page.hashes[at * HASH_BYTES : (at + len(slots)) * HASH_BYTES] = hashes
-    page.slots[at : at + len(slots)] = slots
+    stop = at + len(places)
+    page.hashes[at * HASH_BYTES : stop * HASH_BYTES] = hashes
+    page.places[at:stop] = places
+    for memory in page.children, page.records:
+        if memory:
+            for slot in range(at, stop):
+                memory.pop(slot, None)
 
 
 def _set_records(page: Page, run: Run, first: int, count: int) -> None:
-    skip = first - run.first
-    leaves = bytes(run.leaves[skip * HASH_BYTES : (skip + count) * HASH_BYTES])
-    records = bytes(run.records[skip * RECORD_BYTES : (skip + count) * RECORD_BYTES])
-    slots: list[Slot] = [records[at : at + RECORD_BYTES] for at in range(0, len(records), RECORD_BYTES)]
+    assert isinstance(page.hashes, bytearray)
+    skip, at = first - run.first, first % SLOTS
+    leaves = page.hashes[at * HASH_BYTES : (at + count) * HASH_BYTES] = run.leaves[
+        skip * HASH_BYTES : (skip + count) * HASH_BYTES
+    ]
+    page.places[at : at + count] = NOTHING.places[:count]
+    records, start = run.records, skip * RECORD_BYTES
+    for slot in range(at, at + count):
+        page.records[slot] = records[start : (start := start + RECORD_BYTES)]
     if EMPTY in leaves:
-        slots = [0 if leaves.startswith(EMPTY, at * HASH_BYTES) else slot for at, slot in enumerate(slots)]
-    _set(page, first % SLOTS, leaves, slots)
+        for slot in range(at, at + count):
+            if page.hashes.startswith(EMPTY, slot * HASH_BYTES):
+                del page.records[slot]
 
 
 def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
@@ -47,17 +59,20 @@ def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
     for first, count in _by_segment(run.first, chunks):
         page = _opened(NOTHING)
         _set_records(page, run, first, count)
-        page.opened = None
-        segments.append((page.level(SLOT_BITS), pages.append(pack, page) if any(page.slots) else 0))
+        page.open = False
+        segments.append((page.top(), pages.append(pack, page) if page.records else 0))
     return Extent(run.first, chunks, segments, frozenset([pack.number]))
 
 
 class Editor:
-    def __init__(self, pages: Pages, root: Slot, chunks: int) -> None:
+    def __init__(self, pages: Pages, root: Root, chunks: int) -> None:
         self._pages = pages
         self._chunks = chunks
         self._top = _opened(NOTHING)
-        self._top.slots[ROOT_KEY] = root
+        if isinstance(root, int):
+            self._top.places[ROOT_KEY] = root
+        else:
+            self._top.children[ROOT_KEY] = root
         self.packs: set[int] = set()
         """Packs that the result refers to, besides those of the tree that it started from."""
 
@@ -66,11 +81,9 @@ class Editor:
         page = self._top
         for shift in range(key.bit_length() - 1, -1, -SLOT_BITS):
             at = (key >> shift) % SLOTS
-            child = page.slots[at]
-            if not isinstance(child, Page) or child.opened is None:
-                child = page.slots[at] = _opened(await self._pages.load(child))
-                assert page.opened is not None
-                page.opened.append(at)
+            child = page.children.get(at)
+            if not child or not child.open:
+                child = page.children[at] = _opened(child or await self._pages.load(page.places[at]))
             page = child
         return page
 
@@ -78,18 +91,18 @@ class Editor:
         for level, index in cover(first, count):
             width = 1 << level % SLOT_BITS
             key = (MAX_CHUNKS >> level | index) * width
-            _set(await self._open(key >> SLOT_BITS), key % SLOTS, EMPTY * width, [0] * width)
+            _set(await self._open(key >> SLOT_BITS), key % SLOTS, EMPTY * width, NOTHING.places[:width])
 
     async def _graft(self, extent: Extent) -> None:
         self.packs |= extent.packs
         for (first, count), (top, place) in zip(_by_segment(extent.first, extent.count), extent.segments, strict=True):
             key = (MAX_CHUNKS + first) >> SLOT_BITS
             if count == SLOTS:
-                _set(await self._open(key >> SLOT_BITS), key % SLOTS, top, [place])
+                _set(await self._open(key >> SLOT_BITS), key % SLOTS, top, array("Q", [place]))
             else:
                 staged, at = await self._pages.load(place), first % SLOTS
                 hashes = staged.hashes[at * HASH_BYTES : (at + count) * HASH_BYTES]
-                _set(await self._open(key), at, hashes, staged.slots[at : at + count])
+                _set(await self._open(key), at, hashes, staged.places[at : at + count])
 
     async def apply(self, delta: Delta) -> None:
         if delta.chunks < self._chunks:
@@ -104,24 +117,29 @@ class Editor:
             for first, count in _by_segment(run.first, len(run.leaves) // HASH_BYTES):
                 _set_records(await self._open((MAX_CHUNKS + first) >> SLOT_BITS), run, first, count)
 
-    async def finish(self, *, to_disk: bool) -> Slot:
+    async def finish(self, *, to_disk: bool) -> Root:
         """Hash the changed pages, and return the root: a place, if they are also to be appended to packs."""
         await self._close_children(self._top, to_disk)
-        return self._top.slots[ROOT_KEY]
+        return self._top.child(ROOT_KEY)
 
     async def _close_children(self, page: Page, to_disk: bool) -> None:
-        opened, page.opened = page.opened, None
-        for at in sorted(opened or ()):
-            child = page.slots[at]
-            if not isinstance(child, Page) or child.opened is None:
+        assert isinstance(page.hashes, bytearray)
+        pages, packs = self._pages, self._pages.packs
+        for at, child in sorted(page.children.items()):
+            if not child.open:
                 continue
-            await self._close_children(child, to_disk)
-            top = child.level(SLOT_BITS)
-            slot: Slot = 0 if top == EMPTY else child
-            if slot and to_disk:
-                pack = self._pages.packs.current()
+            if child.children:
+                await self._close_children(child, to_disk)
+            child.open = False
+            top = page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = (
+                child.top() if to_disk else child.level(SLOT_BITS)
+            )
+            page.places[at] = 0
+            if top == EMPTY:
+                del page.children[at]
+            elif to_disk:
+                pack = packs.current()
                 self.packs.add(pack.number)
-                slot = self._pages.append(pack, child)
-                await self._pages.packs.drain()
-                await self._pages.volume.breathe()
-            _set(page, at, top, [slot])
+                page.places[at] = pages.append(pack, child)
+                del page.children[at]
+                await packs.pace()

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 
 from tenfold.format.chunks import HASH_BYTES
 from tenfold.store.packs import BLOB_OVERHEAD_BYTES, OFFSET_BITS, Packs, Stream
-from tenfold.store.volume import Volume
 
 MAX_LEAF_ENTRIES = 64
 
@@ -25,8 +24,7 @@ def _separator(below: bytes, key: bytes) -> bytes:
 
 
 class Index:
-    def __init__(self, volume: Volume, packs: Packs, keys: list[bytes], places: list[int]) -> None:
-        self._volume = volume
+    def __init__(self, packs: Packs, keys: list[bytes], places: list[int]) -> None:
         self._packs = packs
         self.keys = keys
         """The lowest key that each leaf may hold. The first is empty."""
@@ -73,8 +71,7 @@ class Index:
                 offset, found = _seek(leaf, key)
                 growing[offset : offset + found * _ENTRY.size] = _ENTRY.pack(key, rows[key]) if rows[key] else b""
             self._replace(at, bytes(growing))
-            await self._packs.drain()
-            await self._volume.breathe()
+            await self._packs.pace()
 
     def _replace(self, at: int, leaf: bytes) -> None:
         entries = len(leaf) // _ENTRY.size

@@ -139,10 +139,13 @@ class Packs:
             if not pack.tail:
                 self._unflushed.pop(pack, None)
 
-    async def drain(self, above_bytes: int = FLUSH_BYTES) -> None:
-        if self.buffered_bytes > above_bytes:
-            for pack in list(self._unflushed):
-                await self.flush(pack)
+    async def drain(self) -> None:
+        for pack in list(self._unflushed):
+            await self.flush(pack)
+
+    async def pace(self) -> None:
+        """Call between the appends of a long job, to bound both its memory and its turns on the event loop."""
+        await (self.drain() if self.buffered_bytes > FLUSH_BYTES else self._volume.breathe())
 
     async def remove(self, pack: Pack) -> None:
         def work() -> None:

@@ -5,9 +5,9 @@ are 32k to 32k + 31, which makes chunk c's key MAX_CHUNKS + c. Pages never chang
 only ever under the same key.
 """
 
-import struct
+from array import array
 from collections import OrderedDict
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS, parents
 from tenfold.format.tree import EMPTY, Node
@@ -19,42 +19,49 @@ SLOT_BITS = 5
 HEIGHT = 20
 ROOT_KEY = 1
 FIRST_SEGMENT_KEY = MAX_CHUNKS // SLOTS
-CACHED_PAGES = 1024
+CACHED_PAGES = 4096
 
-_SLOT_BYTES = HASH_BYTES + 8
-_PLACES = [struct.Struct(f"<{count}Q") for count in range(SLOTS + 1)]
+_PLACE_BYTES = 8
+_SLOT_BYTES = HASH_BYTES + _PLACE_BYTES
 _HOLE = bytes(RECORD_BYTES)
 
-Slot: TypeAlias = "int | bytes | Page"
-"""Zero for nothing, or a place; or else a record or a page that is only in memory."""
+Root: TypeAlias = "int | Page"
+"""A page's place, or zero for no page; or a page that is only in memory."""
 
 
 class Page:
-    __slots__ = "_levels", "hashes", "opened", "size", "slots"
+    __slots__ = "_levels", "children", "hashes", "open", "places", "records", "size"
 
-    def __init__(self, hashes: bytes | bytearray, slots: list[Slot], size: int = 0) -> None:
+    def __init__(self, hashes: bytes | bytearray, places: "array[int]", size: int = 0) -> None:
         self.hashes = hashes
-        self.slots = slots
+        self.places = places
+        """Zero for a hole, and for whatever is in memory."""
+        self.children: dict[int, Page] = _NONE
+        self.records: dict[int, bytes] = _NONE
         self.size = size
         """Bytes that it takes in its pack."""
-        self.opened: list[int] | None = None
-        """While an editor owns this page, the slots under which it owns more."""
-        self._levels: list[bytes] = []
+        self.open = False
+        """An editor owns it."""
+        self._levels: list[bytes] | None = None
+
+    def child(self, at: int) -> Root:
+        return self.children.get(at) or self.places[at]
+
+    def top(self) -> bytes:
+        return parents(parents(parents(parents(parents(bytes(self.hashes))))))
 
     def level(self, level: int) -> bytes:
         """The tree's hashes this far above the slots."""
-        if not level:
-            return bytes(self.hashes)
+        if self._levels is None:
+            self._levels = [bytes(self.hashes)]
         levels = self._levels
-        if not levels:
-            hashes = bytes(self.hashes)
-            for _ in range(SLOT_BITS):
-                hashes = parents(hashes)
-                levels.append(hashes)
-        return levels[level - 1]
+        while len(levels) <= level:
+            levels.append(parents(levels[-1]))
+        return levels[level]
 
 
-NOTHING = Page(EMPTY * SLOTS, [0] * SLOTS)
+_NONE: dict[int, Any] = {}
+NOTHING = Page(EMPTY * SLOTS, array("Q", [0] * SLOTS))
 
 
 class Pages:
@@ -63,21 +70,20 @@ class Pages:
         self.packs = packs
         self._cache: OrderedDict[int, Page] = OrderedDict()
 
-    async def load(self, slot: Slot) -> Page:
-        if not isinstance(slot, int):
-            assert isinstance(slot, Page)
-            return slot
-        if not slot:
+    async def load(self, place: Root) -> Page:
+        if not isinstance(place, int):
+            return place
+        if not place:
             return NOTHING
-        page = self._cache.get(slot)
+        page = self._cache.get(place)
         if page:
-            self._cache.move_to_end(slot)
+            self._cache.move_to_end(place)
             return page
-        raw = await self.packs.read_blob(slot, SLOTS * _SLOT_BYTES)
-        used = len(raw) // _SLOT_BYTES
-        hashes = raw[: used * HASH_BYTES].ljust(SLOTS * HASH_BYTES, b"\0")
-        slots = [*_PLACES[used].unpack_from(raw, used * HASH_BYTES), *NOTHING.slots[used:]]
-        return self._remember(slot, Page(hashes, slots, len(raw) + BLOB_OVERHEAD_BYTES))
+        raw = await self.packs.read_blob(place, SLOTS * _SLOT_BYTES)
+        split = len(raw) // _SLOT_BYTES * HASH_BYTES
+        hashes = raw[:split].ljust(SLOTS * HASH_BYTES, b"\0")
+        places = array("Q", raw[split:].ljust(SLOTS * _PLACE_BYTES, b"\0"))
+        return self._remember(place, Page(hashes, places, len(raw) + BLOB_OVERHEAD_BYTES))
 
     def _remember(self, place: int, page: Page) -> Page:
         self._cache[place] = page
@@ -87,17 +93,17 @@ class Pages:
 
     def append(self, pack: Pack, page: Page) -> int:
         """Append a page whose children are all on disk, after any records that it holds in memory."""
-        slots = page.slots
-        fresh = [at for at, slot in enumerate(slots) if type(slot) is bytes]
-        if fresh:
-            place = self.packs.append(pack, b"".join([slots[at] for at in fresh]))  # type: ignore[misc]
-            for at in fresh:
-                slots[at] = place
+        if records := page.records:
+            order = sorted(records)
+            place = self.packs.append(pack, b"".join(map(records.__getitem__, order)))
+            for at in order:
+                page.places[at] = place
                 place += RECORD_BYTES
-        used = SLOTS
-        while used > 1 and not slots[used - 1]:
-            used -= 1
-        raw = bytes(page.hashes[: used * HASH_BYTES]) + _PLACES[used].pack(*slots[:used])
+        page.records = page.children = _NONE
+        places = page.places.tobytes()
+        used = -(-len(places.rstrip(b"\0")) // _PLACE_BYTES)
+        page.hashes = bytes(page.hashes)
+        raw = page.hashes[: used * HASH_BYTES] + places[: used * _PLACE_BYTES]
         page.size = len(raw) + BLOB_OVERHEAD_BYTES
         place = self.packs.append_blob(pack, raw)
         self._remember(place, page)
@@ -107,10 +113,10 @@ class Pages:
         page = seen.get(key)
         if page is None:
             parent = await self._find(key >> SLOT_BITS, seen)
-            page = seen[key] = await self.load(parent.slots[key % SLOTS])
+            page = seen[key] = await self.load(parent.child(key % SLOTS))
         return page
 
-    async def nodes(self, root: Slot, nodes: list[Node]) -> list[bytes]:
+    async def nodes(self, root: Root, nodes: list[Node]) -> list[bytes]:
         seen = {ROOT_KEY: await self.load(root)}
         hashes = []
         for level, index in nodes:
@@ -122,7 +128,7 @@ class Pages:
             hashes.append(page.level(above)[at * HASH_BYTES : (at + 1) * HASH_BYTES])
         return hashes
 
-    async def records(self, root: Slot, first: int, count: int) -> bytes:
+    async def records(self, root: Root, first: int, count: int) -> bytes:
         if not 0 <= first <= first + count <= MAX_CHUNKS:
             raise ValueError(f"there are no chunks {first} to {first + count}")
         seen = {ROOT_KEY: await self.load(root)}
@@ -130,20 +136,20 @@ class Pages:
         key, stop = MAX_CHUNKS + first, MAX_CHUNKS + first + count
         while key < stop:
             page = await self._find(key >> SLOT_BITS, seen)
-            slots = page.slots[key % SLOTS : key % SLOTS + stop - key]
-            key += len(slots)
+            places = page.places[key % SLOTS : key % SLOTS + stop - key]
             start = end = 0
-            for slot in slots:
-                if slot and slot == end:
+            for at, place in enumerate(places, key % SLOTS):
+                if place and place == end:
                     end += RECORD_BYTES
                     continue
                 if end:
                     parts.append(await self.packs.read(start, end - start))
-                if slot and isinstance(slot, int):
-                    start, end = slot, slot + RECORD_BYTES
+                if place:
+                    start, end = place, place + RECORD_BYTES
                 else:
                     start = end = 0
-                    parts.append(slot if isinstance(slot, bytes) else _HOLE)
+                    parts.append(page.records.get(at, _HOLE))
+            key += len(places)
             if end:
                 parts.append(await self.packs.read(start, end - start))
         return b"".join(parts)

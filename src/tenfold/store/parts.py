@@ -27,6 +27,8 @@ DAMAGED = "damaged"
 """This file's presence makes the next start check every row."""
 MAX_LOG_BYTES = 24 << 20
 RESERVE_BYTES = 2 << 20
+UNCHECKED_BYTES = 32 << 10
+"""How much is accepted before asking the disk again how full it is."""
 STEPS_PER_SAVE = 6
 
 
@@ -46,7 +48,7 @@ class Parts:
         self.log = Log(volume, manifest.log)
         self.packs = Packs(volume, manifest.packs, manifest.filling, manifest.next_pack)
         self.pages = Pages(volume, self.packs)
-        self.index = Index(volume, self.packs, manifest.index_keys, manifest.index_places)
+        self.index = Index(self.packs, manifest.index_keys, manifest.index_places)
         self.files = Files(self.packs, self.index, self.tables, manifest.number)
         self.checkpoints = volume.watermark(manifest.number)
         self.wanted_checkpoint = 0
@@ -55,6 +57,7 @@ class Parts:
         self.dirty_bytes = self.writing_bytes = 0
         self.dirty_since: float | None = None
         self.saves = 0
+        self._allowance_bytes = 0
         self.wake: Callable[[], None] = lambda: None
         """Tells the background jobs that there is work."""
 
@@ -75,8 +78,12 @@ class Parts:
         return max(0, free if self.capacity_bytes is None else min(free, self.capacity_bytes - self.used_bytes))
 
     def require_room(self, size: int) -> None:
-        if size > self.free_bytes:
-            raise DiskFullError("the server's disk is full")
+        if size > self._allowance_bytes:
+            free = self.free_bytes
+            if size > free:
+                raise DiskFullError("the server's disk is full")
+            self._allowance_bytes = min(free, max(size, UNCHECKED_BYTES))
+        self._allowance_bytes -= size
 
     def record(self, entry: Saved | MetaPut, size: int, *, loggable: bool = True) -> int:
         """Log a change and return its frame, or return zero and leave it to the next checkpoint."""

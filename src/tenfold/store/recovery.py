@@ -119,7 +119,7 @@ async def _check_rows(parts: Parts) -> bool:
                 live[number] += size
     if not (lost_rows or lost_leaves):
         return True
-    parts.tables.sums, parts.tables.usage = tables.sums, tables.usage
+    parts.tables.sums, parts.tables.wide_sums, parts.tables.usage = tables.sums, tables.wide_sums, tables.usage
     for number, size in live.items():
         packs.all[number].live = size
     for at in lost_leaves:

@@ -4,12 +4,13 @@ Trees share pages and records only under the same key. So comparing the places u
 tells exactly what came into use and what went out of it, and subtrees where nothing differs need no reading.
 """
 
-from collections import Counter
+from array import array
+from collections import defaultdict
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.store.errors import DamagedError
 from tenfold.store.packs import OFFSET_BITS
-from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Slot
+from tenfold.store.pages import FIRST_SEGMENT_KEY, NOTHING, ROOT_KEY, SLOT_BITS, Page, Pages
 
 
 class Change:
@@ -17,9 +18,9 @@ class Change:
 
     def __init__(self, pages: Pages) -> None:
         self._pages = pages
-        self.bytes: Counter[int] = Counter()
+        self.bytes: defaultdict[int, int] = defaultdict(int)
         """By pack."""
-        self.keys: dict[int, set[int]] = {}
+        self.keys: defaultdict[int, set[int]] = defaultdict(set)
         """By pack, the pages that have begun to use it."""
 
     async def measure(self, old: set[int], new: set[int], key: int = ROOT_KEY) -> None:
@@ -32,33 +33,32 @@ class Change:
         for place in sorted(old | new):
             page = await self._pages.load(place)
             if place in old:
-                before.append(page.slots)
+                before.append(page.places)
             if place in new:
-                after.append(page.slots)
+                after.append(page.places)
             if place not in new:
                 self.bytes[place >> OFFSET_BITS] -= page.size
             elif place not in old:
                 self._add(place >> OFFSET_BITS, page.size, key)
         if key >= FIRST_SEGMENT_KEY:
-            self._measure_records({0}.union(*before), {0}.union(*after), key)  # type: ignore[arg-type]
+            self._measure_records({0}.union(*before), {0}.union(*after), key)
             return
-        nothing = [(0,) * SLOTS]
+        nothing = [NOTHING.places]
         columns = zip(zip(*before or nothing, strict=True), zip(*after or nothing, strict=True), strict=True)
         for at, (was, now) in enumerate(columns):
             if was != now:
                 await self.measure(set(was), set(now), key << SLOT_BITS | at)
 
     def _measure_records(self, old: set[int], new: set[int], key: int) -> None:
-        gone = [place >> OFFSET_BITS for place in old - new]
-        for pack in set(gone):
-            self.bytes[pack] -= gone.count(pack) * RECORD_BYTES
-        come = [place >> OFFSET_BITS for place in new - old]
-        for pack in set(come):
-            self._add(pack, come.count(pack) * RECORD_BYTES, key)
+        for place in old ^ new:
+            if place in old:
+                self.bytes[place >> OFFSET_BITS] -= RECORD_BYTES
+            else:
+                self._add(place >> OFFSET_BITS, RECORD_BYTES, key)
 
     def _add(self, pack: int, size: int, key: int) -> None:
         self.bytes[pack] += size
-        self.keys.setdefault(pack, set()).add(key)
+        self.keys[pack].add(key)
 
 
 class Mover:
@@ -68,30 +68,29 @@ class Mover:
         self._pages = pages
         self._packs = pages.packs
         self._keys = {key >> shift for key in keys for shift in range(0, key.bit_length(), SLOT_BITS)}
-        self._moved: dict[Slot, int] = {}
+        self._moved: dict[int, int] = {}
 
     async def move(self, place: int, key: int = ROOT_KEY) -> int:
         if place not in self._moved:
             page = await self._pages.load(place)
-            slots = page.slots.copy()
+            slots = page.places[:]
             if key >= FIRST_SEGMENT_KEY:
                 await self._move_records(slots)
             else:
                 for at, slot in enumerate(slots):
-                    if slot and isinstance(slot, int) and (key << SLOT_BITS | at) in self._keys:
+                    if slot and (key << SLOT_BITS | at) in self._keys:
                         slots[at] = await self.move(slot, key << SLOT_BITS | at)
             self._moved[place] = place
-            if slots != page.slots or place >> OFFSET_BITS in self._packs.victims:
+            if slots != page.places or place >> OFFSET_BITS in self._packs.victims:
                 self._moved[place] = self._pages.append(self._packs.current(), Page(page.hashes, slots))
-                await self._packs.drain()
-            await self._pages.volume.breathe()
+            await self._packs.pace()
         return self._moved[place]
 
-    async def _move_records(self, slots: list[Slot]) -> None:
+    async def _move_records(self, slots: "array[int]") -> None:
         victims = self._packs.victims
         spans: list[list[int]] = []
         for slot in slots:
-            if isinstance(slot, int) and slot >> OFFSET_BITS in victims and slot not in self._moved:
+            if slot >> OFFSET_BITS in victims and slot not in self._moved:
                 if spans and sum(spans[-1]) == slot:
                     spans[-1][1] += RECORD_BYTES
                 else:
@@ -105,4 +104,4 @@ class Mover:
             place = self._packs.append(self._packs.current(), records)
             offsets = range(0, length, RECORD_BYTES)
             self._moved.update((start + offset, place + offset) for offset in offsets)
-        slots[:] = [self._moved.get(slot, slot) for slot in slots]
+        slots[:] = array("Q", map(self._moved.get, slots, slots))

@@ -13,15 +13,15 @@ from tenfold.store.disk import Disk
 from tenfold.store.editor import append_extent
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 from tenfold.store.log import MetaPut
-from tenfold.store.pages import Slot
+from tenfold.store.pages import Root
 from tenfold.store.parts import Parts
 from tenfold.store.recovery import recover
-from tenfold.store.tables import BUCKETS
+from tenfold.store.tables import BUCKETS, Totals
 from tenfold.store.upkeep import Upkeep
 from tenfold.store.versions import BROKEN
 from tenfold.store.volume import Volume
 
-__all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError"]
+__all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError", "Totals"]
 
 T = TypeVar("T")
 
@@ -157,7 +157,7 @@ class Store:
         """Hashes of the version's tree. Raises as `read` does."""
         return await self._use(index, version, share, lambda root: self._parts.pages.nodes(root, nodes))
 
-    async def _use(self, index: bytes, version_id: bytes, share: int, use: Callable[[Slot], Awaitable[T]]) -> T:
+    async def _use(self, index: bytes, version_id: bytes, share: int, use: Callable[[Root], Awaitable[T]]) -> T:
         parts, key = self._parts, (version_id, share)
         while True:
             self._volume.check()
@@ -193,6 +193,10 @@ class Store:
     def digests(self, lo: int, hi: int) -> dict[int, int]:
         """The sum of the fingerprints in each bucket from `lo` up to `hi`, in order, leaving out the zeros."""
         return self._tables.digests(lo, hi)
+
+    def totals(self, lo: int, hi: int) -> Totals:
+        """The same buckets taken together. Cheap however many they are."""
+        return self._tables.totals(lo, hi)
 
     async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
         """Files in those buckets with an index above `after`, in order. Fewer than `limit` means no more."""

@@ -3,7 +3,7 @@
 from tenfold.store.delta import Delta
 from tenfold.store.editor import Editor
 from tenfold.store.errors import DamagedError
-from tenfold.store.pages import Pages, Slot
+from tenfold.store.pages import Pages, Root
 
 BROKEN = -1
 """In place of the root of a tree with a rotten page."""
@@ -21,7 +21,7 @@ class Version:
         self.base: Version | None = None
         self.delta: Delta | None = None
         """None once stored."""
-        self.view: Slot | None = None
+        self.view: Root | None = None
         """Until then, its tree as last built for a reader."""
         self.weight = 0
         self.retired_in = 0
@@ -52,7 +52,7 @@ class Version:
                 await pages.volume.breathe()
         return editor
 
-    async def tree(self, pages: Pages) -> Slot:
+    async def tree(self, pages: Pages) -> Root:
         if not self.delta and self.root != BROKEN:
             return self.root
         if self.view is not None:
