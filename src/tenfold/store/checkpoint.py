@@ -51,8 +51,9 @@ class Checkpoint:
     async def write(self) -> None:
         parts, packs = self._parts, self._parts.packs
         rows = {}
-        for frozen in self._frozen:
-            rows[frozen.file.index] = await self._write_file(frozen)
+        with parts.pages.roomy():
+            for frozen in self._frozen:
+                rows[frozen.file.index] = await self._write_file(frozen)
         try:
             await parts.index.update(rows)
         except DamagedError as error:

@@ -1,14 +1,13 @@
 """Everything that the store asks of the operating system: one flat folder of files."""
 
-import asyncio
 import fcntl
 import os
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol, TypeVar
 
 from tenfold.store.errors import StoreError
+from tenfold.store.threads import Threads
 
 T = TypeVar("T")
 
@@ -83,7 +82,7 @@ class FolderDisk:
             os.close(self._folder)
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
-        self._threads = ThreadPoolExecutor(MAX_THREADS, "disk")
+        self._threads = Threads(MAX_THREADS)
 
     def __str__(self) -> str:
         return str(self.path)
@@ -146,9 +145,9 @@ class FolderDisk:
         return os.urandom(length)
 
     async def run(self, work: Callable[[], T]) -> T:
-        return await asyncio.get_running_loop().run_in_executor(self._threads, work)
+        return await self._threads.run(work)
 
     def close(self) -> None:
-        self._threads.shutdown()
+        self._threads.close()
         self._open.clear()
         os.close(self._folder)

@@ -7,6 +7,8 @@ only ever under the same key.
 
 from array import array
 from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, TypeAlias
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS, parents
@@ -19,7 +21,7 @@ SLOT_BITS = 5
 HEIGHT = 20
 ROOT_KEY = 1
 FIRST_SEGMENT_KEY = MAX_CHUNKS // SLOTS
-CACHED_PAGES = 4096
+CACHED_PAGES = 2048
 
 _PLACE_BYTES = 8
 _SLOT_BYTES = HASH_BYTES + _PLACE_BYTES
@@ -69,6 +71,18 @@ class Pages:
         self.volume = volume
         self.packs = packs
         self._cache: OrderedDict[int, Page] = OrderedDict()
+        self._room = CACHED_PAGES
+
+    @contextmanager
+    def roomy(self) -> Iterator[None]:
+        """For a job that comes back to each page that it reads or writes."""
+        self._room = 4 * CACHED_PAGES
+        try:
+            yield
+        finally:
+            self._room = CACHED_PAGES
+            while len(self._cache) > CACHED_PAGES:
+                self._cache.popitem(last=False)
 
     async def load(self, place: Root) -> Page:
         if not isinstance(place, int):
@@ -87,7 +101,7 @@ class Pages:
 
     def _remember(self, place: int, page: Page) -> Page:
         self._cache[place] = page
-        if len(self._cache) > CACHED_PAGES:
+        if len(self._cache) > self._room:
             self._cache.popitem(last=False)
         return page
 

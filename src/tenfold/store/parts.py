@@ -1,6 +1,5 @@
 """The parts of an open store, and the steps that requests, recovery and background jobs have in common."""
 
-import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
@@ -62,7 +61,7 @@ class Parts:
         """Tells the background jobs that there is work."""
 
     def now(self) -> float:
-        return 0.0 if self.volume.blocking else asyncio.get_running_loop().time()
+        return 0.0 if self.volume.blocking else self.volume.loop.time()
 
     @property
     def used_bytes(self) -> int:

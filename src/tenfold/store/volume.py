@@ -5,6 +5,7 @@ import errno
 import logging
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import cached_property
 from typing import Any, TypeVar
 
 from tenfold.store.disk import Disk
@@ -41,6 +42,11 @@ class Volume:
         self._writes_since: list[float] = []
         self._steps = 0
 
+    @cached_property
+    def loop(self) -> asyncio.AbstractEventLoop:
+        """Kept, because asking for it is a system call."""
+        return asyncio.get_running_loop()
+
     def finish(self, work: Coroutine[Any, Any, T]) -> T:
         try:
             work.send(None)
@@ -51,7 +57,7 @@ class Volume:
 
     def watermark(self, value: int) -> Watermark:
         """A mark whose waiters hear of a failure."""
-        self._marks.append(Watermark(value))
+        self._marks.append(Watermark(value, lambda: self.loop.create_future()))
         return self._marks[-1]
 
     def fail(self, error: StoreError) -> StoreError:
@@ -67,7 +73,7 @@ class Volume:
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run a background job. Whatever it raises stops the store, whose state may be half changed."""
-        task = asyncio.get_running_loop().create_task(work)
+        task = self.loop.create_task(work)
         self.tasks[task] = None
         task.add_done_callback(self._ended)
         return task
@@ -89,7 +95,7 @@ class Volume:
 
     @property
     def stalled_s(self) -> float:
-        return asyncio.get_running_loop().time() - self._writes_since[0] if self._writes_since else 0.0
+        return self.loop.time() - self._writes_since[0] if self._writes_since else 0.0
 
     async def read(self, name: str, offset: int, length: int) -> bytes:
         while True:
@@ -124,7 +130,7 @@ class Volume:
             if self.blocking:
                 work()
                 return
-            started = asyncio.get_running_loop().time()
+            started = self.loop.time()
             self._writes_since.append(started)
             try:
                 await self.disk.run(work)

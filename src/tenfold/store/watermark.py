@@ -1,19 +1,21 @@
 """A rising number that tasks can wait for."""
 
 import asyncio
+from collections.abc import Callable
 
 from tenfold.store.errors import StoreError
 
 
 class Watermark:
-    def __init__(self, value: int) -> None:
+    def __init__(self, value: int, new_future: Callable[[], asyncio.Future[None]]) -> None:
         self.value = value
+        self._new_future = new_future
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: StoreError | None = None
 
     async def reach(self, target: int) -> None:
         if self.value < target and not self._error:
-            waiter = asyncio.get_running_loop().create_future()
+            waiter = self._new_future()
             self._waiters.append((target, waiter))
             await waiter
         if self._error and self.value < target:
