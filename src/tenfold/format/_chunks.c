@@ -1,22 +1,17 @@
 /* The per-chunk loops behind chunks.py: sealing, 3-of-10 coding and hashing.
  * The cipher and the hash are OpenSSL's. docs/format.md specifies every byte. */
 
-#define PY_SSIZE_T_CLEAN
-#define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init costs half of EVP_Digest on one-block inputs. */
-#include <Python.h>
+#include "_hash.h"
+
 #include <openssl/evp.h>
-#include <openssl/sha.h>
 #if defined(__x86_64__)
 #include <immintrin.h>
 #endif
-
-typedef unsigned char u8;
 
 enum {
     NEEDED = 3,
     TOTAL = 10,
     KEY = 32,
-    HASH = 32,
     CHUNK = 4096,
     SALT = 25,
     TAG = 16,
@@ -103,20 +98,6 @@ static int invert(u8 out[NEEDED][NEEDED], const int *shares) {
 }
 
 /* ---- Hashing ---- */
-
-static int is_zero(const u8 *data, size_t length) { return data[0] == 0 && memcmp(data, data + 1, length - 1) == 0; }
-
-/* The first `keep` bytes of SHA-256(tag, a, b). `out` may be `a` or `b`. */
-static void hash(u8 *out, size_t keep, u8 tag, const u8 *a, size_t a_length, const u8 *b, size_t b_length) {
-    SHA256_CTX context;
-    u8 digest[HASH];
-    SHA256_Init(&context);
-    SHA256_Update(&context, &tag, 1);
-    SHA256_Update(&context, a, a_length);
-    SHA256_Update(&context, b, b_length);
-    SHA256_Final(digest, &context);
-    memcpy(out, digest, keep);
-}
 
 /* One step up a chunk's piece tree. The last step gives the leaf. */
 static void join_pieces(u8 *out, int level, const u8 *left, const u8 *right) {
@@ -214,10 +195,7 @@ static int decode_step(Job *job, u8 *out, const u8 **in) {
 
 static int decode_salt_step(Job *job, u8 *out, const u8 **in) { return combine(out, job->inverse[0], in, SALT), 1; }
 
-static int parent_step(Job *job, u8 *out, const u8 **in) {
-    if (is_zero(in[0], 2 * HASH)) return memset(out, 0, HASH), 1;
-    return hash(out, HASH, 'T', in[0], HASH, in[0] + HASH, HASH), 1;
-}
+static int parent_step(Job *job, u8 *out, const u8 **in) { return parent(out, in[0]), 1; }
 
 /* ---- Python ---- */
 

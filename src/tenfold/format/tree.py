@@ -7,6 +7,7 @@ and not on the file's size. Every proof is a *tiling*: nodes that cover the file
 
 from collections.abc import Iterable, Sequence
 
+from tenfold.format import _tree
 from tenfold.format.chunks import HASH_BYTES, parents
 from tenfold.format.refusal import Reason, Refusal
 
@@ -15,6 +16,8 @@ Span = tuple[int, int]
 """Consecutive chunks, as (first, count)."""
 
 EMPTY = bytes(HASH_BYTES)
+
+cover = _tree.cover
 
 
 def height(chunks: int) -> int:
@@ -26,23 +29,6 @@ def span_of(node: Node) -> Span:
     return index << level, 1 << level
 
 
-def cover(first: int, count: int) -> list[Node]:
-    """The fewest nodes that cover exactly these chunks, from left to right."""
-    left, right = [], []
-    low, high, level = first, first + count, 0
-    while low < high:
-        if low & 1:
-            left.append((level, low))
-            low += 1
-        if high & 1:
-            right.append((level, high - 1))
-        low >>= 1
-        high >>= 1
-        level += 1
-    right.reverse()
-    return left + right
-
-
 def around(spans: Iterable[Span], chunks: int) -> list[Node]:
     """The nodes that complete a tiling of the file beside these sorted spans, from left to right."""
     nodes = []
@@ -51,7 +37,7 @@ def around(spans: Iterable[Span], chunks: int) -> list[Node]:
         nodes += cover(at, first - at)
         at = first + count
     if at < chunks:
-        nodes += [node for node in cover(at, (1 << height(chunks)) - at) if node[1] << node[0] < chunks]
+        nodes += cover(at, (1 << height(chunks)) - at, chunks)
     return nodes
 
 
@@ -100,25 +86,15 @@ def cover_hashes(first: int, leaves: bytes) -> dict[Node, bytes]:
 
 def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:
     """Pair nodes with their hashes as they came over the wire."""
-    if len(hashes) != len(nodes) * HASH_BYTES:
-        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length")
-    return {
-        node: hashes[at : at + HASH_BYTES] for node, at in zip(nodes, range(0, len(hashes), HASH_BYTES), strict=True)
-    }
+    try:
+        return _tree.pair_up(tuple(nodes), hashes)
+    except ValueError:
+        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length") from None
 
 
 def fold(tiling: dict[Node, bytes], chunks: int) -> bytes:
     """The root above a tiling. Adds every node between them to `tiling`."""
-
-    def hash_of(level: int, index: int) -> bytes:
-        known = tiling.get((level, index))
-        if known is not None:
-            return known
-        if index << level >= chunks:
-            return EMPTY
-        if not level:
-            raise Refusal(Reason.INCOMPLETE, f"chunk {index} is missing")
-        known = tiling[level, index] = parents(hash_of(level - 1, 2 * index) + hash_of(level - 1, 2 * index + 1))
-        return known
-
-    return hash_of(height(chunks), 0)
+    try:
+        return _tree.fold(tiling, height(chunks), chunks)
+    except LookupError as error:
+        raise Refusal(Reason.INCOMPLETE, str(error)) from None

@@ -1,0 +1,32 @@
+/* The hashes that both native modules use. */
+
+#define PY_SSIZE_T_CLEAN
+#define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init skips the provider look-up that EVP_Digest makes on every call. */
+#include <Python.h>
+#include <openssl/sha.h>
+
+typedef unsigned char u8;
+
+enum { HASH = 32 };
+
+static int is_zero(const u8 *data, size_t length) { return data[0] == 0 && memcmp(data, data + 1, length - 1) == 0; }
+
+/* The first `keep` bytes of SHA-256(tag, a, b). `out` may be `a` or `b`. */
+static void hash(u8 *out, size_t keep, u8 tag, const u8 *a, size_t a_length, const u8 *b, size_t b_length) {
+    SHA256_CTX context;
+    u8 digest[HASH];
+    SHA256_Init(&context);
+    SHA256_Update(&context, &tag, 1);
+    SHA256_Update(&context, a, a_length);
+    SHA256_Update(&context, b, b_length);
+    SHA256_Final(digest, &context);
+    memcpy(out, digest, keep);
+}
+
+/* The node of a file's tree above two adjacent hashes. */
+static void parent(u8 *out, const u8 *pair) {
+    if (is_zero(pair, 2 * HASH))
+        memset(out, 0, HASH);
+    else
+        hash(out, HASH, 'T', pair, HASH, pair + HASH, HASH);
+}
