@@ -10,6 +10,7 @@ setup: .venv/ready
 	PYTHON=$(PYTHON) scripts/install-system-packages build
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable ".[dev]"
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 demo: setup

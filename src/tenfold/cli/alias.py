@@ -4,11 +4,13 @@ import argparse
 import getpass
 import json
 import sys
+from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.grid import Grid
+from tenfold.folders.text import decode_text
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import STANDARD, open_input
 
@@ -24,7 +26,14 @@ def add_alias(parser: argparse.ArgumentParser) -> None:
     listing = verbs.add_parser("list", help="show the names, without their caps")
     for verb in (create, add, remove):
         verb.add_argument("name", metavar="NAME", help="one word, such as home")
-    add.add_argument("cap", metavar="CAP", nargs="?", default=STANDARD, help=f"{PLACE} (default: from standard input)")
+    add.add_argument(
+        "cap",
+        metavar="CAP",
+        nargs="?",
+        type=_or_pasted,
+        default=STANDARD,
+        help=f"{PLACE} (default: from standard input)",
+    )
     listing.add_argument("--json", action="store_true", help="print one JSON list")
     for verb, command in ((create, _create), (add, _add), (remove, _remove), (listing, _list)):
         on_grid(verb, command)
@@ -41,9 +50,7 @@ async def _create(grid: Grid, arguments: argparse.Namespace) -> None:
 
 
 async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
-    name = clean_alias(arguments.name)
-    place = _pasted() if arguments.cap == STANDARD else arguments.cap
-    await grid.aliases.add(name, await grid.path(place).cap())
+    await grid.aliases.add(arguments.name, await grid.path(arguments.cap).cap())
 
 
 async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:
@@ -65,8 +72,12 @@ def _describe(name: str, cap: Cap) -> dict[str, str]:
     return {"name": name, "kind": "directory" if cap.directory else "file", "access": ACCESS[cap.letter]}
 
 
-def _pasted() -> str:
+def _or_pasted(text: str) -> str:
+    if text != STANDARD:
+        return text
     with open_input(STANDARD) as pasted:
         if sys.stdin.isatty():
-            return getpass.getpass("Paste the cap (it stays hidden): ")
-        return pasted.read(MAX_PASTED_BYTES).decode(errors="replace").strip("\r\n")
+            with suppress(EOFError):
+                return getpass.getpass("Paste the cap (it stays hidden): ")
+            return ""
+        return decode_text(pasted.read(MAX_PASTED_BYTES), "standard input").strip("\r\n")

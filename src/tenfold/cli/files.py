@@ -2,6 +2,7 @@
 
 import argparse
 import json
+from contextlib import suppress
 
 from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, on_grid
@@ -25,6 +26,8 @@ def add_put(parser: argparse.ArgumentParser) -> None:
 async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.cap is None and arguments.if_version is not None:
         raise BadInputError("--if-version needs the CAP of the file to replace")
+    if arguments.cap and arguments.cap.endswith("/"):
+        raise BadInputError("put needs a file's name, not a directory; cp copies into one")
     with open_input(arguments.file) as data, progress_bar() as progress:
         if arguments.if_version is not None:
             file = await grid.path(arguments.cap).open()
@@ -136,7 +139,7 @@ def _amount(text: str) -> int:
 
     if text.strip().startswith("-"):
         raise argparse.ArgumentTypeError("it cannot be negative")
-    try:
-        return parse_size(text)
-    except BadInputError:
-        raise argparse.ArgumentTypeError(f"{text!r} is not a number of bytes, such as 4096 or 4KiB") from None
+    with suppress(BadInputError):
+        if "." not in text or text.rstrip()[-1].isalpha():
+            return parse_size(text)
+    raise argparse.ArgumentTypeError(f"{text!r} is not a number of bytes, such as 4096 or 4KiB")

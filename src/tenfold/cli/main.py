@@ -25,6 +25,8 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "append": ("files", "add to the end of a file"),
     "truncate": ("files", "set a file's size"),
     "stat": ("files", "show a file's size and version"),
+    "check": ("health", "show which servers hold a file, or how healthy a tree is"),
+    "repair": ("health", "have the servers restore a file's or a tree's shares now"),
     "cap": ("files", "weaken a cap, or show the cap of a path"),
     "mkdir": ("dirs", "make a directory"),
     "ls": ("dirs", "list a directory"),
@@ -63,15 +65,23 @@ def main(argv: Sequence[str] | None = None) -> int:
     except TenfoldError as error:
         return _fail(str(error), error.exit_code)
     except BrokenPipeError:
-        # The reader of our output left, as `head` does. Python would otherwise complain when it flushes at exit.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
-        return TenfoldError.exit_code
+        return TenfoldError.exit_code  # The reader of our output left, as `head` does.
     except OSError as error:
         kind = BadInputError if isinstance(error, WRONG_PATH_ERRORS) else TenfoldError
         where = f"{error.filename}: " if error.filename else ""
         return _fail(f"{where}{error.strerror or error}", kind.exit_code)
     except KeyboardInterrupt:
         return _fail("interrupted", 128 + signal.SIGINT)
+    finally:
+        _drop_unwritable_output()
+
+
+def _drop_unwritable_output() -> None:
+    """Python would otherwise complain of a closed pipe or a full disk again when it flushes at exit."""
+    try:
+        sys.stdout.flush()
+    except OSError:
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
 
 
 def _parse(argv: Sequence[str]) -> argparse.Namespace:
@@ -80,7 +90,11 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
         group, summary = COMMANDS[name]
         parser = Parser(prog=f"tenfold {name}", description=summary)
         getattr(importlib.import_module(f"tenfold.cli.{group}"), f"add_{name.replace('-', '_')}")(parser)
-        return parser.parse_args(argv[1:])
+        arguments, unknown = parser.parse_known_args(argv[1:])
+        if not unknown:
+            return arguments
+        # Only the second way finds OUT in `get CAP --length 5 OUT`, and it allows no subcommands.
+        return parser.parse_intermixed_args(argv[1:]) if parser.get_default("run") else parser.parse_args(argv[1:])
     if argv and argv[0].partition("=")[0] == "--home":
         at = 1 if "=" in argv[0] else 2
         if len(argv) > at and argv[at] in COMMANDS:

@@ -114,6 +114,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
         return await each(entries, describe)
 
+    async def _expand_path(self, *arguments: Any, **options: Any) -> list[str]:
+        """fsspec's own error would show the cap."""
+        try:
+            return cast(list[str], await super()._expand_path(*arguments, **options))
+        except FileNotFoundError:
+            raise NoSuchEntryError("nothing matches the path") from None
+
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
 

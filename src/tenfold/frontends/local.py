@@ -1,27 +1,46 @@
 """The local files that commands read and write. `-` is standard input or output."""
 
 import asyncio
+import io
 import os
+import select
 import stat
 import sys
 from collections.abc import AsyncGenerator, Iterator
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, contextmanager, nullcontext, suppress
 from typing import BinaryIO
 
 from tenfold.errors import BadInputError
 
 STANDARD = "-"
+POLL_S = 0.1
+PIPE_BYTES = 1 << 16
+
+
+class _Pipe(io.FileIO):
+    """Input that may never come. Closing it ends a read on another thread, which would hold up an interrupt."""
+
+    _ended = False
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        data = bytearray()
+        while len(data) != size and not self._ended:
+            if select.select([self], [], [], POLL_S)[0]:
+                part = os.read(self.fileno(), PIPE_BYTES if size is None or size < 0 else size - len(data))
+                data += part
+                self._ended = not part
+        return bytes(data)
 
 
 @contextmanager
 def open_input(path: str) -> Iterator[BinaryIO]:
-    if path != STANDARD:
-        with open(path, "rb") as file:
-            yield file
-    elif sys.stdin is None:
+    if path == STANDARD and sys.stdin is None:
         raise BadInputError("standard input is closed")
-    else:
-        yield sys.stdin.buffer
+    with (
+        open(sys.stdin.fileno() if path == STANDARD else path, "rb", closefd=path != STANDARD) as file,
+        nullcontext(file) if file.seekable() else _Pipe(file.fileno(), closefd=False) as source,
+    ):
+        yield source
 
 
 @contextmanager
@@ -30,7 +49,9 @@ def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iter
     if path == STANDARD:
         if sys.stdout is None:
             raise BadInputError("standard output is closed")
-        yield sys.stdout.buffer
+        # Under `python -u`, sys.stdout.buffer is a raw file, whose writes may stop short.
+        with open(sys.stdout.fileno(), "wb", closefd=False) as file:
+            yield file
         return
     try:
         old = None

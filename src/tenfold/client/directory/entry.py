@@ -2,7 +2,6 @@
 
 import enum
 import struct
-import unicodedata
 from typing import Self
 
 import msgspec
@@ -71,7 +70,7 @@ class Entry(msgspec.Struct, frozen=True):
     @classmethod
     def parse(cls, name: str, raw: bytes, parent: Cap) -> Self:
         # Whoever wrote the directory chose this name, and `cp -r` joins it to a local path.
-        if name in ("", ".", "..") or "/" in name or "\0" in name or not unicodedata.is_normalized("NFC", name):
+        if name in ("", ".", "..") or "/" in name or "\0" in name:
             raise MalformedDirectoryError(f"{name!r} is not a name")
         try:
             letter, owned, mode, mtime_ns, sequence, mover = _FIELDS.unpack_from(raw)

@@ -178,7 +178,7 @@ class GridPath:
                 return (await self._create(True, b"", mode, None, False, None)).cap
             found = await self.entry()
         if not (exist_ok and found.cap and found.cap.directory):
-            raise EntryExistsError(f"{self} already exists")
+            raise EntryExistsError(f"{self} already exists{', and is not a directory' if exist_ok else ''}")
         return found.cap
 
     async def symlink(self, target: str, *, mtime_ns: int | None = None, replace: bool = False) -> Entry:

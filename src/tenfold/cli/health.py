@@ -1,0 +1,91 @@
+"""`tenfold check` and `tenfold repair`, for one file or a whole tree."""
+
+import argparse
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+
+from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.client import health
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.path import GridPath
+from tenfold.client.grid import Grid
+from tenfold.client.peers import Peers
+from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.format.caps import Cap
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+
+FILES_AT_ONCE = 16
+
+Action = Callable[[Peers, bytes], Awaitable[health.Health]]
+
+
+def add_check(parser: argparse.ArgumentParser) -> None:
+    _add(parser, health.check)
+
+
+def add_repair(parser: argparse.ArgumentParser) -> None:
+    _add(parser, health.repair)
+
+
+def _add(parser: argparse.ArgumentParser, action: Action) -> None:
+    parser.add_argument("cap", metavar="CAP", help=f"{PLACE}; a verify cap is enough without -r")
+    parser.add_argument("-r", "-R", "--recursive", action="store_true", help="also everything under a directory")
+    parser.add_argument("--json", action="store_true", help="print one JSON object")
+    on_grid(parser, lambda grid, arguments: (_tree if arguments.recursive else _one)(grid, arguments, action))
+
+
+async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
+    try:
+        cap = await grid.path(arguments.cap).cap()
+    except UnavailableError as error:
+        if arguments.json:
+            _print_json({"shares": 0, "servers": [], "error": str(error)})
+        raise
+    found = await action(grid.peers, cap.index)
+    _print_json(found) if arguments.json else print(found.summary())
+    if found.shares < NEEDED_SHARES:
+        raise UnavailableError("too few shares are reachable to read the file")
+
+
+async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
+    top = grid.path(arguments.cap)
+    errors: dict[GridPath, TenfoldError] = {}
+    caps: dict[GridPath, Cap] = {}
+    try:
+        async for path, entry in top.walk(on_error=errors.__setitem__):
+            if entry.cap:
+                caps[path] = entry.cap
+    except UnavailableError as error:
+        errors[top] = error
+
+    async def visit(path: GridPath) -> dict[str, Any]:
+        row: dict[str, Any] = {"path": "/".join(path.names[len(top.names) :]) or ".", "shares": 0}
+        if path in caps:
+            try:
+                found = await action(grid.peers, caps[path].index)
+            except TenfoldError as error:
+                errors[path] = error
+                found = await health.check(grid.peers, caps[path].index)
+            row["shares"] = found.shares
+            if found.deleted or found.shares < NEEDED_SHARES:
+                errors.setdefault(path, UnavailableError(found.summary()))
+        return row | ({"error": str(errors[path])} if path in errors else {})
+
+    rows = await each(caps or [top], visit, FILES_AT_ONCE)
+    fewest = min(row["shares"] for row in rows)
+    if arguments.json:
+        _print_json({"shares": fewest, "files": rows})
+    else:
+        for row in rows:
+            if "error" in row or row["shares"] < TOTAL_SHARES:
+                print(f"{shown(row['path'])}: {row.get('error') or str(row['shares']) + ' shares'}")
+        whole = sum(row["shares"] == TOTAL_SHARES and "error" not in row for row in rows)
+        print(f"{whole} of {len(rows)} files and directories have all {TOTAL_SHARES} shares")
+    if errors:
+        raise next(iter(errors.values()))
+
+
+def _print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode())

@@ -1,0 +1,75 @@
+"""The blocking API."""
+
+import inspect
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import tenfold
+from tenfold.client import blocking
+
+
+@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", set())])
+def test_every_async_method_has_a_blocking_twin(name, internal):
+    waiting = {
+        method
+        for method, code in vars(getattr(tenfold, name)).items()
+        if not method.startswith("_") and (inspect.iscoroutinefunction(code) or inspect.isasyncgenfunction(code))
+    }
+    assert waiting - set(vars(getattr(blocking, name))) == internal
+
+
+async def test_it_works_inside_a_running_loop(grid):
+    file = grid.create(b"hello")
+    with file.snapshot() as before:
+        assert file.write(0, b"J").size == 5
+        assert before.read() == b"hello"
+    assert b"".join(grid.open(str(file.cap)).stream(0, 4)) == b"Jell"
+    with pytest.raises(tenfold.RefusedError):
+        grid.open(file.cap.read_cap()).append(b"x")
+
+
+def test_threads_share_a_connection(grid):
+    file = grid.create(bytes(8))
+
+    def count(draft):
+        number = int.from_bytes(draft.read(0, 8)) + 1
+        draft.write(0, number.to_bytes(8))
+        return number
+
+    with ThreadPoolExecutor(50) as threads:
+        assert sorted(threads.map(lambda _: file.edit(count), range(200))) == list(range(1, 201))
+
+
+def test_misuse_is_an_error_and_never_a_hang(grid):
+    file = grid.create(b"x")
+    with pytest.raises(tenfold.TenfoldError, match="callback"):
+        file.update(lambda _: file.read())
+    changes = file.watch()
+    next(changes)
+    with ThreadPoolExecutor(1) as thread:
+        waiting = thread.submit(next, changes)
+        grid.close()
+        assert "closed" in str(waiting.exception())
+    with pytest.raises(tenfold.TenfoldError, match="closed"):
+        file.read()
+
+
+def test_a_program_may_end_or_fork_without_closing(shared_grid):
+    program = """if True:
+        import os, sys, tenfold
+        file = tenfold.connect_blocking(sys.argv[1]).create(b"one")
+        parts = file.follow()
+        print(next(parts), flush=True)
+        if not os.fork():
+            try:
+                file.read()
+            except tenfold.TenfoldError as error:
+                sys.exit(print(error))
+        os.wait()
+    """
+    done = subprocess.run([sys.executable, "-Wignore", "-c", program, shared_grid.home], capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (0, "")
+    assert done.stdout.startswith("b'one'\na connection does not survive a fork")

@@ -1,0 +1,227 @@
+"""Directories and aliases on a real grid."""
+
+import asyncio
+import json
+import os
+import random
+import unicodedata
+
+import pytest
+
+import tenfold
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.table import Table
+from tenfold.format.caps import ReadCap, WriteCap
+
+COMPOSED = "caf\u00e9"
+DECOMPOSED = unicodedata.normalize("NFD", COMPOSED)
+
+
+def names(directory):
+    return [entry.name for entry in directory.entries()]
+
+
+def test_a_path_works_wherever_a_cap_does(cli, grid):
+    top = cli("mkdir").text
+    sub = cli("mkdir", "-p", f"{top}/a/b").text
+    cli("put", "-", f"{top}/a/b/{DECOMPOSED}", stdin=b"one")
+    cli("append", f"{sub}/{COMPOSED}", "-", stdin=b" two")
+    cli("write", f"{top}//a/./x/../b/{COMPOSED}", "-", "--offset", 0, stdin=b"O")
+    assert cli("get", cli("cap", "read", f"{sub}/{DECOMPOSED}").text).stdout == b"One two"
+    assert grid.open(f"{top}/a/b/{COMPOSED}").read() == b"One two"
+    assert cli("ls", "-r", top).text.split() == ["a", "a/b", f"a/b/{COMPOSED}"]
+    (row,) = json.loads(cli("ls", "-l", "--json", sub).stdout)
+    assert (row["name"], row["kind"], row["size"]) == (COMPOSED, "file", 7)
+
+
+def test_read_only_access_holds_all_the_way_down(grid, root):
+    (root / "a/b").mkdir(parents=True)
+    file = (root / "a/b/c").create(b"text")
+    shared = grid.path(root.cap().read_cap())
+    assert (shared / "a/b/c").open().read() == b"text"
+    assert {type(entry.cap) for _, entry in shared.walk()} == {ReadCap}
+    assert file.cap.body not in grid.open((shared / "a/b").cap()).read()
+    for change in (
+        lambda: (shared / "a/b/c").put(b"x"),
+        lambda: (shared / "a/b/d").create(),
+        lambda: (shared / "a/b/c").remove(),
+        lambda: (shared / "a/b/c").rename(root / "taken"),
+    ):
+        with pytest.raises(tenfold.RefusedError):
+            change()
+
+
+async def test_two_devices_that_add_at_once_both_succeed(shared_grid, second_device, root):
+    async def add(home, prefix):
+        async with tenfold.connect(home) as grid:
+            place = grid.path(root.twin.root)
+            made = await (place / "shared").mkdir(exist_ok=True)
+            await asyncio.gather(*((place / f"{prefix}{number}").create() for number in range(40)))
+            return made
+
+    first, second = await asyncio.gather(add(shared_grid.home, "a"), add(second_device, "b"))
+    assert first == second
+    assert set(names(root)) == {"shared", *(f"{prefix}{number}" for prefix in "ab" for number in range(40))}
+
+
+async def test_a_change_to_100_000_entries_moves_less_than_a_segment(shared_grid, sending):
+    child = WriteCap(bytes(32))
+
+    async def fill(rows):
+        for number in range(100_000):
+            await rows.set(f"{number:06}", Entry.for_cap("", child))
+
+    async with tenfold.connect(shared_grid.home) as grid:
+        directory = await grid.create(directory=True)
+        await Table(directory).edit(fill)
+    with sending() as sent:
+        async with tenfold.connect(shared_grid.home) as grid:
+            await (grid.path(directory.cap) / "050000").rename(grid.path(directory.cap) / "new")
+    assert 10_000 < sent.bytes < 128 * 1024
+    async with tenfold.connect(shared_grid.home) as grid:
+        listed = [entry.name for entry in await grid.path(directory.cap).entries()]
+        assert listed == [*(f"{number:06}" for number in range(100_000) if number != 50_000), "new"]
+        await grid.file(directory.cap).delete()
+
+
+def test_a_set_time_holds_until_the_file_changes(root):
+    file = (root / "a").create(b"x", mode=0o600, mtime_ns=5)
+    assert ((root / "a").info().mtime_ns, (root / "a").entry().mode) == (5, 0o600)
+    assert file.append(b"y").modified_ns == (root / "a").info().mtime_ns > 10**18
+
+
+def describe(top):
+    found = {}
+    for path in top.rglob("*"):
+        content = os.readlink(path) if path.is_symlink() else path.is_file() and path.read_bytes()
+        found[path.relative_to(top)] = content, path.lstat().st_mode, path.lstat().st_mtime_ns
+    return found
+
+
+def test_a_tree_goes_up_across_and_down_unchanged(cli, root, tmp_path):
+    rng = random.Random(0)
+    (tree := tmp_path / "tree").joinpath("a/b/empty").mkdir(parents=True)
+    for number in range(60):
+        (tree / rng.choice(["", "a", "a/b"]) / f"f {number}").write_bytes(rng.randbytes(rng.choice([0, 10, 9000])))
+    for name in ("-", "a:b", "line\nbreak", "[x]*", COMPOSED):
+        (tree / name).write_text(name)
+    (tree / "large").write_bytes(rng.randbytes(2_500_000))
+    (tree / "large").chmod(0o500)
+    (tree / "a/link").symlink_to("../missing")
+    cli("cp", "-r", tree, root.cap())
+    kept = (root / "tree/a:b").cap()
+    (tree / "a:b").write_text("changed")
+    cli("cp", "-r", tree, root.cap())
+    assert (root / "tree/a:b").cap() == kept
+    cli("cp", "-r", f"{root.cap()}/tree", f"{root.cap()}/copy")
+    cli("rm", "-r", f"{root.cap()}/tree")
+    cli("cp", "-r", f"{root.cap().read_cap()}/copy", tmp_path / "back")
+    assert describe(tmp_path / "back") == describe(tree)
+
+
+def test_cp_names_what_it_cannot_copy_and_copies_the_rest(fails, root, tmp_path):
+    for name in ("good", COMPOSED, DECOMPOSED, os.fsdecode(b"latin\xe9")):
+        (tmp_path / name).write_bytes(b"x")
+    os.mkfifo(tmp_path / "pipe")
+    line = fails(2, "cp", "-r", f"{tmp_path}/.", root.cap())
+    assert all(cause in line for cause in ("but 3", "same name", "UTF-8", "not a file"))
+    assert names(root) == [COMPOSED, "good"]
+    assert "into itself" in fails(2, "cp", "-r", root.cap(), (root / "inside").mkdir())
+
+
+def test_a_download_never_writes_through_a_symlink_that_it_finds(cli, root, tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    (outside / "file").write_text("mine")
+    (out := tmp_path / "out").mkdir()
+    (out / "sub").symlink_to(outside)
+    (out / "file").symlink_to(outside / "file")
+    (root / "sub").mkdir()
+    for name in ("file", "sub/file"):
+        (root / name).create(b"theirs", mode=0o4755)
+    cli("cp", "-r", root.cap(), out)
+    assert ((outside / "file").read_text(), (out / "sub/file").read_text()) == ("mine", "theirs")
+    assert not (out / "file").stat().st_mode & 0o4000
+
+
+def test_mv_keeps_the_cap_and_rm_frees_only_what_has_no_other_name(cli, fails, root, grid):
+    top = root.cap()
+    (root / "d/e").mkdir(parents=True)
+    moved, old, linked = (root / "a").create(b"a"), (root / "d/a").create(b"old"), grid.create(b"a friend's")
+    cli("ln", linked.cap, f"{top}/d/e/linked")
+    assert "already exists" in fails(2, "mv", f"{top}/a", f"{top}/d")
+    cli("mv", "-f", f"{top}/a", f"{top}/d")
+    assert (names(root), (root / "d/a").cap()) == (["d"], moved.cap)
+    assert "-r" in fails(2, "rm", f"{top}/d")
+    cli("rm", "-r", f"{top}/d")
+    assert (names(root), linked.read()) == ([], b"a friend's")
+    for freed in (moved, old):
+        with pytest.raises(tenfold.NotFoundError):
+            freed.read()
+
+
+def test_bad_paths_give_one_line_and_change_nothing(fails, root, tmp_path):
+    top = root.cap()
+    (root / "d/e").mkdir(parents=True)
+    (root / "f").create(b"x")
+    (root / "l").symlink("f")
+    before = [(path.twin, entry) for path, entry in root.walk()]
+    for cause, *command in [
+        ("CAP/nothing does not exist", "get", f"{top}/nothing/x"),
+        ("does not exist", "rm", f"{top}/nothing"),
+        ("does not exist", "mv", f"{top}/nothing", f"{top}/d"),
+        ("does not exist", "put", "-", f"{top}/nothing/x"),
+        ("a file's name", "put", "-", f"{top}/new/"),
+        ("already exists", "mkdir", f"{top}/f"),
+        ("not a directory", "mkdir", "-p", f"{top}/f/x"),
+        ("is a directory", "put", "-", f"{top}/d"),
+        ("is a symlink", "get", f"{top}/l"),
+        ("above", "ls", f"{top}/.."),
+        ("255 bytes", "mkdir", f"{top}/{'é' * 128}"),
+        ("into itself", "mv", f"{top}/d", f"{top}/d/e"),
+        ("-r", "cp", f"{top}/d", tmp_path),
+        ("on the grid", "cp", tmp_path, tmp_path / "x"),
+        ("no alias 'nobody'", "ls", "nobody:x"),
+        ("is an alias", "rm", "-r", "home:"),
+    ]:
+        assert cause in fails(2, *command)
+    assert [(path.twin, entry) for path, entry in root.walk()] == before
+
+
+def test_ls_shows_a_name_as_text(cli, root):
+    (root / "a\x1b[2J\nb").create()
+    assert cli("ls", root.cap()).text == r"'a\x1b[2J\nb'"
+
+
+def test_the_recovery_code_alone_brings_aliases_and_files_back(cli, fails, grid, second_device):
+    other = {"TENFOLD_HOME": str(second_device)}
+    assert cli("alias", "create", "papers").stdout == cli("mkdir", "papers:2027").stdout == b""
+    cli("put", "-", "papers:2027/ledger", stdin=b"balance")
+    assert cli("get", "papers:/2027/ledger", env=other).stdout == b"balance"
+    cli("alias", "add", "news:", stdin=f" {grid.create(b'today').cap.read_cap()}\r\n".encode(), env=other)
+    assert cli("get", "news:").stdout == b"today"
+    assert {"name": "news", "kind": "file", "access": "read"} in json.loads(cli("alias", "list", "--json").stdout)
+    assert "already exists" in fails(2, "alias", "create", "papers")
+    cap = cli("alias", "remove", "papers").text
+    fails(2, "ls", "papers:", env=other)
+    assert cli("ls", cap).text == "2027"
+    assert not any(path.stat().st_mode & 0o077 for path in [second_device, *second_device.rglob("*")])
+
+
+def test_check_and_repair_cover_a_tree_and_report_bad_news(make_grid):
+    live = make_grid()
+    top = live.cli("mkdir").text
+    live.cli("mkdir", f"{top}/d")
+    for name in ("d/kept", "d/gone"):
+        live.cli("put", "-", f"{top}/{name}", stdin=b"x")
+    live.cli("repair", "-r", top)
+    assert live.cli("check", "-r", top).text == "4 of 4 files and directories have all 10 shares"
+    live.cli("rm", live.cli("cap", "write", f"{top}/d/gone").text)
+    live.kill(0, 1)
+    report = json.loads(live.cli("check", "-r", "--json", live.cli("cap", "read", top).text, code=3).stdout)
+    assert [row["path"] for row in report["files"] if "error" in row] == ["d/gone"]
+    assert {row["path"]: row["shares"] for row in report["files"]}.items() >= {".": 8, "d": 8, "d/kept": 8}.items()
+    verify = live.cli("cap", "verify", f"{top}/d/kept").text
+    live.kill(*range(2, 8))
+    report = json.loads(live.cli("check", verify, "--json", code=3).stdout)
+    assert {holder["id"] for holder in report["servers"]} == {server.id for server in live.servers[8:]}
+    assert json.loads(live.cli("check", f"{top}/d/kept", "--json", code=3).stdout)["shares"] == 0
