@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.format.tree import Node
@@ -43,6 +44,13 @@ _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
 
+_UploadKey = tuple[bytes, bytes, int, bytes]
+
+
+def _upload_key(peer: Connection, header: Header, share: int) -> _UploadKey:
+    """It names the sender, because any holder or reader has headers with which to disturb another's upload."""
+    return header.index, header.session, share, peer.admission.key
+
 
 class Writes:
     def __init__(self, shares: Shares, reads: Reads, standing: StandingOf) -> None:
@@ -53,7 +61,7 @@ class Writes:
         self._reads = reads
         self._standing = standing
         self._turns = Turns()
-        self._uploads: dict[tuple[bytes, bytes, int], tuple[Staging, asyncio.TimerHandle]] = {}
+        self._uploads: dict[_UploadKey, tuple[Staging, asyncio.TimerHandle]] = {}
         self._catching_up = 0
         self._blind_until: dict[bytes, float] = {}
 
@@ -61,11 +69,16 @@ class Writes:
         claim = self._shares.peers.verified(request.claim)
         if not isinstance(claim, Claim):
             raise Refusal(Reason.MALFORMED, "this is not a claim")
+        if peer.admission.role != Role.MEMBER:
+            raise Refusal(Reason.NOT_ADMITTED, "only members claim")
         index = claim.index
         state = await self._store.load(index)
         if not (state.copies or state.doubts or state.claim):
             self._allow_blind_claim(peer.admission.key)
-        granted = accept.may_grant(state, claim) and await self._turns.take(peer, claim, request.turn_ms / 1000)
+        granted = accept.may_grant(state, claim)
+        # A claim gets one turn. Any reader can see the claim that is held, and could take turns with it for ever.
+        if granted and state.claim != claim:
+            granted = await self._turns.take(peer, claim, request.turn_ms / 1000)
         state = await self._store.load(index)
         granted = granted and accept.may_grant(state, claim)
         if granted:
@@ -93,15 +106,15 @@ class Writes:
             return refused
         if len(request.records) > MAX_RUN_CHUNKS * RECORD_BYTES:
             raise Refusal(Reason.TOO_LARGE, f"a part has at most {MAX_RUN_CHUNKS} chunks")
-        upload = self._uploads.get((header.index, header.session, request.share))
+        upload = self._uploads.get(_upload_key(peer, header, request.share))
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
         if not upload or upload[0].header.id != header.id:
             if header.version < state.high:
                 return self._stale(state)
             self._shares.check_header(state, header)
-        staging = self._staging(header, request.share)
+        staging = self._staging(peer, header, request.share)
         if request.records:
-            self.admit(peer, state, header, staging.staged_chunks + len(request.records) // RECORD_BYTES)
+            self._admit_upload(peer, state, staging, len(request.records) // RECORD_BYTES)
             await staging.add(request.first, request.records, request.proof)
         else:
             staging.reuse(request.first, request.proof)
@@ -120,8 +133,9 @@ class Writes:
 
     def upload_quiet_s(self, header: Header, share: int) -> float:
         """How long ago this version's writer last sent a part."""
-        upload = self._uploads.get((header.index, header.session, share))
-        return UPLOAD_IDLE_S - (upload[1].when() - asyncio.get_running_loop().time() if upload else 0.0)
+        wanted = header.index, header.session, share
+        ends = [timer.when() for key, (_, timer) in self._uploads.items() if key[:3] == wanted]
+        return UPLOAD_IDLE_S - (max(ends) - asyncio.get_running_loop().time() if ends else 0.0)
 
     def close(self) -> None:
         for key in list(self._uploads):
@@ -184,10 +198,10 @@ class Writes:
     async def _apply_commit(
         self, peer: Connection, request: Commit, state: FileState, header: Header, base: Header | None
     ) -> FileState:
-        staging = self._staging(header, request.share)
-        self.admit(peer, state, header, staging.staged_chunks)
+        staging = self._staging(peer, header, request.share)
+        self._admit_upload(peer, state, staging, 0)
         state = await staging.commit(base, request.holes)
-        self._end_upload((header.index, header.session, request.share))
+        self._end_upload(_upload_key(peer, header, request.share))
         return state
 
     async def _catch_up(self, state: FileState, header: Header, share: int, base: bytes) -> FileState:
@@ -215,8 +229,8 @@ class Writes:
         rival = accept.highest(state)
         return Refused(Reason.STALE, "this server has held a newer version", rival.raw if rival else b"")
 
-    def _staging(self, header: Header, share: int) -> Staging:
-        key = header.index, header.session, share
+    def _staging(self, peer: Connection, header: Header, share: int) -> Staging:
+        key = _upload_key(peer, header, share)
         if key in self._uploads:
             staging, timer = self._uploads[key]
             timer.cancel()
@@ -228,7 +242,15 @@ class Writes:
         self._uploads[key] = staging, asyncio.get_running_loop().call_later(UPLOAD_IDLE_S, self._end_upload, key)
         return staging
 
-    def _end_upload(self, key: tuple[bytes, bytes, int]) -> None:
+    def _admit_upload(self, peer: Connection, state: FileState, staging: Staging, more_chunks: int) -> None:
+        """An upload that does not fit is dropped at once, or its parts would keep the disk full."""
+        try:
+            self.admit(peer, state, staging.header, staging.staged_chunks + more_chunks)
+        except Refusal:
+            self._end_upload(_upload_key(peer, staging.header, staging.share))
+            raise
+
+    def _end_upload(self, key: _UploadKey) -> None:
         if upload := self._uploads.pop(key, None):
             upload[1].cancel()
             upload[0].close()
