@@ -23,7 +23,7 @@ from tenfold.client.spool import Spool
 from tenfold.client.survey import NO_HINT, Hint
 from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
-from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
@@ -60,8 +60,10 @@ class _Save:
 
     edits: list[Edit]
     spool: Spool
-    exposed: dict[int, Results] = field(default_factory=dict)
-    """The attempts that enough servers may hold for them to take effect, by number."""
+    attempts: dict[int, Results] = field(default_factory=dict)
+    """Every attempt that was sent, by number. Servers that lie may have kept one that they refused."""
+    exposed: list[int] = field(default_factory=list)
+    """The attempts that enough servers may hold for them to take effect."""
     delivered: set[tuple[bytes, int]] = field(default_factory=set)
     delivery: Delivery | None = None
     losses: int = 0
@@ -88,6 +90,8 @@ class Saver:
         self._claimed = None, 1
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
+        if self._worker and self._worker is asyncio.current_task():
+            raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._peers.host.now()
         self._queue.append(edit)
         self._start()
@@ -196,7 +200,8 @@ class Saver:
         header = self._sign(draft, sequence, upload.root)
         self._announcer.stop(save.delivery)
         delivery = save.delivery = Delivery(self._peers, header)
-        save.exposed[sequence] = results
+        save.attempts[sequence] = results
+        save.exposed.append(sequence)
         self._claims.note(sequence)
         saved = await upload.send(delivery, save.edits[0].progress)
         if not saved:
@@ -211,7 +216,7 @@ class Saver:
 
     def _explain_failure(self, save: _Save, delivery: Delivery, patience: Patience, started_at: float) -> None:
         if delivery.may_be_stored < NEEDED_SHARES:
-            del save.exposed[delivery.header.sequence]
+            save.exposed.pop()
         if refusal := delivery.lasting_refusal():
             raise refusal
         if delivery.highest:
@@ -232,12 +237,12 @@ class Saver:
 
     def _earlier_results(self, save: _Save, base: Snapshot | None) -> Results | None:
         """What the edits returned, if the base already contains one of this batch's attempts."""
-        if not (base and save.exposed):
+        if not (base and save.attempts):
             return None
         last = last_by(base.header, self._session)
-        if not last and base.header.forgotten >= min(save.exposed):
+        if not last and save.exposed and base.header.forgotten >= save.exposed[0]:
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
-        return save.exposed.get(last)
+        return save.attempts.get(last)
 
     async def _apply(self, edits: list[Edit], draft: Draft) -> Results:
         results: Results = []

@@ -1,5 +1,6 @@
 """The caller's bytes, in a form that can be read again if an edit has to be repeated."""
 
+import select
 import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
@@ -44,7 +45,7 @@ class Source:
             return cls(host, data)
         copy = tempfile.SpooledTemporaryFile(WINDOW_BYTES, dir=str(scratch) if scratch else None)  # noqa: SIM115
         try:
-            while part := await host.offload(partial(data.read, WINDOW_BYTES)):
+            while part := await host.offload(partial(_read_waiting, data)):
                 await host.offload(partial(copy.write, part))
                 check_size(copy.tell())
         except BaseException:
@@ -86,6 +87,17 @@ class Source:
                 raise BadInputError("the input became shorter while it was being read")
             part += more
         return part
+
+
+def _read_waiting(stream: IO[bytes]) -> bytes:
+    """A stream in non-blocking mode gives None when it has nothing yet, which is not its end."""
+    while True:
+        part: bytes | None = stream.read(WINDOW_BYTES)
+        if part is not None:
+            return part
+        poll = select.poll()
+        poll.register(stream, select.POLLIN)
+        poll.poll()
 
 
 def _has_length(file: IO[bytes]) -> bool:

@@ -93,7 +93,7 @@ class Upload:
         draft = self._draft
         if draft.slots and not any(draft.slots):
             del draft.slots[:]
-        if draft.slots:
+        if draft.slots or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
             await draft.spill()
             await draft.spool.finish()
             draft.spool.previous = draft.slots

@@ -77,7 +77,7 @@ class Write(Message):
     base: Hash | None
     share: Share
     runs: Annotated[list[tuple[Chunk, bytes]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
-    holes: Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
+    holes: Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS + 1)]
     hashes: bytes
 
 
