@@ -1,0 +1,58 @@
+"""A real client whose traffic is altered inside TLS, which is how it would see servers that lie."""
+
+import contextlib
+
+from tenfold.client.grid import Grid
+from tenfold.client.peers import Peers
+from tenfold.folders.device import load_device
+from tenfold.net.host import Host
+from tenfold.protocol import messages
+
+
+class _Middle:
+    def __init__(self, host, number, server, receiver):
+        self._host, self._number, self._receiver, self._requests = host, number, receiver, {}
+        self.on_close = receiver.on_close
+        self._channel = Host.dial(host, server, self)
+
+    def __getattr__(self, name):
+        return getattr(self._channel, name)
+
+    def send(self, number, body):
+        if number:
+            request = self._requests[number] = messages.decode_request(body)
+            body = _bytes(self._host.on_request(self._number, request), body)
+        self._channel.send(number, body)
+
+    def on_frame(self, number, body):
+        reply = self._host.on_reply(self._number, self._requests.pop(number, None), messages.decode_reply(body))
+        self._receiver.on_frame(number, _bytes(reply, body))
+
+
+def _bytes(message, unchanged):
+    return unchanged if message is None else message if isinstance(message, bytes) else messages.encode(message)
+
+
+class _TamperingHost(Host):
+    def __init__(self, roster, on_request, on_reply):
+        super().__init__()
+        self.on_request, self.on_reply, self._keys = on_request, on_reply, list(roster.by_key)
+
+    def dial(self, server, receiver):
+        return _Middle(self, self._keys.index(server.key), server, receiver)
+
+
+def _leave(*_):
+    return None
+
+
+@contextlib.asynccontextmanager
+async def tampered(grid, *, on_request=_leave, on_reply=_leave, timeout_s=10):
+    """`on_request(server, request)` and `on_reply(server, request, reply)` return a substitute, or None."""
+    device = load_device(grid.home)
+    host = _TamperingHost(device.roster, on_request, on_reply)
+    client = Grid(Peers(host, device.identity, device.roster, device.roster_raw, timeout_s))
+    try:
+        yield client
+    finally:
+        await client.close()
