@@ -30,6 +30,7 @@ from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.placement import bits_for, free_spot
 from tenfold.protocol.roster import Identity, Roster, ServerEntry
+from tenfold.protocol.view import View
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
 from tests.history.convergence import converge, eventually
@@ -53,7 +54,7 @@ def identity(name, role):
 
 
 class World:
-    """Above ten servers the product has two to four groups for each, and joining them all costs most of a run.
+    """Above ten servers the product has one or two groups for each, and joining them all costs most of a run.
 
     So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
     """
@@ -146,10 +147,10 @@ class World:
     # ---- Looking ----
 
     def holders(self, file):
-        """The file's ten holders by share number, as most running servers see them."""
-        views = [server.server.peers.groups.holders(file.cap.index).servers for server in self.servers if server.server]
+        """The file's ten holders by share number, by all that the running servers know."""
+        views = [server.server.membership.seat(file.cap.index).view for server in self.servers if server.server]
         by_key = {server.key: server for server in self.servers}
-        return [by_key[key] for key in max(views, key=views.count)]
+        return [by_key[key] for key in functools.reduce(View.merged, views).servers]
 
     async def states(self, index):
         """The file's state on each server that is running and not paused."""

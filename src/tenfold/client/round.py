@@ -68,7 +68,11 @@ class Round:
 
     @property
     def hopeless(self) -> bool:
-        return len(self.counted) + len(self.pending) < WRITE_QUORUM
+        """Also when seven have answered but the view rose meanwhile: asking again beats waiting for the rest."""
+        return len(self.counted) + len(self.pending) < WRITE_QUORUM or (
+            len(self.replies) >= WRITE_QUORUM > len(self.counted)
+            and self.peers.groups.holders(self.index).stamp != self.holders.stamp
+        )
 
     def expects_more(self) -> bool:
         return any(self.peers.link(key).silent_s() < LATE_S for key in self.pending)

@@ -67,7 +67,7 @@ class Server:
         self._listener = await peers.host.listen(
             listen_address or self._address, peers.identity, self.connections.accept
         )
-        self.membership.start(self.handle)
+        self.membership.start(self.connections.handlers)
         self.repair.start()
 
     async def close(self) -> None:

@@ -125,9 +125,10 @@ class Duty:
         await self._join(seat.slot)
 
     async def _join(self, slot: int) -> None:
+        level = logging.DEBUG if self.seat.slot == slot else logging.INFO
         await joining.join(self.seat, slot)
         self._contested_at, self._retry_s = None, RETRY_S[0]
-        log.info("joined group %s as share %d", self.seat.group, slot)
+        log.log(level, "joined", extra={"group": str(self.seat.group), "share": slot})
         self._changed(self.seat.group)
 
     async def _accept(self, invitation: Invitation) -> None:

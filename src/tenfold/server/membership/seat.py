@@ -52,9 +52,18 @@ def stored_groups(store: Store) -> list[Group]:
     return [Group(key[-3], int.from_bytes(key[-2:])) for key, _ in store.meta_items(_PREFIX)]
 
 
+def _load(local: Local, group: Group) -> _Stored:
+    """A group that has not changed since it split off has its ancestor's record."""
+    for bits in range(group.bits, -1, -1):
+        if raw := local.store.get_meta(_key(group.at(bits)[0])):
+            return msgspec.msgpack.decode(zlib.decompress(raw), type=_Stored)
+    view = View.first(local.book.roster, group)
+    return _Stored(view, view.slot_of(local.key) if local.store.get_meta(_ORIGINAL) else NO_SLOT, ())
+
+
 class Seat(Known):
     def __init__(self, local: Local, group: Group, on_rise: Callable[["Seat", View], None]) -> None:
-        stored = self._load(local, group)
+        stored = _load(local, group)
         super().__init__(local, group, stored.view)
         self.local = local
         self.kept = stored.kept
@@ -72,15 +81,6 @@ class Seat(Known):
         self._closed = False
         self._on_rise = on_rise
         self.restate()
-
-    @staticmethod
-    def _load(local: Local, group: Group) -> _Stored:
-        """A group that has not changed since it split off has its ancestor's record."""
-        for bits in range(group.bits, -1, -1):
-            if raw := local.store.get_meta(_key(group.at(bits)[0])):
-                return msgspec.msgpack.decode(zlib.decompress(raw), type=_Stored)
-        view = View.first(local.book.roster, group)
-        return _Stored(view, view.slot_of(local.key) if local.store.get_meta(_ORIGINAL) else NO_SLOT, ())
 
     @property
     def slot(self) -> int:

@@ -1,9 +1,9 @@
 """A server's membership: its seats, its answers to other servers, and what the rest of the server may ask of it."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, Protocol
+from typing import Any, Protocol, get_args
 
 from tenfold.client.peers import Peers
 from tenfold.format.deed import Pass, Role
@@ -15,6 +15,7 @@ from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
 from tenfold.server.membership import adopting, doubts, endorsing
 from tenfold.server.membership.duty import Copier, Duty
+from tenfold.server.membership.gate import Gate, Handler
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local, Update
 from tenfold.server.membership.news import Newsroom
@@ -27,9 +28,6 @@ HURRY_S = 20.0
 class Peer(Protocol):
     @property
     def admission(self) -> Pass: ...
-
-
-Handle = Callable[[Any, Callable[[Any, Any], Awaitable[Message]]], object]
 
 
 class Membership:
@@ -74,13 +72,16 @@ class Membership:
     def leaving(self) -> bool:
         return self._local.leaving
 
-    def start(self, handle: Handle) -> None:
+    def start(self, handlers: dict[type[Message], Handler]) -> None:
         async def answer(peer: Peer, request: Message) -> Message:
             return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
 
-        for kind in asked.GroupRequest.__args__:
-            handle(kind, answer)
+        handlers.update(dict.fromkeys(get_args(asked.GroupRequest), answer))
         self._take_seats()
+        if not self.ready:
+            gate = Gate(handlers)
+            self._local.spawn(gate.run())
+            self.on_change(lambda _: gate.opened.set() if not gate.opened.is_set() and self.ready else None)
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
 
