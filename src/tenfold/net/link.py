@@ -75,7 +75,7 @@ class Link:
         self._waiting[self._number] = on_reply, None if patient else now
         channel.send(self._number, request if isinstance(request, bytes) else messages.encode(request))
 
-    async def ask(self, request: Message, timeout_s: float, *, patient: bool = False) -> Message | None:
+    async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
         """The reply, or None if the connection fails or the time runs out."""
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Message | None] = loop.create_future()

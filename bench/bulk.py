@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Uploading, downloading and replacing one large file through the command line. Prints JSON.
+
+Times include start-up. The download is compared with what was uploaded.
+"""
+
+import argparse
+import filecmp
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import localgrid
+from saves import size
+
+
+def run(home: str, *arguments: object) -> tuple[str, float, int]:
+    """What the command printed, how long it took, and its peak memory in MiB."""
+    started = time.monotonic()
+    command = [sys.executable, "-m", "tenfold", *map(str, arguments), "--home", home]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        printed = process.stdout.read().strip()
+        _, status, usage = os.wait4(process.pid, 0)
+    if status:
+        raise SystemExit(f"tenfold {arguments[0]} failed")
+    return printed, time.monotonic() - started, usage.ru_maxrss >> 10
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", type=size, default="2G")
+    parser.add_argument("--scratch", type=Path, help="where the grid and the files go")
+    options = parser.parse_args()
+    report = {}
+
+    def timed(name: str, *arguments: object) -> str:
+        os.sync()
+        printed, seconds, peak_mib = run(grid.home, *arguments)
+        report[name] = {"mb_s": round(options.size / seconds / 1e6), "peak_mib": peak_mib}
+        return printed
+
+    with localgrid.fresh_grid(10, options.scratch) as grid, tempfile.TemporaryDirectory(dir=options.scratch) as folder:
+        source, copy = Path(folder, "source"), Path(folder, "copy")
+        with source.open("wb") as file:
+            file.writelines(os.urandom(min(1 << 20, options.size - at)) for at in range(0, options.size, 1 << 20))
+        cap = timed("up", "put", source)
+        with source.open("ab") as file:
+            file.write(b"one more line\n")
+        timed("replace", "put", source, cap)
+        timed("down", "get", cap, copy)
+        if not filecmp.cmp(source, copy, shallow=False):
+            raise SystemExit("the download differs from the upload")
+    print(json.dumps(report))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""How many separately signed, durable partial writes one server takes on one core. Prints JSON.
+
+A real client edits a file on nine servers while the tenth is paused, and what it would have sent the tenth is kept.
+Then the nine are paused, and the tenth gets all of it over TLS. Every write must be acknowledged.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import signal
+import time
+from pathlib import Path
+
+import localgrid
+from figures import summary
+from pacing import arrivals, open_loop
+from saves import size, upload
+
+import tenfold
+from tenfold.net.link import Link
+from tenfold.protocol import messages
+
+IN_FLIGHT = 64
+
+
+async def record(home: str, cap: str, key: bytes, options: argparse.Namespace, file_bytes: int) -> list[bytes]:
+    writes = []
+
+    def keep(request, on_reply, *, patient=False):
+        if isinstance(request, messages.Write):
+            writes.append(messages.encode(request))
+        asyncio.get_running_loop().call_soon(on_reply, None)
+
+    async with tenfold.connect(home) as grid:
+        grid.peers.link(key).send = keep
+        file = await grid.open(cap)
+        for _ in range(options.writes):
+            await file.write(random.randrange(file_bytes // options.edit) * options.edit, os.urandom(options.edit))
+    return writes
+
+
+async def acknowledged(link: Link, write: bytes) -> None:
+    reply = await link.ask(write, 60)
+    if not (isinstance(reply, messages.Stored) and reply.acknowledged):
+        raise SystemExit(f"a write was not acknowledged: {reply}")
+
+
+async def replay(home: str, key: bytes, pid: int, writes: list[bytes], rate: float) -> dict[str, object]:
+    waits = []
+    left = iter(writes)
+
+    async def flat_out() -> None:
+        for write in left:
+            await acknowledged(link, write)
+
+    async def paced(due: float) -> None:
+        if write := next(left, None):
+            await acknowledged(link, write)
+            waits.append(time.monotonic() - due)
+
+    async with tenfold.connect(home) as grid:
+        link = grid.peers.link(key)
+        await acknowledged(link, next(left))
+        started, cpu_s = time.monotonic(), localgrid.cpu_s(pid)
+        if rate:
+            await open_loop(arrivals(random.Random(), started, [(rate, len(writes) / rate)]), paced)
+        else:
+            await asyncio.gather(*(flat_out() for _ in range(IN_FLIGHT)))
+        count = len(waits) or len(writes) - 1
+        report = {
+            "writes_s": round(count / (time.monotonic() - started)),
+            "cpu_us": round((localgrid.cpu_s(pid) - cpu_s) / count * 1e6),
+        }
+    return report | ({"all": summary(waits), "last_tenth": summary(waits[-count // 10 :])} if rate else {})
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", default="2G", help="of the file")
+    parser.add_argument("--edit", type=size, default="4K")
+    parser.add_argument("--writes", type=int, default=10_000)
+    parser.add_argument("--rate", type=float, default=0, help="an open loop at this rate, in place of flat out")
+    parser.add_argument("--scratch", type=Path, help="where the grid and the file go")
+    options = parser.parse_args()
+    with localgrid.fresh_grid(10, options.scratch) as grid:
+        cap = upload(options.size, grid.home, options.scratch).cap
+        localgrid.tenfold("repair", cap, "--home", grid.home)
+        key, pid = bytes.fromhex(grid.servers[0]["id"]), grid.servers[0]["pid"]
+        grid.signal([0], signal.SIGSTOP)
+        writes = asyncio.run(record(grid.home, cap, key, options, size(options.size)))
+        grid.signal(range(1, 10), signal.SIGSTOP)
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            os.sched_setaffinity(int(thread), {max(os.sched_getaffinity(0))})
+        os.sync()
+        grid.signal([0], signal.SIGCONT)
+        print(json.dumps(asyncio.run(replay(grid.home, key, pid, writes, options.rate))))
+
+
+if __name__ == "__main__":
+    main()
