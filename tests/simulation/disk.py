@@ -176,6 +176,10 @@ class SimDisk:
     def random(self, length):
         return self._hardware.random.randbytes(length)
 
+    def is_quick(self):
+        drive = self._hardware
+        return drive.latency_s <= 0.001 and drive.hung_until < self._loop.scheduler.now and drive.random.random() < 0.5
+
     async def run(self, work):
         """The work takes one instant, a while before the caller hears of it. Like a thread, it outlives a cancel."""
         drive, loop = self._hardware, self._loop

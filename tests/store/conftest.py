@@ -14,6 +14,8 @@ def small_limits(monkeypatch):
         "files.CACHED_FILES": 2,
         "pages.CACHED_PAGES": 3,
         "parts.MAX_LOG_BYTES": 192 << 10,
+        "parts.MAX_DIRTY_FILES": 6,
+        "upkeep.MAX_DIRTY_FILES": 6,
         "recovery.CHECKED_LEAVES": 0,
     }
     for name, value in limits.items():

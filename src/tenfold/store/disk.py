@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
@@ -13,6 +14,8 @@ T = TypeVar("T")
 
 MAX_OPEN_FILES = 128
 MAX_THREADS = 6
+QUICK_SYNC_S = 0.002
+QUICK_SYNCS = 4
 
 
 class Disk(Protocol):
@@ -50,6 +53,9 @@ class Disk(Protocol):
     def random(self, length: int) -> bytes:
         """Unpredictable bytes, to tell this store's log from anything else."""
 
+    def is_quick(self) -> bool:
+        """Whether syncs have lately taken so little time that the event loop may as well wait for one."""
+
     async def run(self, work: Callable[[], T]) -> T:
         """Does blocking work off the event loop. Several may be in flight, and finish in any order."""
 
@@ -82,6 +88,7 @@ class FolderDisk:
             os.close(self._folder)
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
+        self._quick_syncs = 0
         self._threads = Threads(MAX_THREADS)
 
     def __str__(self) -> str:
@@ -127,8 +134,9 @@ class FolderDisk:
         os.ftruncate(descriptor.number, size)
 
     def sync(self, name: str) -> None:
-        descriptor = self._descriptor(name)
+        descriptor, started = self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
+        self._quick_syncs = self._quick_syncs + 1 if time.monotonic() - started < QUICK_SYNC_S else 0
 
     def remove(self, name: str) -> None:
         os.unlink(name, dir_fd=self._folder)
@@ -143,6 +151,9 @@ class FolderDisk:
 
     def random(self, length: int) -> bytes:
         return os.urandom(length)
+
+    def is_quick(self) -> bool:
+        return self._quick_syncs >= QUICK_SYNCS
 
     async def run(self, work: Callable[[], T]) -> T:
         return await self._threads.run(work)

@@ -131,9 +131,8 @@ class Editor:
             if child.children:
                 await self._close_children(child, to_disk)
             child.open = False
-            top = page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = (
-                child.top() if to_disk else child.level(SLOT_BITS)
-            )
+            top = child.top() if to_disk else child.tree()[HASH_BYTES : 2 * HASH_BYTES]
+            page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = top
             page.places[at] = 0
             if top == EMPTY:
                 del page.children[at]

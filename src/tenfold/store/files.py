@@ -16,12 +16,13 @@ from tenfold.store.versions import Version
 
 T = TypeVar("T")
 
-CACHED_FILES = 4096
+CACHED_FILES = 2048
 RETIRED_S = 5.0
 MAX_RETIRED_BYTES = 32 << 20
 MAX_PINS = 4096
 LIKELY_ROW_BYTES = 2048
 VERSION_OVERHEAD_BYTES = 2048
+FILE_OVERHEAD_BYTES = 12 << 10
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
@@ -167,7 +168,7 @@ class Files:
     def _retire(self, file: File, key: CopyKey, now: float) -> None:
         version = file.versions[key]
         version.retired_in = self.next_checkpoint
-        version.weight += VERSION_OVERHEAD_BYTES
+        version.weight += VERSION_OVERHEAD_BYTES if file.retired else FILE_OVERHEAD_BYTES
         file.retired += 1
         self._retired.append((now + RETIRED_S, file, key, version, version.weight))
         self._retired_bytes += version.weight

@@ -5,7 +5,6 @@ After each sync the next frame's header is written, empty. So a bad frame with a
 was once whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
 """
 
-import asyncio
 import struct
 import zlib
 from collections import deque
@@ -21,6 +20,7 @@ LOG_NAMES = ("log-0", "log-1")
 SALT_BYTES = 8
 MIN_LOG_BYTES = 32 << 10
 MAX_GROWTH_BYTES = 1 << 20
+MAX_INLINE_BYTES = 256 << 10
 ENTRY_OVERHEAD_BYTES = 256
 
 _FIELDS = struct.Struct(f"<{SALT_BYTES}sQII")
@@ -74,7 +74,7 @@ class Log:
         self._entries: list[Saved | MetaPut] = []
         self._entries_bytes = 0
         self._frames: deque[tuple[int, int, int, bytes]] = deque()
-        self._writer: asyncio.Task[None] | None = None
+        self._writing = False
         self._wanted = 0
         self._trim = False
 
@@ -158,8 +158,9 @@ class Log:
         """Have frames up to this one written. Whatever is appended while the disk is busy shares the next sync."""
         if number > self._wanted:
             self._wanted = number
-        if (self._wanted > self.synced.value or self._trim) and not self._writer:
-            self._writer = self._volume.spawn(self._write_frames())
+        if (self._wanted > self.synced.value or self._trim) and not self._writing:
+            self._writing = True
+            self._volume.loop.call_soon(self._commit)
 
     def trim(self) -> None:
         """Give back the space that a burst of saves took."""
@@ -174,27 +175,47 @@ class Log:
             self._number += 1
             self._entries, self._entries_bytes = [], 0
 
+    def _commit(self) -> None:
+        """Runs after every request that arrived with the first one."""
+        volume = self._volume
+        if self._wanted == self._number and not (self._frames or self._trim) and volume.is_quick():
+            self._close_frame()
+            file, _, number, payload = self._frames[0]
+            small = len(payload) <= MAX_INLINE_BYTES and self._offset + _HEADER_BYTES <= self.sizes[file]
+            if small and volume.write_now(self._write_frame, *self._frames[0]):
+                self._frames.clear()
+                self._writing = False
+                self.synced.advance(number)
+                # After the waiters have replied, and before the next commit.
+                volume.loop.call_soon(volume.write_now, self._mark_end, file, self._offset, number + 1)
+                return
+        if not volume.failure:
+            volume.spawn(self._write_frames())
+
     async def _write_frames(self) -> None:
         while self._wanted > self.synced.value or self._trim:
             if self._wanted > self.synced.value:
                 if not self._frames:
                     self._close_frame()
                 frame = self._frames.popleft()
-                await self._volume.write(partial(self._write_frame, *frame))
+                await self._volume.write(partial(self._grow_write_and_mark, *frame))
                 self.synced.advance(frame[2])
             else:
                 self._trim = False
                 if self.start.number == self._number and not self._offset:
                     await self._volume.write(self._shrink)
-        self._writer = None
+        self._writing = False
 
-    def _write_frame(self, file: int, offset: int, number: int, payload: bytes) -> None:
+    def _grow_write_and_mark(self, file: int, offset: int, number: int, payload: bytes) -> None:
         end = offset + _HEADER_BYTES + len(payload)
         if end + _HEADER_BYTES > self.sizes[file]:
             self._grow(file, end + min(end, MAX_GROWTH_BYTES))
+        self._write_frame(file, offset, number, payload)
+        self._mark_end(file, end, number + 1)
+
+    def _write_frame(self, file: int, offset: int, number: int, payload: bytes) -> None:
         self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, payload) + payload)
         self._volume.sync(LOG_NAMES[file])
-        self._mark_end(file, end, number + 1)
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:
         self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, b""))

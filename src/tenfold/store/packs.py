@@ -20,7 +20,7 @@ from tenfold.store.volume import Volume
 OFFSET_BITS = 28
 MIN_PACK_BYTES = 2 << 20
 MAX_PACK_BYTES = 128 << 20
-FLUSH_BYTES = 2 << 20
+FLUSH_BYTES = 1 << 20
 SYNC_BYTES = 16 << 20
 PACK_NAME = re.compile(r"pack-[0-9a-f]{9}")
 

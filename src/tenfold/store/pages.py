@@ -25,6 +25,8 @@ CACHED_PAGES = 2048
 
 _PLACE_BYTES = 8
 _SLOT_BYTES = HASH_BYTES + _PLACE_BYTES
+_WIDTHS = [SLOTS >> level % SLOT_BITS for level in range(HEIGHT)] + [1]
+"""How many nodes of each level a page has."""
 _HOLE = bytes(RECORD_BYTES)
 
 Root: TypeAlias = "int | Page"
@@ -32,7 +34,7 @@ Root: TypeAlias = "int | Page"
 
 
 class Page:
-    __slots__ = "_levels", "children", "hashes", "open", "places", "records", "size"
+    __slots__ = "_tree", "children", "hashes", "open", "places", "records", "size"
 
     def __init__(self, hashes: bytes | bytearray, places: "array[int]", size: int = 0) -> None:
         self.hashes = hashes
@@ -44,7 +46,7 @@ class Page:
         """Bytes that it takes in its pack."""
         self.open = False
         """An editor owns it."""
-        self._levels: list[bytes] | None = None
+        self._tree = b""
 
     def child(self, at: int) -> Root:
         return self.children.get(at) or self.places[at]
@@ -52,14 +54,13 @@ class Page:
     def top(self) -> bytes:
         return parents(parents(parents(parents(parents(bytes(self.hashes))))))
 
-    def level(self, level: int) -> bytes:
-        """The tree's hashes this far above the slots."""
-        if self._levels is None:
-            self._levels = [bytes(self.hashes)]
-        levels = self._levels
-        while len(levels) <= level:
-            levels.append(parents(levels[-1]))
-        return levels[level]
+    def tree(self) -> bytes:
+        """Every hash in the page, numbered like keys: 1 is the top, and 2n and 2n + 1 are under n."""
+        if not self._tree:
+            one = parents(leaves := bytes(self.hashes))
+            four = parents(three := parents(two := parents(one)))
+            self._tree = b"".join((EMPTY, parents(four), four, three, two, one, leaves))
+        return self._tree
 
 
 _NONE: dict[int, Any] = {}
@@ -124,22 +125,25 @@ class Pages:
         return place
 
     async def _find(self, key: int, seen: dict[int, Page]) -> Page:
-        page = seen.get(key)
-        if page is None:
-            parent = await self._find(key >> SLOT_BITS, seen)
-            page = seen[key] = await self.load(parent.child(key % SLOTS))
+        page = seen[ROOT_KEY]
+        for shift in range(key.bit_length() - 1 - SLOT_BITS, -1, -SLOT_BITS):
+            at = (key >> shift) % SLOTS
+            child = seen.get(key >> shift) or page.children.get(at) or await self.load(page.places[at])
+            page = seen[key >> shift] = child
         return page
 
     async def nodes(self, root: Root, nodes: list[Node]) -> list[bytes]:
         seen = {ROOT_KEY: await self.load(root)}
-        hashes = []
+        hashes, last, tree = [], 0, b""
         for level, index in nodes:
             if not (0 <= level <= HEIGHT and 0 <= index < MAX_CHUNKS >> level):
                 raise ValueError(f"there is no node {level, index}")
-            above = level % SLOT_BITS if level < HEIGHT else SLOT_BITS
-            key, at = divmod(MAX_CHUNKS >> level | index, SLOTS >> above)
-            page = seen.get(key) or await self._find(key, seen)
-            hashes.append(page.level(above)[at * HASH_BYTES : (at + 1) * HASH_BYTES])
+            width = _WIDTHS[level]
+            key = (MAX_CHUNKS >> level | index) // width
+            if key != last:
+                last, tree = key, (seen.get(key) or await self._find(key, seen)).tree()
+            at = (width + index % width) * HASH_BYTES
+            hashes.append(tree[at : at + HASH_BYTES])
         return hashes
 
     async def records(self, root: Root, first: int, count: int) -> bytes:

@@ -25,6 +25,8 @@ logger = logging.getLogger("tenfold.store")
 DAMAGED = "damaged"
 """This file's presence makes the next start check every row."""
 MAX_LOG_BYTES = 24 << 20
+MAX_DIRTY_FILES = 2048
+"""Bounds memory, and the rows that recovery has to read."""
 RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
@@ -104,6 +106,7 @@ class Parts:
         size = weigh(encoded, delta)
         # Recovery starts from a checkpoint's rows: it has neither staged data nor versions retired before then.
         loggable = file.needs != files.next_checkpoint and not (delta and delta.extents)
+        loggable &= len(files.dirty) < MAX_DIRTY_FILES
         for source in files.sources(file, state, delta):
             if 0 < source.retired_in < files.next_checkpoint:
                 loggable = False

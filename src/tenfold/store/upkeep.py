@@ -6,7 +6,7 @@ from contextlib import suppress
 from tenfold.store import cleaner
 from tenfold.store.checkpoint import Checkpoint
 from tenfold.store.packs import Pack
-from tenfold.store.parts import Parts
+from tenfold.store.parts import MAX_DIRTY_FILES, Parts
 
 TICK_S = 1.0
 CHECKPOINT_S = 4.0
@@ -21,6 +21,10 @@ class Upkeep:
         self._task: asyncio.Task[None] | None = None
         self._cleaner: asyncio.Task[None] | None = None
         self._urgent = asyncio.Event()
+        # A file's ten holders see the same saves. If they checkpointed in step, no seven would be quick.
+        spread = 0.75 + parts.log.start.salt[0] / 512
+        self._checkpoint_s = CHECKPOINT_S * spread
+        self._pressing_bytes = parts.log_limit_bytes / 3 * spread
         self._saves = -1
         """How many saves there had been at the last tick."""
         self._last_save = 0.0
@@ -33,7 +37,11 @@ class Upkeep:
 
     def _pressing(self) -> bool:
         parts = self._parts
-        return parts.wanted_checkpoint >= parts.files.next_checkpoint or parts.dirty_bytes > parts.log_limit_bytes // 3
+        return (
+            parts.wanted_checkpoint >= parts.files.next_checkpoint
+            or parts.dirty_bytes > self._pressing_bytes
+            or len(parts.files.dirty) > MAX_DIRTY_FILES // 2
+        )
 
     def wake(self) -> None:
         volume = self._parts.volume
@@ -64,7 +72,7 @@ class Upkeep:
         parts = self._parts
         if parts.dirty_since is None:
             return bool(parts.files.dirty) and not self._cleaner
-        return parts.now() - parts.dirty_since >= (CHECKPOINT_S if parts.files.dirty else META_CHECKPOINT_S)
+        return parts.now() - parts.dirty_since >= (self._checkpoint_s if parts.files.dirty else META_CHECKPOINT_S)
 
     def _waiting(self) -> bool:
         parts = self._parts

@@ -19,7 +19,7 @@ BALLAST = "ballast"
 MIN_BALLAST_BYTES = 128 << 10
 MAX_BALLAST_BYTES = 32 << 20
 RETRY_S = 1.0
-STEPS_PER_TURN = 8
+STEPS_PER_TURN = 4
 
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
@@ -136,14 +136,31 @@ class Volume:
                 await self.disk.run(work)
             finally:
                 self._writes_since.remove(started)
-        except StoreError as error:
-            self.fail(error)
-            raise
-        except OSError as error:
-            if error.errno in NO_SPACE or error.errno in _NO_DESCRIPTOR:
-                raise DiskFullError(f"the server cannot write to its disk: {error.strerror}") from error
-            raise self.fail(StoreError(f"cannot write to the data folder: {error.strerror}")) from error
+        except (StoreError, OSError) as error:
+            raise self._judge(error) from error
         self.check()
+
+    def _judge(self, error: StoreError | OSError) -> StoreError | DiskFullError:
+        if isinstance(error, StoreError):
+            return self.fail(StoreError(str(error)))
+        if error.errno in NO_SPACE or error.errno in _NO_DESCRIPTOR:
+            return DiskFullError(f"the server cannot write to its disk: {error.strerror}")
+        return self.fail(StoreError(f"cannot write to the data folder: {error.strerror}"))
+
+    def is_quick(self) -> bool:
+        """Whether a small write and its sync would cost the event loop less than a hand-off to a thread."""
+        return not self._writes_since and self.disk.is_quick()
+
+    def write_now(self, work: Callable[..., object], *args: object) -> bool:
+        """Run blocking writes on the event loop. False if they failed."""
+        if self.failure:
+            return False
+        try:
+            work(*args)
+        except (StoreError, OSError) as error:
+            self._judge(error)
+            return False
+        return True
 
     async def write(self, work: Callable[[], object]) -> None:
         """Run blocking writes that must not fail, again and again if there is no room."""
