@@ -12,7 +12,7 @@ enum {
     NEEDED = 3,
     TOTAL = 10,
     KEY = 32,
-    CHUNK = 4096,
+    CHUNK = 16384,
     SALT = 25,
     TAG = 16,
     SEALED = SALT + CHUNK + TAG,
