@@ -18,7 +18,7 @@ from tenfold.protocol.messages import MAX_RUN_CHUNKS
 
 _ZEROS = bytes(CHUNK_BYTES)
 _MAX_PATCHES = 64
-_NEAR_CHUNKS = 1
+_NEAR_CHUNKS = 2
 """Chunks this close are fetched by one request."""
 
 Mark = tuple[int, int, bool, dict[int, bytes], dict[int, tuple[tuple[int, bytes], ...]], "array[int]"]

@@ -12,7 +12,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Span
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, Pin, Records
 
-WHOLE_CHUNKS = 64
+WHOLE_CHUNKS = 2048
 SAMPLES = 300
 """Of a larger share. Losing 1% of it is noticed 95 times in 100."""
 _TIMEOUTS = 3

@@ -14,7 +14,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Records
 
-_CACHED_CHUNKS = 4
+_CACHED_CHUNKS = 128
 _MAX_WINDOWS = 8
 _WINDOW_WAIT_S = 1.0
 

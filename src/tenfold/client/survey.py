@@ -15,7 +15,7 @@ from tenfold.protocol.reading import READ_QUORUM, Answer, Choice, Verdict
 Hint = tuple[int | None, int]
 """Chunks to send along with the answers, as (first, count). A first of None is the file's last chunk."""
 NO_HINT: Hint = (0, 0)
-MAX_HINT_CHUNKS = 2
+MAX_HINT_CHUNKS = 33
 
 
 class Survey(Round):

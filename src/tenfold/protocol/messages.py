@@ -18,7 +18,7 @@ from tenfold.protocol.view import Standing as Standing
 
 PROTOCOL = 1
 MAX_FRAME_BYTES = 2 << 20
-MAX_RUN_CHUNKS = 8
+MAX_RUN_CHUNKS = 256
 """The most chunks that one message carries."""
 MAX_NODES = 8192
 MAX_SPANS = 1 << 16

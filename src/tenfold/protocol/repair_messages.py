@@ -9,7 +9,7 @@ from tenfold.protocol.message import Message
 from tenfold.protocol.roster import Key
 from tenfold.protocol.view import Slot
 
-MAX_SUPPLY_CHUNKS = 8
+MAX_SUPPLY_CHUNKS = 256
 
 
 class Supply(Message):

@@ -11,12 +11,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, TypeAlias
 
-from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, parents
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS, parents
 from tenfold.format.tree import EMPTY, Node
 from tenfold.store.packs import BLOB_OVERHEAD_BYTES, Pack, Packs
 from tenfold.store.volume import Volume
 
-SLOTS = 32
+SLOTS = SEGMENT_CHUNKS
 SLOT_BITS = 5
 HEIGHT = 20
 ROOT_KEY = 1
