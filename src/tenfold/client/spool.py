@@ -21,7 +21,8 @@ from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
 from tenfold.net.host import Host
 
-_PARALLEL = 4
+_PARALLEL = 6
+_RECENT_RUNS = 16
 _NONE = 0
 
 
@@ -37,6 +38,7 @@ class Spool:
         self._file: IO[bytes] | None = None
         self._lock = threading.Lock()
         self._leaves = bytearray(HASH_BYTES)
+        self._recent: dict[tuple[int, int], asyncio.Task[bytes]] = {}
         self._sealing: deque[asyncio.Task[None]] = deque()
 
     async def add(self, first: int, plaintext: bytes) -> int:
@@ -48,6 +50,7 @@ class Spool:
             return slot
         await self._drain(_PARALLEL - 1)
         if not self._file:
+            bytes(8 << 20)  # Freeing a large block makes glibc keep the smaller ones, and not fault each in afresh.
             self._file = tempfile.TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
         slot = len(self._leaves) // HASH_BYTES
         self._leaves += bytes(count * HASH_BYTES)
@@ -60,14 +63,24 @@ class Spool:
     def leaves(self, slot: int, count: int) -> bytes:
         return bytes(self._leaves[slot * HASH_BYTES : (slot + count) * HASH_BYTES])
 
-    def coded(self, slot: int, count: int) -> bytes:
-        """Blocks on the local disk."""
+    async def records(self, slot: int, count: int, share: int) -> bytes:
+        """One share of a run. The ten servers mostly ask for a run at about the same time, and share one read."""
+        reading = self._recent.get((slot, count))
+        if not reading:
+            if len(self._recent) >= _RECENT_RUNS:
+                del self._recent[next(iter(self._recent))]
+            reading = self._recent[slot, count] = asyncio.create_task(
+                self._host.offload(partial(self._coded, slot, count))
+            )
+        return chunks.records(reading.result() if reading.done() else await asyncio.shield(reading), share)
+
+    def _coded(self, slot: int, count: int) -> bytes:
         with self._using() as descriptor:
             return os.pread(descriptor, count * CODED_BYTES, slot * CODED_BYTES)
 
     async def plaintext(self, first: int, slot: int, count: int) -> bytes:
         def unseal() -> bytes:
-            coded = self.coded(slot, count)
+            coded = self._coded(slot, count)
             sealed = b"".join(coded[at : at + SEALED_BYTES] for at in range(0, len(coded), CODED_BYTES))
             return chunks.unseal(self._key, first, sealed)
 
@@ -76,6 +89,7 @@ class Spool:
 
     def close(self) -> None:
         abandon(self._sealing)
+        abandon(self._recent.values())
         with self._lock:
             if self._file:
                 self._file.close()

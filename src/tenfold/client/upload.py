@@ -212,7 +212,7 @@ class Upload:
             reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s)
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
                 return reply
-        records = await self._peers.host.offload(lambda: chunks.records(spool.coded(slot, count), commit.share))
+        records = await spool.records(slot, count, commit.share)
         reply = await link.ask(Part(commit.header, commit.share, first, records, proof), timeout_s)
         if isinstance(reply, Done):
             self._delivered.add((key, slot))

@@ -1,14 +1,17 @@
 """Everything ambient: clocks, randomness, threads and the network. A simulation substitutes its own `Host`."""
 
-import asyncio
 import random
 import time
+import weakref
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
 from tenfold.net import tls
 from tenfold.net.channel import Channel, Receiver
 from tenfold.protocol.roster import Identity, ServerEntry
+from tenfold.threads import Threads
+
+_THREADS = 16
 
 T = TypeVar("T")
 
@@ -23,6 +26,8 @@ class Listener(Protocol):
 class Host:
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
+        self._threads = Threads(_THREADS)
+        weakref.finalize(self, self._threads.close, wait=False)
 
     def now(self) -> float:
         """Seconds on a clock that never steps and that counts through suspension."""
@@ -34,7 +39,7 @@ class Host:
 
     async def offload(self, function: Callable[[], T]) -> T:
         """Run something slow off the event loop."""
-        return await asyncio.get_running_loop().run_in_executor(None, function)
+        return await self._threads.run(function)
 
     def dial(self, server: ServerEntry, receiver: Receiver) -> Channel:
         """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""

@@ -163,11 +163,19 @@ class TlsChannel(asyncio.BufferedProtocol):
             self._flush()
 
     def _write(self, data: bytes) -> None:
-        view = memoryview(data)
+        transport, encrypt, encrypted = self._transport, self._tls.write, self._outgoing.read
+        if not transport or transport.is_closing():
+            return
         try:
+            if len(data) <= _SLICE_BYTES:
+                encrypt(data)
+                transport.write(encrypted())
+                return
+            view, slices = memoryview(data), []
             for at in range(0, len(data), _SLICE_BYTES):
-                self._tls.write(view[at : at + _SLICE_BYTES])
-                self._flush()
+                encrypt(view[at : at + _SLICE_BYTES])
+                slices.append(encrypted())
+            transport.writelines(slices)
         except ssl.SSLError:
             self.close()
 

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from tenfold.store.errors import StoreError
-from tenfold.store.threads import Threads
+from tenfold.threads import Threads
 
 T = TypeVar("T")
 

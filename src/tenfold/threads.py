@@ -1,4 +1,4 @@
-"""A thread pool for one event loop. The standard executor's two futures and their locks cost a save too much."""
+"""A thread pool for one event loop. The standard executor's two futures and their locks cost too much for each job."""
 
 import asyncio
 import threading
@@ -24,7 +24,7 @@ class Threads:
         self._jobs.put((work, future))
         self._unfinished += 1
         if len(self._threads) < min(self._unfinished, self._limit):
-            thread = threading.Thread(target=self._serve, name="disk", daemon=True)
+            thread = threading.Thread(target=self._serve, name="tenfold", daemon=True)
             thread.start()
             self._threads.append(thread)
         return future
@@ -47,9 +47,10 @@ class Threads:
         if not future.cancelled():
             future.set_exception(error) if error else future.set_result(result)
 
-    def close(self) -> None:
-        """Waits for the work in hand."""
-        for _ in self._threads:
+    def close(self, *, wait: bool = True) -> None:
+        """The threads end after the work in hand. Later work starts new ones."""
+        threads, self._threads = self._threads, []
+        for _ in threads:
             self._jobs.put(None)
-        for thread in self._threads:
+        for thread in threads if wait else ():
             thread.join()
