@@ -7,6 +7,7 @@ returns an exit code, or None for 0.
 """
 
 import argparse
+import gc
 import importlib
 import os
 import re
@@ -59,7 +60,7 @@ class Parser(argparse.ArgumentParser):
 
 def main(argv: Sequence[str] | None = None) -> int:
     try:
-        code = _run(_parse(sys.argv[1:] if argv is None else argv))
+        code = _run(_start() if argv is None else _parse(argv))
         sys.stdout.flush()
         return code
     except TenfoldError as error:
@@ -74,6 +75,15 @@ def main(argv: Sequence[str] | None = None) -> int:
         return _fail("interrupted", 128 + signal.SIGINT)
     finally:
         _drop_unwritable_output()
+
+
+def _start() -> argparse.Namespace:
+    """Imports make no garbage. Searching them for it, as they load and at exit, takes a fifth of a small command."""
+    gc.disable()
+    arguments = _parse(sys.argv[1:])
+    gc.freeze()
+    gc.enable()
+    return arguments
 
 
 def _drop_unwritable_output() -> None:

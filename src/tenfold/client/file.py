@@ -50,6 +50,11 @@ class File:
     async def stat(self) -> Stat:
         return (await self._finder.current()).stat
 
+    @property
+    def last_seen(self) -> Stat | None:
+        """The newest version that was read or saved through this object. It may be out of date."""
+        return self._finder.latest.stat if self._finder.latest else None
+
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         """Bytes of one version: the last one saved before the call, or a newer one."""
         check_place(offset, length)
@@ -96,7 +101,7 @@ class File:
     async def snapshot(self) -> AsyncIterator[Snapshot]:
         """The current version, which stays readable until the block ends."""
         self.cap.read_cap()
-        snapshot = await self._finder.current()
+        snapshot = await self._finder.current(self._first_need())
         with self._pinned(snapshot, brief=True):
             yield snapshot
 
@@ -180,7 +185,7 @@ class File:
 
         It runs again whenever another device got in first. If it raises, nothing that it did is saved.
         """
-        result, _ = await self._saver.save(Edit(function))
+        result, _ = await self._saver.save(Edit(function, self._first_need()))
         return cast(T, result)
 
     async def create(self, data: Data, progress: Progress | None, *, new_key: bool) -> None:
@@ -199,6 +204,10 @@ class File:
                 await self._saver.save(Edit(apply, alone=True, creates=True, progress=progress))
 
     # ---- Internals ----
+
+    def _first_need(self) -> Hint:
+        """Every use of a directory starts at its first chunk, which can come along with the version."""
+        return _hint(0, 1) if self.cap.directory and not self._finder.latest else NO_HINT
 
     @cached_property
     def _saver(self) -> Saver:

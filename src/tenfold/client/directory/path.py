@@ -282,9 +282,9 @@ class GridPath:
         table = await self._holder()
         file = await self.grid.create(data, progress=progress, directory=directory)
         entry = Entry.for_cap(self.name, file.cap, mode, owned=True)
+        if mtime_ns is not None and file.last_seen:
+            entry = entry.but(mtime_ns=mtime_ns, sequence=file.last_seen.sequence)
         try:
-            if mtime_ns is not None:
-                entry = entry.but(mtime_ns=mtime_ns, sequence=(await file.stat()).sequence)
             displaced = await self._add(table, entry, replace)
         except TenfoldError as error:
             if not isinstance(error, OutcomeUnknownError):

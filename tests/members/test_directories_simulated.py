@@ -1,0 +1,91 @@
+"""Directories on the real client and servers, in virtual time."""
+
+import asyncio
+import random
+
+from tenfold.errors import OutcomeUnknownError, TenfoldError
+from tests.simulation.world import simulated
+
+ROUND_TRIP_S = 0.2
+
+
+@simulated(seeds=range(3), converges=False)
+async def test_devices_add_and_move_while_servers_restart(world):
+    devices = [world.device() for _ in range(3)]
+    top = (await devices[0].run(devices[0].grid.create(directory=True))).cap
+    confirmed = {}
+
+    async def work(device):
+        rng, root = random.Random(device.name), device.grid.path(top)
+        for number in range(8):
+            name = f"{device.name}-{number}"
+            here, there = rng.sample("abc", 2)
+            try:
+                for directory in (here, there):
+                    await (root / directory).mkdir(exist_ok=True)
+                confirmed[name] = {here, there}, (await (root / here / name).create(name.encode())).cap
+                await (root / here / name).rename(root / there / name)
+                confirmed[name][0].remove(here)
+            except TenfoldError as error:
+                assert error.exit_code in (3, OutcomeUnknownError.exit_code)
+
+    working = asyncio.gather(*(device.run(work(device)) for device in devices))
+    for server in world.servers[:3] * 3:
+        await asyncio.sleep(0.05)
+        server.kill(power=True)
+        await asyncio.sleep(0.05)
+        server.start()
+    await working
+
+    async def inspect(grid):
+        found = {path.names: entry async for path, entry in grid.path(top).walk() if len(path.names) == 2}
+        for name, (places, cap) in confirmed.items():
+            homes = {names[0] for names, entry in found.items() if entry.cap == cap}
+            assert homes and homes <= places
+            assert await grid.file(cap).read() == name.encode()
+
+    reader = world.device()
+    await reader.run(inspect(reader.grid))
+    assert len(confirmed) >= 20
+
+
+@simulated(converges=False)
+async def test_round_trips(world):
+    maker, device = world.device(), world.device()
+
+    async def make(grid):
+        root = grid.path((await grid.create(directory=True)).cap)
+        for name in ("a/b", "c"):
+            await (root / name).mkdir(parents=True)
+        await (root / "a/b/file").create(b"x")
+        return root.root, (await grid.create()).cap
+
+    top, other = await maker.run(make(maker.grid))
+    device.latency_s = ROUND_TRIP_S / 2
+
+    async def count(grid):
+        root, trips = grid.path(top), {}
+        await grid.file(other).stat()
+        for name, operation in {
+            "cold lookup of three names": (root / "a/b/file").entry(),
+            "warm lookup of three names": (root / "a/b/file").entry(),
+            "first create": (root / "new").create(b"x"),
+            "create with a time": (root / "newer").create(b"x", mtime_ns=1),
+            "rename": (root / "new").rename(root / "renamed"),
+            "remove": (root / "renamed").remove(),
+            "move": (root / "newer").rename(root / "c/moved"),
+        }.items():
+            started_s = grid.peers.host.now()
+            await operation
+            trips[name] = round((grid.peers.host.now() - started_s) / ROUND_TRIP_S)
+        return trips
+
+    assert await device.run(count(device.grid)) == {
+        "cold lookup of three names": 3,
+        "warm lookup of three names": 3,
+        "first create": 3,
+        "create with a time": 2,
+        "rename": 1,
+        "remove": 3,
+        "move": 6,
+    }
