@@ -5,22 +5,43 @@ the last still had six. So each file puts those that lack it in an order of its 
 and each server ranks a file by the shares that it will have once the servers ahead have done their part.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 
 WAITED_FOR = 0
 """The rank of a file whose save needs this server. Lower goes first."""
 ROUTINE = TOTAL_SHARES
-"""The rank of work that adds no share, such as copying ahead of a planned move."""
+"""The rank of work that adds no share or cannot succeed, such as copying ahead of a planned move."""
 RANKS = ROUTINE + 1
+FEW_FILES = 32
+"""A holder that lacks more than this many is rebuilding, and has not just missed some saves."""
 
 
 def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
     """`live` counts the file's shares within reach. `rebuilding` has the share numbers that servers are fetching."""
+    if not NEEDED_SHARES <= live < TOTAL_SHARES:
+        return ROUTINE
     own = _turn(index, share)
     ahead = sum(_turn(index, other) < own for other in rebuilding)
-    return min(max(live, NEEDED_SHARES) + ahead, TOTAL_SHARES - 1)
+    return min(live + ahead, TOTAL_SHARES - 1)
+
+
+def estimate(files: int, lacking: Sequence[int]) -> list[int]:
+    """A group's files by their number of shares, given only how many each of its ten slots lacks.
+
+    Rebuilding servers spread their work evenly. The others are taken to lack the same files, which is the worst case.
+    """
+    counts = [0] * (TOTAL_SHARES + 1)
+    if files:
+        lacking = [min(count, files) for count in lacking]
+        lost, uneven = divmod(sum(count for count in lacking if count > FEW_FILES), files)
+        levels = sorted((uneven, *(count for count in lacking if count <= FEW_FILES)), reverse=True)
+        for more_lost, (above, below) in enumerate(pairwise([files, *levels, 0])):
+            if above > below:
+                counts[TOTAL_SHARES - lost - more_lost] += above - below
+    return counts
 
 
 def _turn(index: bytes, share: int) -> tuple[int, int]:

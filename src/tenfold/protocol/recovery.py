@@ -44,3 +44,11 @@ def placed(offers: Iterable[tuple[bytes, int]]) -> dict[int, bytes]:
     for server in shares_of:
         seat(server, set())
     return owners
+
+
+def replacement(header: Header, share: int, holder: Answer) -> Header | None:
+    """What a share's holder has that makes another server's copy needless: the same, or a later one that is saved."""
+    for held, number in reversed(holder.copies):
+        if number == share and (held.id == header.id or header.version < holder.floor <= held.version):
+            return held
+    return None

@@ -5,11 +5,59 @@ from typing import Annotated
 import msgspec
 
 from tenfold.format.chunks import MAX_CHUNKS
+from tenfold.protocol.group_messages import Bucket
 from tenfold.protocol.message import Message
+from tenfold.protocol.placement import Group
 from tenfold.protocol.roster import Key
-from tenfold.protocol.view import Slot
+from tenfold.protocol.view import Number, Record, Slot
 
 MAX_SUPPLY_CHUNKS = 256
+MAX_TALLIES = 4096
+MAX_BUCKET_RANGES = 1024
+MAX_ITEMS = 1024
+ID_BYTES = 8
+
+
+class Tally(Record, frozen=True):
+    group: Group
+    digest: Annotated[bytes, msgspec.Meta(max_length=16)]
+    files: Number
+    current: Number
+    """How many of the files it holds a share of that is not known to be superseded."""
+
+
+class Compare(Message):
+    """The sender's tallies of groups that both servers hold. The answer has the receiver's."""
+
+    tallies: Annotated[list[Tally], msgspec.Meta(max_length=MAX_TALLIES)]
+
+
+class Inventory(Message):
+    """The files held in these ranges of buckets whose indexes are above `after`. Answered by Stock."""
+
+    buckets: Annotated[list[tuple[Bucket, Bucket]], msgspec.Meta(max_length=MAX_BUCKET_RANGES)]
+    after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
+class Item(Record, frozen=True):
+    """The newest version held of a file, by its number and the start of its id, and the number known to be saved."""
+
+    index: Key
+    sequence: int
+    version: Annotated[bytes, msgspec.Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
+    floor: int
+
+
+class Stock(Message):
+    items: Annotated[list[Item], msgspec.Meta(max_length=MAX_ITEMS)]
+    more: bool
+
+
+class Shelter(Message):
+    """Keep spare copies of this share of a group's files, because its holder is away and cannot be replaced."""
+
+    group: Group
+    share: Slot
 
 
 class Supply(Message):
@@ -43,5 +91,5 @@ class Hurry(Message):
     index: Key
 
 
-RepairRequest = Supply | Mend | Hurry
-RepairReply = Mending
+RepairRequest = Compare | Inventory | Shelter | Supply | Mend | Hurry
+RepairReply = Compare | Stock | Mending

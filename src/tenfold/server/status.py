@@ -3,7 +3,6 @@
 from contextlib import closing
 from typing import TYPE_CHECKING
 
-from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import Link
 from tenfold.protocol.messages import Done
@@ -24,6 +23,7 @@ class Reporter:
     def status(self) -> Status:
         server = self._server
         store, membership = server.store, server.membership
+        repair = server.repair.stats()
         return Status(
             ready=membership.ready,
             leaving=membership.leaving,
@@ -34,12 +34,12 @@ class Reporter:
             disk_stalled_ms=int(store.stalled_s * 1000),
             groups=len(membership.seats()),
             connections=len(server.connections.admitted),
-            files_by_shares=[0] * (TOTAL_SHARES + 1),
-            repairs_waiting=0,
-            repairs_done=0,
-            repair_bytes=0,
-            scrubbed_bytes=0,
-            damage_found=0,
+            files_by_shares=repair.files_by_shares,
+            repairs_waiting=repair.waiting,
+            repairs_done=repair.done,
+            repair_bytes=repair.fetched_bytes,
+            scrubbed_bytes=repair.scrubbed_bytes,
+            damage_found=repair.damage_found,
         )
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:

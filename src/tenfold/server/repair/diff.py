@@ -7,6 +7,7 @@ from tenfold.format import tree
 from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
+from tenfold.server.shares import Shares
 
 Hashes = Callable[[Sequence[Node]], Awaitable[dict[Node, bytes]]]
 
@@ -67,3 +68,13 @@ async def _hashes_of(base: Header | None, ours: Hashes, nodes: list[Node]) -> di
             beside = dict.fromkeys(tree.cover(1 << top, (1 << level) - (1 << top)), EMPTY)
             held[level, 0] = tree.fold(beside | {(top, 0): base.root}, 1 << level)
     return held
+
+
+def stored_hashes(shares: Shares, header: Header | None, share: int) -> Hashes:
+    """The tree of a version that this server holds."""
+
+    async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+        found = await shares.hashes(header, share, nodes) if header and nodes else []
+        return dict(zip(nodes, found, strict=True))
+
+    return hashes

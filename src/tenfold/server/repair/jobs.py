@@ -13,6 +13,7 @@ from tenfold.format.tree import Span
 from tenfold.net.host import Host
 from tenfold.protocol.danger import RANKS, ROUTINE
 from tenfold.protocol.placement import Group
+from tenfold.protocol.reading import WRITE_QUORUM
 from tenfold.server.repair.pull import Pull
 from tenfold.server.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
@@ -64,8 +65,6 @@ class Jobs:
 
     def __init__(self, host: Host, work: Callable[[Job], Awaitable[None]]) -> None:
         self.jobs: dict[tuple[bytes, int], Job] = {}
-        self.drained = asyncio.Event()
-        """Set whenever a job has had its turn."""
         self._now = host.now
         self._work = work
         self._queues: list[deque[Job]] = [deque() for _ in range(RANKS)]
@@ -77,21 +76,20 @@ class Jobs:
         self._express: dict[Job, asyncio.Task[None]] = {}
         self._closed = False
 
-    @property
-    def full(self) -> bool:
-        return len(self.jobs) >= MAX_JOBS
+    def has_waiting(self, index: bytes, share: int) -> bool:
+        job = self.jobs.get((index, share))
+        return job is not None and job.queued
 
     def queued_in(self, group: Group) -> int:
         return sum(count for bucket, count in self._queued_by_bucket.items() if group.lo <= bucket < group.hi)
 
-    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0) -> Job:
-        """Beyond MAX_JOBS only a share that a member waits for is taken on. Digests will show the others again."""
+    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0) -> Job | None:
+        """None if too many are waiting. Files below a quorum have more room. Digests will show the rest again."""
         job = self.jobs.get((index, share))
         if not job:
-            job = Job(index, share, rank)
-            if self.full:
-                return job
-            self.jobs[index, share] = job
+            if len(self.jobs) >= MAX_JOBS * (1.5 if rank < WRITE_QUORUM else 1):
+                return None
+            job = self.jobs[index, share] = Job(index, share, rank)
         if job.running:
             job.again = True
         elif after_s and not job.queued:
@@ -120,10 +118,10 @@ class Jobs:
         job.outcome = job.outcome or asyncio.get_running_loop().create_future()
         return await asyncio.shield(job.outcome)
 
-    def retry(self, groups: Callable[[bytes], bool]) -> None:
-        """Something has changed for these files, so those that failed may now succeed."""
+    def retry(self, group: Group) -> None:
+        """Something has changed in this group, so those that failed may now succeed."""
         for _, _, job in list(self._resting):
-            if job.failures and job.due_at != _FAR and groups(job.index):
+            if job.failures and job.due_at != _FAR and Group.of(job.index, group.bits) == group:
                 job.failures = 1
                 self._enqueue(job)
         self._dispatch()
@@ -228,7 +226,6 @@ class Jobs:
             self._enqueue(job)
         else:
             self._settle(job, failure)
-        self.drained.set()
         self._dispatch()
 
     def _settle(self, job: Job, failure: Refusal | None) -> None:

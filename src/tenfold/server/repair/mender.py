@@ -13,6 +13,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol import accept, danger, recovery
 from tenfold.protocol.messages import Done
+from tenfold.protocol.placement import Group
 from tenfold.protocol.reading import WRITE_QUORUM
 from tenfold.protocol.repair_messages import Mend, Mending
 from tenfold.protocol.state import FileState
@@ -20,7 +21,7 @@ from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Job
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.pull import BadVersionError, Pull
-from tenfold.server.repair.rot import STEP_CHUNKS, rotten
+from tenfold.server.repair.rot import rotten, walk
 from tenfold.server.shares import Shares
 from tenfold.server.writes import CATCH_UP_S, Writes
 from tenfold.store.store import DamagedError, DiskFullError
@@ -46,6 +47,7 @@ def held(state: FileState, share: int) -> Header | None:
 class Mender:
     def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace) -> None:
         self.demote: Callable[[Job], None] = lambda job: None
+        self.on_spare: Callable[[Group, int], None] = lambda group, share: None
         self.rebuilt = 0
         self.refilled_chunks = 0
         self._shares = shares
@@ -58,7 +60,9 @@ class Mender:
 
     async def mend(self, job: Job) -> None:
         """Raises a refusal that says why, if there is more to do."""
-        if not job.spare and self._membership.seat(job.index).share != job.share:
+        own = self._membership.seat(job.index).share == job.share
+        job.spare = job.spare and not own
+        if not (own or job.spare):
             job.damaged, job.verify, job.again = (), False, False
             return
         try:
@@ -79,8 +83,7 @@ class Mender:
         inquiry = await self._inquiry(job)
         header = self._target(inquiry)
         state = await self._learn_floor(job, inquiry)
-        base = held(state, job.share)
-        if not header or (base and base.version >= header.version):
+        if not header or state.find(header.id, job.share) or header.version < state.floor():
             self._check_current(job, inquiry, state)
         elif job.spare and job.share in {share for _, share in inquiry.sources(header)}:
             pass
@@ -91,7 +94,7 @@ class Mender:
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         else:
             self._shares.check_header(state, header)
-            await self._pull(job, inquiry, header, base)
+            await self._pull(job, inquiry, header, held(state, job.share))
 
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""
@@ -162,6 +165,8 @@ class Mender:
         if pull.rank() != danger.WAITED_FOR:
             self.demote(job)
         await self._fetch(pull, fetcher)
+        if job.spare:
+            self.on_spare(self._membership.seat(job.index).group, job.share)
         await pull.commit()
         # Whoever had news during the pull will see the file change, and ask again if this was not enough.
         job.again = False
@@ -207,13 +212,10 @@ class Mender:
         raise Refusal(Reason.STALE, "this server has held a newer version, and no other has a spare copy yet")
 
     async def _verify(self, job: Job) -> None:
-        header = held(await self._store.load(job.index), job.share)
         job.verify = False
-        for first in range(0, header.chunks if header else 0, STEP_CHUNKS):
-            header = held(await self._store.load(job.index), job.share)
-            if header:
-                job.damaged += tuple(await rotten(self._shares, header, job.share, first, STEP_CHUNKS))
-                await asyncio.sleep(0)
+        async for _, _, damaged in walk(self._shares, job.index, job.share):
+            job.damaged += tuple(damaged)
+            await asyncio.sleep(0)
 
     async def _refill(self, job: Job) -> None:
         """Newest first. Versions share most of their records, and each needs its own refill."""

@@ -12,7 +12,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.protocol.danger import ROUTINE
 from tenfold.protocol.repair_messages import MAX_SUPPLY_CHUNKS
-from tenfold.server.repair.diff import Hashes, difference
+from tenfold.server.repair.diff import difference, stored_hashes
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.supply import DamagedSourceError, Intake
 from tenfold.server.shares import Shares
@@ -48,7 +48,9 @@ class Pull:
     async def aim(self, fetcher: Fetcher, base: Header | None) -> None:
         """Work out what is `wanted` to get from a version held here to the fetcher's."""
         staging = self._restage(fetcher)
-        found = await difference(fetcher.header, partial(self._theirs, fetcher), base, self._ours(base))
+        found = await difference(
+            fetcher.header, partial(self._theirs, fetcher), base, stored_hashes(self._shares, base, self._share)
+        )
         if staging.parts:
             nodes = [node for part in staging.parts.values() for node in part.nodes]
             staging.keep_matching(await self._theirs(fetcher, _inside(nodes, fetcher.header)))
@@ -78,7 +80,7 @@ class Pull:
         if newest and not (await self._shares.store.load(newest.index)).find(staging.header.id, self._share):
             staging.aim(newest)
             nodes = [node for part in staging.parts.values() for node in part.nodes]
-            staging.keep_matching(await self._ours(newest)(_inside(nodes, newest)))
+            staging.keep_matching(await stored_hashes(self._shares, newest, self._share)(_inside(nodes, newest)))
         await staging.commit(staging.header, [])
 
     def close(self) -> None:
@@ -92,13 +94,6 @@ class Pull:
         self.staging = self.staging or Staging(self._shares, fetcher.header, self._share, MAX_SUPPLY_CHUNKS)
         self.staging.aim(fetcher.header)
         return self.staging
-
-    def _ours(self, base: Header | None) -> Hashes:
-        async def ours(nodes: Sequence[Node]) -> dict[Node, bytes]:
-            hashes = await self._shares.hashes(base, self._share, nodes) if base and nodes else []
-            return dict(zip(nodes, hashes, strict=True))
-
-        return ours
 
     async def _theirs(self, fetcher: Fetcher, nodes: Sequence[Node]) -> dict[Node, bytes]:
         self._hold(fetcher)

@@ -1,33 +1,54 @@
 """A server's repair: its parts, wired together."""
 
 import asyncio
+from contextlib import suppress
+
+import msgspec
 
 from tenfold.format import tree
+from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Header
 from tenfold.format.tree import Span
+from tenfold.protocol import repair_messages as asked
 from tenfold.protocol.danger import ROUTINE
-from tenfold.protocol.messages import Done, Message, Records
-from tenfold.protocol.repair_messages import Hurry, Mend, Mending, Supply
+from tenfold.protocol.messages import Done, Message
+from tenfold.protocol.placement import Group
 from tenfold.server.connection import Connection, Connections
 from tenfold.server.membership import Membership
+from tenfold.server.repair import stock
+from tenfold.server.repair.comparing import Comparer
+from tenfold.server.repair.gaps import Gaps
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.mender import MEND_S, Mender
 from tenfold.server.repair.pace import Pace
+from tenfold.server.repair.scrub import Scrubber
+from tenfold.server.repair.shelter import Shelters
 from tenfold.server.repair.supply import supply
+from tenfold.server.repair.surplus import Surplus
 from tenfold.server.shares import Shares
 from tenfold.server.writes import Writes
+from tenfold.store.store import DiskFullError, StoreError
 
+TICK_S = 2.0
 _MEMBERS_QUIET_S = 0.25
 _AFTER_NOTICE_S = 0.5
 """A notice may overtake the last of the writes that it speaks of."""
 _MAX_DAMAGED_SPANS = 4096
 
 
-def _check_server(peer: Connection) -> None:
-    if peer.admission.role != Role.SERVER:
-        raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
+class Stats(msgspec.Struct, frozen=True):
+    """All but the first two count from the server's start."""
+
+    files_by_shares: list[int]
+    """An estimate, from the counts that go with digests."""
+    waiting: int
+    done: int
+    fetched_bytes: int
+    supplied_bytes: int
+    scrubbed_bytes: int
+    damage_found: int
+    """Chunks that had rotted."""
 
 
 class Repair:
@@ -43,25 +64,69 @@ class Repair:
         self._shares = shares
         self._membership = membership
         self._connections = connections
+        self._tasks: list[asyncio.Task[None]] = []
         self.inward = Pace(host, bandwidth_bytes_s, self._members_active)
         self.outward = Pace(host, bandwidth_bytes_s, self._members_active)
         self.mender = Mender(shares, writes, membership, self.inward)
         self.jobs = Jobs(host, self.mender.mend)
+        gaps = Gaps(shares, membership, self.jobs)
+        self.comparer = Comparer(shares, membership, self.jobs, gaps)
+        self.surplus = Surplus(shares, membership, self.jobs)
+        self.shelters = Shelters(shares, membership, gaps)
+        self.scrubber = Scrubber(shares, self._on_rot)
         self.mender.demote = self.jobs.demote
+        self.mender.on_spare = self.surplus.mark
         shares.on_behind = self._on_behind
-        shares.on_damage = self._on_damage
-        connections.handlers |= {Supply: self._supply, Mend: self._mend, Hurry: self._hurry}
+        shares.on_damage = lambda header, share, span: self._on_rot(header.index, share, [span])
+        membership.copier = gaps.copy
+        membership.on_change(self._on_change)
+        connections.handlers |= dict.fromkeys(asked.RepairRequest.__args__, self._answer)
 
     def start(self) -> None:
-        pass
+        for seat in self._membership.seats():
+            self._on_change(seat.group)
+        self._tasks = [asyncio.create_task(work) for work in (self._run(), self.scrubber.run())]
 
     async def close(self) -> None:
-        await self.jobs.close()
+        for task in self._tasks:
+            task.cancel()
+        parts = self.comparer, self.surplus, self.shelters, self.jobs
+        await asyncio.gather(*self._tasks, *(part.close() for part in parts), return_exceptions=True)
         self.inward.close()
         self.outward.close()
 
+    def stats(self) -> Stats:
+        return Stats(
+            self.comparer.files_by_shares(),
+            len(self.jobs.jobs),
+            self.mender.rebuilt,
+            self.inward.moved_bytes,
+            self.outward.moved_bytes,
+            self.scrubber.scrubbed_bytes,
+            self.mender.refilled_chunks,
+        )
+
+    async def _run(self) -> None:
+        await asyncio.sleep(TICK_S * self._shares.peers.host.random.random())
+        with suppress(StoreError):
+            while True:
+                with suppress(DiskFullError):
+                    self.comparer.tick()
+                    self.shelters.tick()
+                    self.surplus.tick()
+                await asyncio.sleep(TICK_S)
+
     def _members_active(self) -> bool:
         return asyncio.get_running_loop().time() - self._connections.member_request_at < _MEMBERS_QUIET_S
+
+    def _on_change(self, group: Group) -> None:
+        share = self._membership.seat(group.lo.to_bytes(2)).share
+        self.comparer.forget(group)
+        self.surplus.reconsider(group)
+        self.jobs.retry(group)
+        if share is not None:
+            with suppress(DiskFullError, StoreError):
+                self.surplus.mark(group, share)
 
     def _on_behind(self, index: bytes, waiting: bool) -> None:
         share = self._membership.seat(index).share
@@ -70,23 +135,35 @@ class Repair:
         elif share is not None:
             self.jobs.want(index, share, ROUTINE - 1, after_s=_AFTER_NOTICE_S)
 
-    def _on_damage(self, header: Header, share: int, span: Span) -> None:
-        known = self.jobs.jobs.get((header.index, share))
+    def _on_rot(self, index: bytes, share: int, spans: list[Span]) -> None:
+        job = self.jobs.jobs.get((index, share))
         # Readers that keep meeting rot which cannot be mended must not make the server keep trying.
-        job = known if known and known.damaged else self.jobs.want(header.index, share, ROUTINE - 1, after_s=0.01)
-        job.spare = job.spare or share != self._membership.seat(header.index).share
-        spans = tree.merge([*job.damaged, span])
-        job.damaged = tuple(spans) if len(spans) <= _MAX_DAMAGED_SPANS else ((0, header.chunks),)
+        job = job if job and job.damaged else self.jobs.want(index, share, ROUTINE - 1, after_s=0.01)
+        if job:
+            job.spare = share != self._membership.seat(index).share
+            spans = tree.merge([*job.damaged, *spans])
+            job.damaged = tuple(spans) if len(spans) <= _MAX_DAMAGED_SPANS else ((0, MAX_CHUNKS),)
 
-    async def _supply(self, peer: Connection, request: Supply) -> Records:
-        _check_server(peer)
-        return await supply(self._shares, self.outward, request)
+    async def _answer(self, peer: Connection, request: Message) -> Message:
+        match request:
+            case asked.Mend():
+                return await self._mend(request)
+            case asked.Hurry():
+                await self._membership.hurry(request.index)
+                return Done()
+            case _ if peer.admission.role != Role.SERVER:
+                pass
+            case asked.Supply():
+                return await supply(self._shares, self.outward, request)
+            case asked.Compare():
+                return self.comparer.answer(peer.admission.key, request)
+            case asked.Inventory():
+                return await stock.take_stock(self._shares.store, request)
+            case asked.Shelter():
+                return self.shelters.answer(peer.admission.key, request)
+        raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
 
-    async def _hurry(self, peer: Connection, request: Hurry) -> Done:
-        await self._membership.hurry(request.index)
-        return Done()
-
-    async def _mend(self, peer: Connection, request: Mend) -> Message:
+    async def _mend(self, request: asked.Mend) -> Message:
         seat = self._membership.seat(request.index)
         spare = request.share != seat.share
         if spare and self._connections.key not in (*seat.holders, *seat.stand_ins):
@@ -98,7 +175,7 @@ class Repair:
             async with asyncio.timeout(MEND_S):
                 failure = await self.jobs.outcome(job)
         except TimeoutError:
-            return Mending()
+            return asked.Mending()
         if failure:
             raise Refusal(failure.reason, failure.detail)
         await self._shares.store.durable(request.index)

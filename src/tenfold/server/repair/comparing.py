@@ -1,0 +1,233 @@
+"""Noticing that a fellow holder has something that this server lacks, without visiting files.
+
+A holder whose digest of a group has changed tells the next few holders, and each end looks after its own share.
+Writes in flight make digests differ all the time, but never by the same amount twice, since digests are sums.
+So a difference is looked into only once it has repeated, and then only once.
+"""
+
+import asyncio
+from collections.abc import Coroutine
+from contextlib import suppress
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Any
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol import danger
+from tenfold.protocol.group_messages import MAX_RANGES, SumRanges, Sums
+from tenfold.protocol.placement import Group
+from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
+from tenfold.protocol.view import NO_SLOT
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair import stock
+from tenfold.server.repair.gaps import Gaps
+from tenfold.server.repair.jobs import Jobs
+from tenfold.server.repair.stock import Buckets
+from tenfold.server.shares import Shares
+from tenfold.store.store import StoreError
+from tenfold.store.tables import Totals
+
+PARTNERS = 3
+IDLE_S = 300.0
+"""How often partners compare a group in which nothing changes."""
+_MODULUS = 1 << 128
+_LISTED_FILES = 64
+"""A range with more files than this is narrowed down before it is listed."""
+_RESTLESS_LOOKS = (4, 256)
+"""A difference that never holds still is listed anyway: at this look, at each double of it, and then this often."""
+
+
+@dataclass(slots=True)
+class _Partner:
+    """What this server knows of one other holder's state of one group."""
+
+    agreed: int | None = None
+    """This server's digest when there was last nothing to learn."""
+    compared_at: float = 0.0
+    difference: int = 0
+    lacking: int = 0
+    """How many fewer files it had up to date than either server knew of."""
+    far_behind_at: float | None = None
+    asked_for: bool = False
+    """It sent a digest that differs."""
+    explained: dict[Buckets, int] = field(default_factory=dict)
+    suspected: dict[Buckets, tuple[int, int]] = field(default_factory=dict)
+    """Each range's last difference, and how many looks in a row have found one."""
+
+    def accounts_for(self, difference: int) -> bool:
+        return difference in (0, sum(self.explained.values()) % _MODULUS)
+
+
+class Comparer:
+    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, gaps: Gaps) -> None:
+        self.listings = 0
+        self._peers = shares.peers
+        self._store = shares.store
+        self._key = shares.peers.identity.signer.key
+        self._membership = membership
+        self._jobs = jobs
+        self._gaps = gaps
+        self._partners: dict[Group, dict[bytes, _Partner]] = {}
+        self._tasks: dict[bytes | Group, asyncio.Task[None]] = {}
+
+    def forget(self, group: Group) -> None:
+        self._partners.pop(group, None)
+
+    def tick(self) -> None:
+        now = self._peers.host.now()
+        seats = [seat for seat in self._membership.seats() if seat.slot != NO_SLOT]
+        self._partners = {seat.group: self._partners.get(seat.group, {}) for seat in seats}
+        due: dict[bytes, list[Tally]] = {}
+        for seat in seats:
+            if seat.group in self._tasks:
+                continue
+            tally = self._tally(seat.group)
+            for key, partner in self._chosen(seat).items():
+                if partner.agreed != tally.digest or now - partner.compared_at > IDLE_S:
+                    due.setdefault(key, []).append(_wire(seat.group, tally))
+        for key, tallies in due.items():
+            if key not in self._tasks:
+                self._spawn(key, self._compare(key, tallies[:MAX_TALLIES]))
+
+    def answer(self, key: bytes, request: Compare) -> Compare:
+        tallies = []
+        for theirs in request.tallies:
+            if theirs.group in self._partners and key in self._seat(theirs.group).holders:
+                partner = self._partners[theirs.group].setdefault(key, _Partner())
+                if not partner.accounts_for(self._note(partner, theirs)):
+                    partner.agreed, partner.asked_for = None, True
+                tallies.append(_wire(theirs.group, self._tally(theirs.group)))
+        return Compare(tallies)
+
+    def files_by_shares(self) -> list[int]:
+        """Of the groups in which this server is the first holder present, so that a grid's totals are plain sums."""
+        counts = [0] * (TOTAL_SHARES + 1)
+        for seat in self._membership.seats():
+            if self._keeps_count(seat):
+                own, known = self._tally(seat.group), self._partners.get(seat.group, {})
+                present = self._gaps.present(seat.holders).values()
+                lacking = [own.files - own.current, *(known[key].lacking if key in known else 0 for key in present)]
+                lacking += [own.files] * (TOTAL_SHARES - len(lacking))
+                counts = [sum(pair) for pair in zip(counts, danger.estimate(own.files, lacking), strict=True)]
+        return counts
+
+    async def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+    def _seat(self, group: Group) -> Seat:
+        return self._membership.seat(group.lo.to_bytes(2))
+
+    def _tally(self, group: Group) -> Totals:
+        return self._store.totals(group.lo, group.hi)
+
+    def _spawn(self, name: bytes | Group, work: Coroutine[Any, Any, None]) -> None:
+        task = self._tasks[name] = asyncio.create_task(work)
+        task.add_done_callback(lambda _: self._tasks.pop(name))
+
+    def _keeps_count(self, seat: Seat) -> bool:
+        turn = seat.group.prefix % TOTAL_SHARES
+        in_turn = seat.holders[turn:] + seat.holders[:turn]
+        return next((key for key in in_turn if not self._membership.is_absent(key)), None) == self._key
+
+    def _chosen(self, seat: Seat) -> dict[bytes, _Partner]:
+        known, chosen = self._partners[seat.group], {}
+        wanted = TOTAL_SHARES if self._keeps_count(seat) else PARTNERS
+        for key in seat.holders[seat.slot + 1 :] + seat.holders[: seat.slot]:
+            partner = known.get(key)
+            if key == self._key or self._membership.is_absent(key):
+                continue
+            if wanted > 0 or (partner and partner.asked_for):
+                partner = chosen[key] = known.setdefault(key, _Partner())
+                wanted -= partner.far_behind_at is None and not self._peers.link(key).down
+        return chosen
+
+    def _note(self, partner: _Partner, theirs: Tally) -> int:
+        """Take in a tally, and return by how much its digest differs."""
+        own = self._tally(theirs.group)
+        partner.lacking = max(0, max(own.files, theirs.files) - theirs.current)
+        if theirs.current + danger.FEW_FILES >= own.current:
+            partner.far_behind_at = None
+        elif partner.far_behind_at is None:
+            partner.far_behind_at = self._peers.host.now()
+        return (int.from_bytes(theirs.digest) - own.digest) % _MODULUS
+
+    async def _compare(self, key: bytes, tallies: list[Tally]) -> None:
+        reply = await self._peers.call(key, Compare(tallies), stock.TIMEOUT_S)
+        now = self._peers.host.now()
+        sent = {tally.group: int.from_bytes(tally.digest) for tally in tallies}
+        for theirs in reply.tallies if isinstance(reply, Compare) else ():
+            group = theirs.group
+            partner = self._partners.get(group, {}).get(key)
+            if not partner or group not in sent:
+                continue
+            before, difference = partner.difference, self._note(partner, theirs)
+            partner.difference, partner.compared_at = difference, now
+            if partner.accounts_for(difference):
+                partner.agreed, partner.asked_for, partner.difference = sent[group], False, 0
+                partner.suspected = {}
+                partner.explained = partner.explained if difference else {}
+                continue
+            partner.agreed = None
+            # A holder that is rebuilding has little to teach, and listing it would mean listing everything.
+            rebuilding = partner.far_behind_at is not None and now - partner.far_behind_at < IDLE_S
+            if (
+                before
+                and not rebuilding
+                and group not in self._tasks
+                and self._jobs.queued_in(group) <= danger.FEW_FILES
+            ):
+                self._spawn(group, self._look_into(group, key, partner, steady=difference == before))
+
+    async def _look_into(self, group: Group, key: bytes, partner: _Partner, *, steady: bool) -> None:
+        with suppress(Refusal, StoreError):
+            found = await self._differences(key, group.lo, group.hi)
+            partner.explained = {span: amount for span, amount in partner.explained.items() if span in found}
+            suspected, partner.suspected = partner.suspected, {}
+            ripe = {}
+            for span, amount in found.items():
+                if partner.explained.get(span) != amount:
+                    before, looks = suspected.get(span, (0, 0))
+                    partner.suspected[span] = amount, looks + 1
+                    if steady or amount == before or _is_overdue(looks + 1):
+                        ripe[span] = amount
+            if ripe:
+                await self._list(group, key, list(ripe))
+                partner.explained |= ripe
+                partner.far_behind_at = None
+
+    async def _list(self, group: Group, key: bytes, spans: list[Buckets]) -> None:
+        self.listings += 1
+        narrowed: list[Buckets] = []
+        for lo, hi in spans:
+            own = self._store.totals(lo, hi)
+            worth_it = hi - lo > 1 and own.current > _LISTED_FILES
+            for span in await self._differences(key, lo, hi) if worth_it else [(lo, hi)]:
+                touches = narrowed and narrowed[-1][1] == span[0]
+                narrowed.append((narrowed.pop()[0], span[1]) if touches else span)
+        seat = self._seat(group)
+        for at in range(0, len(narrowed), MAX_BUCKET_RANGES):
+            if seat.slot != NO_SLOT:
+                await self._gaps.fill(seat, seat.slot, key, narrowed[at : at + MAX_BUCKET_RANGES])
+
+    async def _differences(self, key: bytes, lo: int, hi: int) -> dict[Buckets, int]:
+        edges = list(range(lo, hi + 1, max(1, (hi - lo) // MAX_RANGES)))
+        reply = await self._peers.call(key, SumRanges(edges), stock.TIMEOUT_S)
+        if not isinstance(reply, Sums) or len(reply.sums) != len(edges) - 1:
+            raise Refusal(Reason.NOT_HELD)
+        amounts = (
+            (span, (int.from_bytes(theirs[:16]) - self._store.totals(*span).digest) % _MODULUS)
+            for span, theirs in zip(pairwise(edges), reply.sums, strict=True)
+        )
+        return {span: amount for span, amount in amounts if amount}
+
+
+def _wire(group: Group, totals: Totals) -> Tally:
+    return Tally(group, totals.digest.to_bytes(16), totals.files, totals.current)
+
+
+def _is_overdue(looks: int) -> bool:
+    first, gap = _RESTLESS_LOOKS
+    return looks >= first and (looks.bit_count() == 1 or not looks % gap)

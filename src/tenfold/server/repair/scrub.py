@@ -1,0 +1,85 @@
+"""Reading every share, slowly and for ever, to find rot before a reader or a repair needs the chunks."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.tree import Span
+from tenfold.protocol.placement import BUCKET_BITS
+from tenfold.server.repair import rot, stock
+from tenfold.server.shares import Shares
+from tenfold.store.store import DiskFullError, StoreError
+
+PASS_S = 14 * 86400.0
+SLOWEST_BYTES_S = 256 << 10
+REST_S = (20.0, 86400.0)
+"""Between passes, twenty times as long as the last one took, within these bounds."""
+_REST_PER_PASS = 20
+_FILE_BYTES = 64 << 10
+"""What finding a file costs, as if it were read."""
+_NAP_S = 1.0
+_SAVE_S = 10.0
+_PLACE = b"repair/scrub"
+
+
+class _Place(msgspec.Struct, array_like=True):
+    after: bytes = b""
+    """The last file that this pass has finished."""
+    chunk: int = 0
+    """How far it has got in the next."""
+
+
+class Scrubber:
+    def __init__(self, shares: Shares, on_rot: Callable[[bytes, int, list[Span]], None]) -> None:
+        self.scrubbed_bytes = 0
+        self.passes = 0
+        self._shares = shares
+        self._store = shares.store
+        self._host = shares.peers.host
+        self._on_rot = on_rot
+        raw = self._store.get_meta(_PLACE)
+        self._place = msgspec.msgpack.decode(raw, type=_Place) if raw else _Place()
+        self._owed_s = 0.0
+        self._saved_at = self._host.now()
+
+    async def run(self) -> None:
+        rest_s = REST_S[0] * self._host.random.uniform(0.25, 1.0)
+        with suppress(StoreError):
+            while True:
+                await asyncio.sleep(rest_s)
+                started_at = self._host.now()
+                await self._pass()
+                rest_s = min(max(_REST_PER_PASS * (self._host.now() - started_at), REST_S[0]), REST_S[1])
+
+    async def _pass(self) -> None:
+        async for index, state in stock.scan(self._store, 0, 1 << BUCKET_BITS, self._place.after):
+            shares = sorted({copy.share for copy in state.copies})
+            for share in shares:
+                async for first, count, damaged in rot.walk(self._shares, index, share, self._place.chunk):
+                    self.scrubbed_bytes += count * RECORD_BYTES
+                    if damaged:
+                        self._on_rot(index, share, damaged)
+                    if len(shares) == 1:
+                        self._place.chunk = first + count
+                    await self._pay(count * RECORD_BYTES)
+            self._place = _Place(index)
+            await self._pay(_FILE_BYTES)
+        self._place = _Place()
+        self.passes += 1
+        with suppress(DiskFullError):
+            self._store.put_meta(_PLACE, None)
+
+    async def _pay(self, size: int) -> None:
+        self._owed_s += size / max(SLOWEST_BYTES_S, self._store.used_bytes / PASS_S)
+        if self._owed_s >= _NAP_S:
+            if self._host.now() - self._saved_at >= _SAVE_S:
+                self._saved_at = self._host.now()
+                with suppress(DiskFullError):
+                    self._store.put_meta(_PLACE, msgspec.msgpack.encode(self._place))
+            await asyncio.sleep(self._owed_s)
+            self._owed_s = 0.0
+        else:
+            await asyncio.sleep(0)

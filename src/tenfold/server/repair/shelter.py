@@ -1,0 +1,86 @@
+"""Spare copies of a whole group's shares, while it has too few witnesses to replace its absent holders."""
+
+import asyncio
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any
+
+from tenfold.client.round import LATE_S
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.messages import Done
+from tenfold.protocol.placement import Group
+from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.repair_messages import Shelter
+from tenfold.protocol.view import NO_SLOT
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.gaps import Gaps
+from tenfold.server.shares import Shares
+from tenfold.store.store import StoreError
+
+STUCK_S = 15.0
+"""Holders that have not been replaced this long after they were missed cannot be."""
+REPEAT_S = 600.0
+
+
+class Shelters:
+    def __init__(self, shares: Shares, membership: Membership, gaps: Gaps) -> None:
+        self._peers = shares.peers
+        self._store = shares.store
+        self._membership = membership
+        self._gaps = gaps
+        self._due_at: dict[Group, float] = {}
+        self._kept: dict[Group, tuple[int, float]] = {}
+        self._tasks: dict[Group, asyncio.Task[None]] = {}
+
+    def tick(self) -> None:
+        """The lowest holder that is left asks."""
+        now, due_at = self._peers.host.now(), {}
+        for seat in self._membership.seats():
+            present = self._gaps.present(seat.holders)
+            if seat.slot == NO_SLOT or len(present) + 1 >= WRITE_QUORUM or min(present, default=-1) < seat.slot:
+                continue
+            due_at[seat.group] = self._due_at.get(seat.group, now + STUCK_S)
+            if due_at[seat.group] <= now and self._store.totals(seat.group.lo, seat.group.hi).current:
+                due_at[seat.group] = now + REPEAT_S
+                self._spawn(seat.group, self._ask(seat, [*present, seat.slot]))
+        self._due_at = due_at
+
+    def answer(self, sender: bytes, request: Shelter) -> Done:
+        """A stand-in keeps one share of a group, and only the copies that nobody within reach has."""
+        group, now = request.group, self._peers.host.now()
+        seat = self._membership.seat(group.lo.to_bytes(2))
+        if seat.group != group or sender not in seat.holders or self._peers.identity.signer.key not in seat.stand_ins:
+            raise Refusal(Reason.WRONG_SHARE, "this server does not stand in for the sender there")
+        share, since = self._kept.get(group, (request.share, now))
+        if self._membership.leaving or (share != request.share and now - since < 2 * REPEAT_S):
+            raise Refusal(Reason.BUSY, "this server keeps another share, or is leaving")
+        self._kept[group] = request.share, now
+        self._spawn(group, self._copy(seat, request.share))
+        return Done()
+
+    async def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+    def _spawn(self, group: Group, work: Coroutine[Any, Any, None]) -> None:
+        if group in self._tasks:
+            work.close()
+        else:
+            task = self._tasks[group] = asyncio.create_task(work)
+            task.add_done_callback(lambda _: self._tasks.pop(group))
+
+    async def _ask(self, seat: Seat, present: list[int]) -> None:
+        stand_ins = seat.stand_ins
+        for share in (share for share in range(TOTAL_SHARES) if share not in present):
+            for key in list(stand_ins):
+                reply = await self._peers.call(key, Shelter(seat.group, share), LATE_S)
+                if not reply or isinstance(reply, Done):
+                    stand_ins.remove(key)
+                if isinstance(reply, Done):
+                    break
+
+    async def _copy(self, seat: Seat, share: int) -> None:
+        with suppress(Refusal, StoreError):
+            await self._gaps.copy(seat.group, share, seat.holders, spare=True)

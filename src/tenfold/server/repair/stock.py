@@ -1,0 +1,75 @@
+"""Short lists of what a server has, and what another server's list shows to be missing here."""
+
+from collections.abc import AsyncIterator, Iterator, Sequence
+
+from tenfold.client.peers import Peers
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.repair_messages import ID_BYTES, MAX_ITEMS, Inventory, Item, Stock
+from tenfold.protocol.state import FileState
+from tenfold.store.store import Store
+
+Buckets = tuple[int, int]
+"""From one bucket up to another."""
+
+TIMEOUT_S = 30.0
+_MAX_PAGES = 4096
+_SCAN_FILES = 128
+
+
+async def scan(store: Store, lo: int, hi: int, after: bytes = b"") -> AsyncIterator[tuple[bytes, FileState]]:
+    while True:
+        page = await store.scan(lo, hi, after, _SCAN_FILES)
+        for entry in page:
+            yield entry
+        if len(page) < _SCAN_FILES:
+            return
+        after = page[-1][0]
+
+
+async def take_stock(store: Store, request: Inventory) -> Stock:
+    items: list[Item] = []
+    at = 0
+    for lo, hi in request.buckets:
+        if not at <= lo < hi:
+            raise Refusal(Reason.MALFORMED, "the buckets must rise")
+        at = hi
+        if hi <= int.from_bytes(request.after[:2]):
+            continue
+        async for index, state in scan(store, lo, hi, request.after):
+            if len(items) == MAX_ITEMS:
+                return Stock(items, more=True)
+            if head := state.head:
+                items.append(Item(index, head.sequence, head.id[:ID_BYTES], state.floor().sequence))
+    return Stock(items, more=False)
+
+
+async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets], after: bytes = b"") -> AsyncIterator[list[Item]]:
+    """Another server's stock. Raises a refusal if it does not answer, or not in order."""
+    for _ in range(_MAX_PAGES):
+        reply = await peers.call(key, Inventory(list(buckets), after), TIMEOUT_S)
+        if not isinstance(reply, Stock):
+            break
+        for item in reply.items:
+            if item.index <= after or not buckets[0][0] <= int.from_bytes(item.index[:2]) < buckets[-1][1]:
+                raise Refusal(Reason.MALFORMED, "the files are out of order")
+            after = item.index
+        if reply.items:
+            yield reply.items
+        if not (reply.more and reply.items):
+            return
+    raise Refusal(Reason.NOT_HELD, "a holder did not list its files")
+
+
+def buckets_of(indexes: Sequence[bytes], within: Sequence[Buckets]) -> Iterator[Buckets]:
+    """The parts of some ranges from the first of these sorted indexes to the last."""
+    first, stop = int.from_bytes(indexes[0][:2]), int.from_bytes(indexes[-1][:2]) + 1
+    return ((max(lo, first), min(hi, stop)) for lo, hi in within if lo < stop and first < hi)
+
+
+def is_news(item: Item, state: FileState, share: int) -> bool:
+    """Whether a peer has a version that this server may need, or knows a later one to be saved."""
+    floor = state.floor()
+    if item.floor > floor.sequence:
+        return True
+    has_it = any(copy.share == share and copy.header.id.startswith(item.version) for copy in state.copies)
+    return not has_it and item.sequence >= floor.sequence
