@@ -10,8 +10,18 @@ from tenfold.protocol.messages import MAX_RUN_CHUNKS
 LARGE_BYTES = MAX_RUN_CHUNKS * CHUNK_BYTES
 """More than this cannot go in one message."""
 _WEIGHTS = {
-    "append": 8, "write": 6, "truncate": 2, "replace": 2, "update": 2, "conditional": 3, "burst": 1,
-    "read": 5, "part": 2, "stat": 1, "snapshot": 2, "stream": 1,
+    "append": 8,
+    "write": 6,
+    "truncate": 2,
+    "replace": 2,
+    "update": 2,
+    "conditional": 3,
+    "burst": 1,
+    "read": 5,
+    "part": 2,
+    "stat": 1,
+    "snapshot": 2,
+    "stream": 1,
 }
 
 

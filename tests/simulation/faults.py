@@ -12,9 +12,20 @@ from tests.simulation.taps import kind_of
 
 _OF_DEVICES = {"kill_device": 3, "pause_device": 1, "step_clock": 0.5, "probe": 2}
 _OF_THE_GRID = {
-    "kill": 4, "kill_while_writing": 3, "pause": 2, "hang_disk": 0.7, "fill_disk": 0.5, "power_cut": 1.5,
-    "partition": 3, "cut_device_off": 4, "reset": 1, "corrupt_writes": 0.5,
-    "old_disk": 2, "empty_disk": 1, "rot": 1, "grow": 0.15,
+    "kill": 4,
+    "kill_while_writing": 3,
+    "pause": 2,
+    "hang_disk": 0.7,
+    "fill_disk": 0.5,
+    "power_cut": 1.5,
+    "partition": 3,
+    "cut_device_off": 4,
+    "reset": 1,
+    "corrupt_writes": 0.5,
+    "old_disk": 2,
+    "empty_disk": 1,
+    "rot": 1,
+    "grow": 0.15,
 }
 
 

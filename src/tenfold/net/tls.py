@@ -24,6 +24,7 @@ _RECORD_BYTES = 16384
 _SLICE_BYTES = 4 * _RECORD_BYTES
 _BACKLOG = 1024
 _UNSENT_HIGH_BYTES = 1 << 20
+MAX_UNFINISHED_BYTES = 256 << 20
 
 
 class _Scratch(threading.local):
@@ -67,10 +68,33 @@ def _server_context(identity: Identity) -> ssl.SSLContext:
     return context
 
 
+class _Unfinished:
+    """The large frames that a server has begun to receive. When they take too much, the oldest is cut off."""
+
+    def __init__(self) -> None:
+        self._lengths: dict[TlsChannel, int] = {}
+        self._total = 0
+
+    def begin(self, channel: "TlsChannel", length: int) -> None:
+        if channel not in self._lengths:
+            self._lengths[channel] = length
+            self._total += length
+            while self._total > MAX_UNFINISHED_BYTES:
+                oldest = next(iter(self._lengths))
+                self.end(oldest)
+                oldest.close()
+
+    def end(self, channel: "TlsChannel") -> None:
+        self._total -= self._lengths.pop(channel, 0)
+
+
 class TlsChannel(asyncio.BufferedProtocol):
     """`server_key` is the key that the other end must prove, or None on a server."""
 
-    def __init__(self, context: ssl.SSLContext, server_key: bytes | None) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, server_key: bytes | None, unfinished: _Unfinished | None = None
+    ) -> None:
+        self._unfinished = unfinished
         self.receiver: Receiver | None = None
         self.connecting: asyncio.Task[None] | None = None
         self._server_key = server_key
@@ -116,6 +140,9 @@ class TlsChannel(asyncio.BufferedProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._closed = True
+        self._received = bytearray()
+        if self._unfinished:
+            self._unfinished.end(self)
         receiver, self.receiver = self.receiver, None
         if receiver:
             receiver.on_close()
@@ -204,8 +231,12 @@ class TlsChannel(asyncio.BufferedProtocol):
             if length > self._max_bytes:
                 self.close()
             elif len(received) < stop:
+                if self._unfinished and length > _RECORD_BYTES:
+                    self._unfinished.begin(self, length)
                 return
             else:
+                if self._unfinished and length > _RECORD_BYTES:
+                    self._unfinished.end(self)
                 body = bytes(memoryview(received)[_PREFIX.size : stop])
                 del received[:stop]
                 self.receiver.on_frame(number, body)
@@ -230,9 +261,10 @@ def dial(server: ServerEntry, receiver: Receiver) -> Channel:
 
 async def listen(address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> asyncio.Server:
     context = _server_context(identity)
+    unfinished = _Unfinished()
 
     def new_channel() -> TlsChannel:
-        channel = TlsChannel(context, None)
+        channel = TlsChannel(context, None, unfinished)
         channel.receiver = accept(channel)
         return channel
 

@@ -13,6 +13,7 @@ from tenfold.net.channel import Channel
 from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
 from tenfold.protocol.roster import Roster
+from tenfold.server.pool import Pool
 from tenfold.store.errors import DamagedError, DiskFullError
 
 log = logging.getLogger(__name__)
@@ -24,7 +25,7 @@ MAX_STRANGERS = 1024
 """Connections that have not yet shown a pass. The oldest makes way for a new one."""
 MAX_REQUESTS_PER_CONNECTION = 1024
 MAX_REQUESTS = 16384
-MAX_REQUEST_BYTES = 64 << 20
+MAX_REQUEST_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 32 << 20
 HELLO_S = 15.0
 _HELLO_BYTES = 1024
@@ -41,7 +42,9 @@ class Connections:
         self.admitted: dict[Connection, None] = {}
         self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
-        self.request_bytes = 0
+        self.places = Pool(MAX_CONNECTIONS)
+        self.requests = Pool(MAX_REQUESTS)
+        self.request_bytes = Pool(MAX_REQUEST_BYTES)
         self.member_request_at = -math.inf
         """On the event loop's clock. Repair gives way to members."""
 
@@ -90,13 +93,14 @@ class Connection:
                 self._greet(body)
         elif (
             self._requests >= MAX_REQUESTS_PER_CONNECTION
-            or len(everyone.tasks) >= MAX_REQUESTS
-            or everyone.request_bytes + len(body) > MAX_REQUEST_BYTES
+            or not everyone.requests.has_room(self.admission.key)
+            or not everyone.request_bytes.has_room(self.admission.key, len(body))
         ):
             self.channel.send(number, messages.encode(Refused(Reason.BUSY, "too many requests are in flight")))
         else:
             self._requests += 1
-            everyone.request_bytes += len(body)
+            everyone.requests.take(self.admission.key)
+            everyone.request_bytes.take(self.admission.key, len(body))
             task = asyncio.create_task(self._serve(number, body))
             if self.admission.role == Role.MEMBER:
                 everyone.member_request_at = task.get_loop().time()
@@ -123,7 +127,7 @@ class Connection:
         everyone = self._all
         try:
             self.admission = self._check_hello(body)
-            if len(everyone.admitted) >= MAX_CONNECTIONS:
+            if not everyone.places.has_room(self.admission.key):
                 raise Refusal(Reason.BUSY, "too many connections")
         except Refusal as refusal:
             self.turn_away(refusal)
@@ -131,6 +135,9 @@ class Connection:
             self._timer.cancel()
             del everyone.strangers[self]
             everyone.admitted[self] = None
+            everyone.places.take(self.admission.key)
+            self.when_closed[self] = lambda: everyone.places.take(self.admission.key, -1)
+        # Even one that is turned away, whose first request would otherwise cut off the reason.
         self.channel.limit_frames(MAX_FRAME_BYTES)
 
     def _check_hello(self, body: bytes) -> Pass:
@@ -166,7 +173,8 @@ class Connection:
             reply = Refused(Reason.FAILED)
         finally:
             self._requests -= 1
-            self._all.request_bytes -= len(body)
+            self._all.requests.take(self.admission.key, -1)
+            self._all.request_bytes.take(self.admission.key, -len(body))
         if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
             self.channel.close()
         else:
