@@ -81,6 +81,8 @@ class Claims:
             self.note(header.sequence)
             raise Contended
         if header:
+            if proposal.is_settled(header):
+                finder.note_saved(header.version)
             return await finder.snapshot_of(proposal, header), claim.sequence
         if proposal.choice.verdict is not Verdict.ABSENT:
             raise UnavailableError("the servers that answered hold too few shares of the file's current version")
@@ -95,6 +97,8 @@ class Claims:
     def withdraw(self) -> None:
         """Let the next session have its turn."""
         holding, self._holding = self._holding, ()
+        if not holding:
+            return
         request = messages.encode(Withdraw(self._finder.index, self._session))
         for key in holding:
             self._peers.link(key).send(request, lambda reply: None)

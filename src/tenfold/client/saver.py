@@ -36,7 +36,7 @@ _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Edit:
     apply: Callable[[Draft], Awaitable[object]]
     hint: Hint = NO_HINT
@@ -81,7 +81,7 @@ class Saver:
         self._claims = Claims(finder, signer, self._session)
         self._queue: deque[Edit] = deque()
         self._running: list[Edit] = []
-        self._worker: asyncio.Task[None] | None = None
+        self._worker: asyncio.Task[object] | None = None
         self._claimed: tuple[Snapshot | None, int] | None = None
         """A base, and the number above it that the last save claimed."""
 
@@ -93,39 +93,47 @@ class Saver:
         if self._worker and self._worker is asyncio.current_task():
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._peers.host.now()
+        if not (self._worker or self._queue):
+            # With nothing ahead of it, the edit runs in the caller's own task.
+            self._worker = asyncio.current_task()
+            try:
+                await self._run([edit])
+            finally:
+                self._next_worker()
+            return edit.done.result()
         self._queue.append(edit)
-        self._start()
         try:
             return await edit.done
         except asyncio.CancelledError:
-            if self._worker and self._running and all(other.done.done() for other in self._running):
+            if self._worker and edit in self._running and all(other.done.done() for other in self._running):
                 self._worker.cancel()
             raise
 
-    def _start(self, finished: object = None) -> None:
-        if finished:
-            self._worker = None
-        if self._queue and not self._worker:
-            self._worker = asyncio.create_task(self._work())
-            self._worker.add_done_callback(self._start)
+    def _next_worker(self, finished: object = None) -> None:
+        self._worker = asyncio.create_task(self._work()) if self._queue else None
+        if self._worker:
+            self._worker.add_done_callback(self._next_worker)
 
     async def _work(self) -> None:
         while edits := self._next_batch():
-            self._running = edits
-            save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
-            try:
-                results, stat = await self._save(save)
-            except Exception as error:
-                self._fail(save, error)
-            else:
-                for edit, (result, failure) in zip(edits, results, strict=True):
-                    _settle(edit, failure or (result, stat))
-            finally:
-                self._running = []
-                self._claims.withdraw()
-                self._announcer.finish(save.delivery, save.spool)
-                for edit in edits:
-                    edit.done.cancel()
+            await self._run(edits)
+
+    async def _run(self, edits: list[Edit]) -> None:
+        self._running = edits
+        save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
+        try:
+            results, stat = await self._save(save)
+        except Exception as error:
+            self._fail(save, error)
+        else:
+            for edit, (result, failure) in zip(edits, results, strict=True):
+                _settle(edit, failure or (result, stat))
+        finally:
+            self._running = []
+            self._claims.withdraw()
+            self._announcer.finish(save.delivery, save.spool)
+            for edit in edits:
+                edit.done.cancel()
 
     def _next_batch(self) -> list[Edit]:
         batch: list[Edit] = []

@@ -161,7 +161,7 @@ class Records(Message):
 
 
 class Report(Message):
-    """Answers Look and Propose. `data` is from the last of `copies`."""
+    """Answers Look and Propose. `data` is from the last of `copies`. A grant shows the state just before it."""
 
     standing: Standing
     copies: list[tuple[bytes, Share]]

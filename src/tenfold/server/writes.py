@@ -26,6 +26,7 @@ from tenfold.protocol.messages import (
 )
 from tenfold.protocol.state import FileState
 from tenfold.server.connection import Connection
+from tenfold.server.pool import Pool
 from tenfold.server.reads import Reads, StandingOf
 from tenfold.server.shares import Shares
 from tenfold.server.staging import Staging
@@ -62,6 +63,7 @@ class Writes:
         self._standing = standing
         self._turns = Turns()
         self._uploads: dict[_UploadKey, tuple[Staging, asyncio.TimerHandle]] = {}
+        self._upload_places = Pool(MAX_UPLOADS)
         self._catching_up = 0
         self._blind_until: dict[bytes, float] = {}
 
@@ -82,8 +84,8 @@ class Writes:
         state = await self._store.load(index)
         granted = granted and accept.may_grant(state, claim)
         if granted:
-            old, state = state, accept.with_claim(state, claim)
-            self._shares.update(index, old, state)
+            # The report still shows the claim before this one, which tells the writer whether its base is settled.
+            self._shares.update(index, state, accept.with_claim(state, claim))
         else:
             self._turns.end(index, claim.session, claim.sequence)
         count = request.count if granted else 0
@@ -235,7 +237,8 @@ class Writes:
             staging, timer = self._uploads[key]
             timer.cancel()
             staging.aim(header)
-        elif len(self._uploads) < MAX_UPLOADS:
+        elif self._upload_places.has_room(peer.admission.key):
+            self._upload_places.take(peer.admission.key)
             staging = Staging(self._shares, header, share)
         else:
             raise Refusal(Reason.BUSY, "too many uploads are under way")
@@ -252,6 +255,7 @@ class Writes:
 
     def _end_upload(self, key: _UploadKey) -> None:
         if upload := self._uploads.pop(key, None):
+            self._upload_places.take(key[3], -1)
             upload[1].cancel()
             upload[0].close()
 
