@@ -55,7 +55,7 @@ def parse_options() -> argparse.Namespace:
     add("--read-size", type=size, default="4K", help="bytes in a read")
     add("--reads", type=float, default=0.5, help="share of operations that are reads")
     add("--appends", type=float, default=0.0, help="share of saves that append to a ledger")
-    add("--rate", type=float, default=100, help="operations a second")
+    add("--rate", type=float, default=100, help="operations a second; 0 runs them back to back")
     add("--seconds", type=float, default=20, help="length of the timed run")
     add("--warm-up", type=float, default=2, help="seconds of the same load before it")
     add("--aligned", action="store_true", help="offsets are multiples of 4 KiB, as from a mounted file system")
@@ -153,6 +153,11 @@ class Run:
         self.faulted = True
 
     async def _load(self, length_s: float) -> None:
+        if not self.options.rate:
+            stop = time.monotonic() + length_s
+            while (now := time.monotonic()) < stop:
+                await self._operate(now)
+            return
         await open_loop(arrivals(self.rng, time.monotonic(), [(self.options.rate, length_s)]), self._operate)
 
     def _place(self, length: int) -> tuple[Subject, int, int]:
