@@ -80,11 +80,12 @@ class File:
         count = min(count, self.chunks)
         return self.next_version([pooled(RANDOM.randrange(self.chunks // count) * count, count)])
 
-    async def upload(self, store: Store) -> None:
-        extents = []
+    async def upload(self, store: Store, part_s: float = 0) -> None:
+        extents, started = [], time.monotonic()
         for first in range(0, self.chunks, PART_CHUNKS):
             self.last = pooled(first, min(PART_CHUNKS, self.chunks - first))
             extents.append(await store.stage(first, self.last.records, self.last.leaves))
+            await asyncio.sleep(started + len(extents) * part_s - time.monotonic())
         await save(store, *self.next_version([], extents))
 
     async def read(self, store: Store, first: int, count: int) -> bytes:
@@ -179,6 +180,26 @@ async def latency(store: Store, args: argparse.Namespace) -> Figures:
         saves.append(time.monotonic() - started)
     await file.check(store)
     return {"read": summary(reads), "save": summary(saves)}
+
+
+async def beside(store: Store, args: argparse.Namespace) -> Figures:
+    """200 small saves a second, alone and then beside one server's part of a 150 MB/s upload of 2 GB."""
+    (file,) = await uploaded(store, [2048])
+    figures: Figures = {}
+
+    async def small_saves(name: str) -> None:
+        async def operation(due: float) -> None:
+            await save(store, *file.edit(1))
+            waits.append(time.monotonic() - due)
+
+        waits: list[float] = []
+        await open_loop(arrivals(RANDOM, time.monotonic(), [(200, 15)]), operation)
+        figures[name] = summary(waits)
+
+    await small_saves("alone")
+    await asyncio.gather(small_saves("beside"), File(0, LARGE).upload(store, PART_CHUNKS * CHUNK_BYTES / 150e6))
+    await file.check(store)
+    return figures
 
 
 def mixed_sizes(count: int) -> list[int]:
@@ -299,7 +320,7 @@ async def start(args: argparse.Namespace) -> Figures:
     return figures
 
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (rate, latency, steady, day, scattered, full)}
+SCENARIOS = {scenario.__name__: scenario for scenario in (rate, latency, beside, steady, day, scattered, full)}
 
 
 async def run(args: argparse.Namespace) -> None:

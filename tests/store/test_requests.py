@@ -7,6 +7,7 @@ import pytest
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.protocol.state import FileState
 from tenfold.store.disk import FolderDisk
+from tenfold.store.errors import ForgottenError
 from tenfold.store.store import Delta, Run, Store, StoreError
 from tests.simulation.disk import SimDisk
 from tests.store.machine import Workload, simulate
@@ -109,3 +110,13 @@ async def test_a_real_folder_keeps_its_files_and_admits_one_server(tmp_path):
         await workload.resume(store)
         await workload.run(store, steps=10)
         await store.close()
+
+
+async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path):
+    store, file = Store.open(FolderDisk(tmp_path)), ModelFile(0)
+    for path in tmp_path.iterdir():
+        path.unlink()
+    await file.edit(store, 40, staged=[(0, 40)])
+    with pytest.raises(ForgottenError):
+        await store.durable(file.index)
+    await store.close()

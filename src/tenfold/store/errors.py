@@ -8,7 +8,7 @@ class StoreError(TenfoldError):
 
 
 class ForgottenError(StoreError):
-    """Rot destroyed the record of what some file held. Open the store again: it comes up fresh, with the rest."""
+    """The store no longer knows all that it held. Open it again: it comes up fresh, with what is left."""
 
 
 class DamagedError(TenfoldError):

@@ -6,8 +6,8 @@ from functools import partial
 
 import msgspec
 
-from tenfold.store.errors import DamagedError, StoreError
-from tenfold.store.log import Position
+from tenfold.store.errors import DamagedError, ForgottenError, StoreError
+from tenfold.store.log import LOG_NAMES, Position
 from tenfold.store.packs import PackRow
 from tenfold.store.volume import Volume
 
@@ -66,6 +66,17 @@ async def write_manifest(volume: Volume, manifest: Manifest) -> None:
     data = wrap(msgspec.msgpack.encode(manifest))
     for name in MANIFEST_NAMES:
         await volume.write(partial(_put, volume, name, data))
+    if not volume.blocking:
+        await volume.write(partial(_check_names, volume))
+
+
+def _check_names(volume: Volume) -> None:
+    """Writes to a deleted file succeed, and are gone with the process."""
+    try:
+        for name in (*MANIFEST_NAMES, *LOG_NAMES):
+            volume.disk.size(name)
+    except FileNotFoundError as error:
+        raise ForgottenError("files have been removed from the data folder") from error
 
 
 def _put(volume: Volume, name: str, data: bytes) -> None:

@@ -51,6 +51,11 @@ class Page:
     def child(self, at: int) -> Root:
         return self.children.get(at) or self.places[at]
 
+    @property
+    def used(self) -> int:
+        """How many slots a page on disk has. Those after them are holes."""
+        return self.size // _SLOT_BYTES
+
     def top(self) -> bytes:
         return parents(parents(parents(parents(parents(bytes(self.hashes))))))
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.store.errors import DamagedError
 from tenfold.store.packs import OFFSET_BITS
-from tenfold.store.pages import FIRST_SEGMENT_KEY, NOTHING, ROOT_KEY, SLOT_BITS, Page, Pages
+from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, Page, Pages
 
 
 class Change:
@@ -24,29 +24,30 @@ class Change:
         """By pack, the pages that have begun to use it."""
 
     async def measure(self, old: set[int], new: set[int], key: int = ROOT_KEY) -> None:
-        old.discard(0)
-        new.discard(0)
-        if old == new:
-            return
-        await self._pages.volume.breathe()
-        before, after = [], []
+        """Zero stands for no page."""
+        before, after, used = [], [], 0
         for place in sorted(old | new):
             page = await self._pages.load(place)
+            used = max(used, page.used)
             if place in old:
                 before.append(page.places)
             if place in new:
                 after.append(page.places)
-            if place not in new:
+            if place and place not in new:
                 self.bytes[place >> OFFSET_BITS] -= page.size
-            elif place not in old:
+            elif place and place not in old:
                 self._add(place >> OFFSET_BITS, page.size, key)
         if key >= FIRST_SEGMENT_KEY:
             self._measure_records({0}.union(*before), {0}.union(*after), key)
+            await self._pages.volume.breathe()
             return
-        nothing = [NOTHING.places]
-        columns = zip(zip(*before or nothing, strict=True), zip(*after or nothing, strict=True), strict=True)
-        for at, (was, now) in enumerate(columns):
-            if was != now:
+        # Repeating a page changes no set, and lets equal columns be told at a glance.
+        width = max(len(before), len(after))
+        before += before[:1] * (width - len(before))
+        after += after[:1] * (width - len(after))
+        columns = zip(range(used), zip(*before, strict=True), zip(*after, strict=True), strict=False)
+        for at, was, now in columns:
+            if was != now and {0, *was} != {0, *now}:
                 await self.measure(set(was), set(now), key << SLOT_BITS | at)
 
     def _measure_records(self, old: set[int], new: set[int], key: int) -> None:

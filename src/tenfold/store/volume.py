@@ -142,7 +142,7 @@ class Volume:
 
     def _judge(self, error: StoreError | OSError) -> StoreError | DiskFullError:
         if isinstance(error, StoreError):
-            return self.fail(StoreError(str(error)))
+            return self.fail(type(error)(*error.args))
         if error.errno in NO_SPACE or error.errno in _NO_DESCRIPTOR:
             return DiskFullError(f"the server cannot write to its disk: {error.strerror}")
         return self.fail(StoreError(f"cannot write to the data folder: {error.strerror}"))
