@@ -9,6 +9,7 @@ import pytest
 from tenfold.store.store import StoreError
 from tests.simulation.loop import KilledError
 from tests.store.machine import Workload, check_live_bytes, simulate
+from tests.store.model import ModelFile
 
 pytestmark = pytest.mark.usefixtures("small_limits")
 SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "12"))
@@ -72,6 +73,59 @@ def test_a_power_cut_after_each_disk_change_loses_nothing(part):
             assert change > 100 and removals
             return
     pytest.fail("the workload never ended")
+
+
+def test_what_recovery_shows_after_a_kill_survives_a_power_cut():
+    """A killed server's unsynced writes are in the page cache, and the next one reports them at once."""
+
+    async def scenario(machine, change):
+        workload, store = Workload(2, files=2), await machine.start()
+        machine.drive.tripwire = machine.drive.changes + change, machine.kill
+        with pytest.raises(KilledError):
+            await machine.run(workload.run(store, steps=30))
+        store = await machine.start()
+        for index, file in store._files.busy.items():
+            workload.states[index].resume(file.state)
+        machine.cut_power()
+        store = await machine.start()
+        await machine.run(workload.resume(store))
+
+    for change in range(1, 60):
+        simulate(lambda machine, change=change: scenario(machine, change), seed=change)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_readers_and_a_writer_race_the_cleaner(seed, monkeypatch):
+    # With no retired version to hold a pack back, it is removed under the readers.
+    monkeypatch.setattr("tenfold.store.files.MAX_RETIRED_BYTES", 0)
+
+    async def work(store, rng):
+        async def read():
+            while True:
+                version = file.head.header.id
+                try:
+                    await file.check(store, version)
+                except KeyError:
+                    assert version != file.head.header.id
+                await asyncio.sleep(0.05)
+
+        file = ModelFile(seed)
+        await file.edit(store, 100, staged=[(0, 100)])
+        async with asyncio.TaskGroup() as group:
+            readers = [group.create_task(read()) for _ in range(3)]
+            for _ in range(300):
+                await file.edit(store, 100, runs=[(rng.randrange(95), rng.randint(1, 5))])
+                await asyncio.sleep(rng.choice((0.01, 0.1, 0.1, 0.1, 1)))
+            for reader in readers:
+                reader.cancel()
+        assert store._parts.packs.removals > 10
+
+    async def scenario(machine):
+        machine.drive.latency_s = 0.01
+        await machine.run(work(await machine.start(), machine.random))
+        await come_to_rest(machine)
+
+    simulate(scenario, seed)
 
 
 def test_a_seed_replays_exactly():

@@ -105,8 +105,7 @@ class Parts:
         files, encoded = self.files, state.encode()
         size = weigh(encoded, delta)
         # Recovery starts from a checkpoint's rows: it has neither staged data nor versions retired before then.
-        loggable = file.needs != files.next_checkpoint and not (delta and delta.extents)
-        loggable &= len(files.dirty) < MAX_DIRTY_FILES
+        loggable = len(files.dirty) < MAX_DIRTY_FILES and not (delta and delta.extents)
         for source in files.sources(file, state, delta):
             if 0 < source.retired_in < files.next_checkpoint:
                 loggable = False
