@@ -42,6 +42,8 @@ class Claims:
         self._highest = 0
         self._ahead_us = 0
         self._waiting_with = 0
+        self._refused_in_s = 0.0
+        """Stands in for the round trip until the links have measured one, which claims alone never do."""
         self._holding: tuple[bytes, ...] = ()
 
     def note(self, sequence: int) -> None:
@@ -56,7 +58,7 @@ class Claims:
         self.note(floor.sequence)
         proposal = _Proposal(self._peers, finder.index, finder.take_let_down())
         round_trips = sorted(self._peers.link(key).round_trip_s for key in proposal.holders.servers)
-        round_trip_s = round_trips[WRITE_QUORUM - 1]
+        round_trip_s = round_trips[WRITE_QUORUM - 1] or self._refused_in_s
         patience = 1 << min(losses, 4)
         claim = Claim.sign(self._signer, self._next_number(round_trip_s * patience), self._session)
         self._peers.trust(claim)
@@ -73,6 +75,8 @@ class Claims:
             if proposal.disputed():
                 # Unless something higher has been granted, this claim is only queued, and keeps its place.
                 self._waiting_with = claim.sequence
+                if self._highest + 1 >= claim.sequence:
+                    self._refused_in_s = min(proposal.elapsed_s(), self._refused_in_s or LATE_S)
                 raise Contended
             raise UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
         proposal.started_at = self._peers.host.now() - round_trip_s
