@@ -197,7 +197,8 @@ class Saver:
                 if claimed and base:
                     raise Contended  # The failure may only be due to a base that is out of date.
                 # An exposed attempt is certain not to take effect only once a version without it is saved above it.
-                if not save.exposed:
+                # A deletion gets no next save, so this is the only chance to have it known as saved.
+                if not (save.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
                     return results, draft.base
             upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
