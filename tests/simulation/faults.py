@@ -1,10 +1,12 @@
 """The faults that a random schedule draws from. Each returns a function that undoes it, if it can be undone."""
 
+import asyncio
 import contextlib
 
 from tenfold.errors import TenfoldError
-from tenfold.format.chunks import RECORD_BYTES
-from tenfold.protocol.messages import Part, Write
+from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
+from tenfold.protocol.group_messages import Files, Poll, Seen, Sums
+from tenfold.protocol.messages import Announce, Commit, Part, Propose, Records, Report, Stored, Write
 from tenfold.protocol.quorum import ROLLBACKS
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import flip
@@ -27,6 +29,7 @@ _OF_THE_GRID = {
     "rot": 1,
     "grow": 0.15,
 }
+_KINDS = (Write, Write, Stored, Stored, Propose, Report, Announce, Commit, Records, Poll, Seen, Sums, Files)
 
 
 class Faults:
@@ -38,8 +41,6 @@ class Faults:
         self.devices = devices
         self.files = files
         self.holders = world.holders(files[0])
-        self.dead = []
-        """Servers that never come back."""
         self.long_s = 15.0 if len(world.servers) > 10 else 1.0
         """How long a long wait is: enough for stand-ins to take over, where there are any."""
         self._honest = honest
@@ -48,6 +49,7 @@ class Faults:
         self._weights = {kind: weight for kind, weight in kinds.items() if rng.random() < 0.6} or kinds
         self._forgetful = rng.sample(self.holders, ROLLBACKS)
         self._snapshots = {server: [server.snapshot()] for server in self._forgetful}
+        self._just_forgot = []
         self._undo = []
 
     async def change(self):
@@ -133,7 +135,32 @@ class Faults:
     async def grow(self):
         self.world.note(f"add {await self.world.add_servers(self.random.randint(1, 4), wait=False)}")
 
+    async def retire(self):
+        if sum(not entry.retired for entry in self.world.roster.servers) - len(self._forgetful) > TOTAL_SHARES:
+            self.world.retire(*self._pick("retire", self.holders, (1,)))
+            self._spread_roster()
+
+    async def bury(self):
+        """Servers die for good, and the cooperative revokes them."""
+        world = self.world
+        if sum(not entry.retired for entry in world.roster.servers) - len(self._forgetful) >= TOTAL_SHARES:
+            for server in (servers := self._pick("bury", self._forgetful, (1, 3))):
+                server.bury()
+            world.amend(revoked=(*world.roster.revoked, *(server.key for server in servers)))
+            self._spread_roster()
+
+    def _spread_roster(self):
+        """The next device to connect brings the new roster with it."""
+        for device in self.devices:
+            device.roster = self.world.roster, self.world.roster_raw
+
     # ---- The network ----
+
+    async def delay_one_kind(self):
+        kind = self.random.choice(_KINDS)
+        side = self.random.choice(("sources", "targets"))
+        machines = self._pick(f"delay {kind.__name__} with the {side}", self.holders + self.devices, (3, 5, 7, 9))
+        return self.world.hold(kind, **{side: machines}).release
 
     async def partition(self):
         world, one_way = self.world, self.random.random() < 0.3
@@ -190,21 +217,63 @@ class Faults:
         for machine in self._pick("step the clocks of", self.world.servers + self.devices):
             machine.skew_s += self.random.choice((1, 1000, 1e8)) * self.random.uniform(-1, 1)
 
+    # ---- Plots: runs of faults that chance alone seldom lines up ----
+
     async def probe(self):
         """A new device reads from the few servers that know least."""
         world, rng = self.world, self.random
-        cap, device = rng.choice(self.files).cap, world.device(timeout_s=0.5)
+        cap, device = self.files[0].cap, world.device(timeout_s=0.5)
         if self._honest:
             known = dict.fromkeys((server.name for server in world.servers), NO_VERSION)
-            known |= {
-                held.server: held.known
-                for held in world.history.holdings
-                if held.whole and held.file == cap.index.hex()
-            }
-            ranked = sorted(self.holders, key=lambda server: (not server.up, known[server.name], rng.random()))
+            for held in world.history.holdings:
+                if held.whole and held.file == cap.index.hex():
+                    known[held.server] = held.known
+            known |= {server.name: NO_VERSION for server in self._just_forgot}
+            ranked = sorted(self.holders, key=lambda server: (known[server.name], rng.random()))
             near = ranked[: rng.choice((3, 4, 4, 4, 5, 6))]
             world.note(f"{device} reaches only {near}")
-            world.network.partition([device], [server for server in world.servers if server not in near])
+            world.network.join(near)
+            far = [server for server in world.servers if server not in near]
+            world.network.partition([device, *near] if rng.random() < 0.3 else [device], far)
+            for server in near:
+                server.start()
+                server.resume()
+            await asyncio.sleep(rng.choice((0, 0.3)))
         with contextlib.suppress(TenfoldError):
             await (await device.open(cap)).snapshot()
+        device.kill()
+        self._just_forgot = []
+        return world.network.heal
+
+    async def miss_a_save(self):
+        """Three holders miss a save, and others forget it."""
+        behind = self._pick("leave behind", [s for s in self.holders if s not in self._forgetful], (2, 3, 3, 3))
+        disks = {server: self.random.choice(({}, server.snapshot())) for server in self._forgetful}
+        await self._save_without(behind)
+        # They can still take part in a join, but nobody can send them a share.
+        starved = self.world.hold(Records, targets=behind)
+        if self.random.random() < 0.7:
+            self.world.network.heal()
+        self._just_forgot = self._pick("make forget", self._forgetful, (1, 1, 3))
+        for server in self._just_forgot:
+            server.restore(disks[server])
+            server.start()
+        heal = await self.probe()
+        starved.release()
+        return heal
+
+    async def replace_holders(self):
+        """Holders stay away until stand-ins have saved without them."""
+        if len(self.world.servers) >= 14:
+            await self._save_without(self._pick("replace", self.holders, (4, 4, 5, 6)), timeout_s=25)
+            return await self.probe()
+
+    async def _save_without(self, servers, timeout_s=1):
+        self.world.isolate(*servers)
+        if self.random.random() < 0.3:
+            for server in servers:
+                server.pause(suspend=True)
+        device = self.world.device(timeout_s=timeout_s)
+        with contextlib.suppress(TenfoldError):
+            await (await device.open(self.files[0].cap)).append(self.random.randbytes(8))
         device.kill()

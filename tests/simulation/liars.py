@@ -4,13 +4,14 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
+from tenfold.format.refusal import Reason
 from tenfold.format.statements import Claim, Header
 from tenfold.protocol import messages
-from tenfold.protocol.messages import Commit, Hashes, Propose, Records, Report, Stored, Write
+from tenfold.protocol.messages import Commit, Hashes, Propose, Records, Refused, Report, Stored, Write
 from tests.simulation.machines import SimDevice
 from tests.simulation.taps import decode
 
-LIES = ("replay", "deny", "pretend", "stall", "garble")
+LIES = ("replay", "deny", "pretend", "disown", "stall", "garble")
 
 
 class Liar:
@@ -19,6 +20,7 @@ class Liar:
     - replay: answers with a report that it gave earlier, and grants any claim
     - deny: says that it never had the file, and grants any claim
     - pretend: acknowledges a write without storing it
+    - disown: stores a write but says that it refused it
     - stall: never finishes a reply
     - garble: flips a bit in the data that it sends
     """
@@ -74,6 +76,8 @@ class Liar:
                 reply = Report(reply.standing, [], [], b"", b"", reply.mark, True)
             if reply.data and self._tells("garble"):
                 reply = replace(reply, data=replace(reply.data, records=flip(self._random, reply.data.records)))
+        elif isinstance(reply, Stored) and self._tells("disown"):
+            reply = Refused(Reason.STALE)
         elif isinstance(reply, Records) and self._tells("garble"):
             reply.records = flip(self._random, reply.records)
         elif isinstance(reply, Hashes) and self._tells("garble"):

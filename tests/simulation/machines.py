@@ -29,11 +29,11 @@ class SimServer(Machine):
         self.disks = 0
         self.runs = 0
         self.rotted = False
-        self._founded = False
+        self._founded = self._buried = False
 
     def start(self):
         """Start it on whatever its disk holds, unless it is running."""
-        if not self.up:
+        if not (self.up or self._buried):
             self.boot()
             self.host.loop.create_task(self._serve(self.host))
 
@@ -42,6 +42,11 @@ class SimServer(Machine):
         self.server = self.drive.tripwire = None
         if power:
             self.drive.lose_power()
+
+    def bury(self):
+        """It never starts again."""
+        self.kill(power=True)
+        self._buried = True
 
     def kill_after(self, changes, *, power=True):
         """Kill it straight after that many more writes, syncs and removals on its disk."""

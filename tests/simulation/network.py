@@ -39,6 +39,11 @@ class Network:
         self.cut.clear()
         self.retry()
 
+    def join(self, machines):
+        """Mend the cuts among these only."""
+        self.cut -= {(source, target) for source in machines for target in machines}
+        self.retry()
+
     def retry(self):
         stalled, self._stalled = self._stalled, []
         for end in stalled:

@@ -4,6 +4,9 @@ import contextlib
 import inspect
 import pkgutil
 import textwrap
+from unittest import mock
+
+from tenfold.errors import UnavailableError
 
 
 def edit(target, old, new):
@@ -27,4 +30,59 @@ def edit(target, old, new):
     return planted
 
 
-BUGS = {}
+def swap(target, value):
+    return lambda: mock.patch(f"tenfold.{target}", value)
+
+
+def together(*bugs):
+    @contextlib.contextmanager
+    def planted():
+        with contextlib.ExitStack() as stack:
+            for bug in bugs:
+                stack.enter_context(bug())
+            yield
+
+    return planted
+
+
+def nothing(*_, **__):
+    return None
+
+
+async def agree(*_, **__):
+    return True
+
+
+_NO_POLL = swap("client.groups.Groups.confirm", agree)
+
+BUGS = {
+    "quorum-of-six": swap("client.round.WRITE_QUORUM", 6),
+    "read-from-three": together(
+        swap("protocol.reading.READ_QUORUM", 3), swap("client.survey.READ_QUORUM", 3), _NO_POLL
+    ),
+    "read-from-first-four": together(
+        edit(
+            "protocol.reading.choose",
+            "    witnesses = [",
+            "    more = more and sum(a.counts for a in answers) < 4\n    witnesses = [",
+        ),
+        swap("client.survey.Survey.expects_more", lambda self: len(self.counted) < 4 and bool(self.pending)),
+    ),
+    "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
+    "prune-early": edit("protocol.accept._pruned", "copy.header.version >= floor or ", ""),
+    "accept-older": together(
+        swap("protocol.accept.check_newer", nothing),
+        edit("server.writes.Writes._store_version", "header.version < state.high", "False"),
+    ),
+    "acknowledge-when-overtaken": swap("protocol.accept.acknowledges", lambda *_: True),
+    "retry-applies-again": swap("client.saver.Saver._earlier_results", nothing),
+    "unknown-called-failed": swap("client.saver.OutcomeUnknownError", UnavailableError),
+    "ignore-if-version": swap("client.file._only_on", lambda version, apply: apply),
+    "store-unchecked": swap("format.validate.Change.check", nothing),
+    "serve-unchecked": edit("server.shares.Shares.records", "validate.check_records", "lambda *_: None"),
+    "read-unchecked": swap("client.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
+    "vote-without-catching-up": swap("server.membership.adopting.Adoption.run", agree),
+    "count-non-witnesses": edit("client.round.Round.receive", "standing.witness and ", ""),
+    "trust-replaced-holders": _NO_POLL,
+    "no-repair": swap("server.repair.mender.Mender.mend", agree),
+}

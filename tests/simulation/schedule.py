@@ -63,12 +63,14 @@ class Schedule:
             world.network.resets = rng.choice((0, 0, 0, 0.01))
         if rng.random() < 0.15:
             file = await world.device().open(files[0].cap)
-            self._watchers.append((file.watch(seen := []), seen))
+            watching = file.watch(seen := [])
+            watching.add_done_callback(lambda done: done.exception())
+            self._watchers.append((watching, seen))
         faults = Faults(world, devices, files, honest=not self.lying)
         for _ in range(rng.randint(2, 5)):
             await self._round(devices, faults)
         world.note("calm")
-        world.calm(dead=faults.dead)
+        world.calm()
         if self._busy and (await asyncio.wait(self._busy.values(), timeout=LONGEST_CALL_S))[1]:
             raise StuckError("a call never returned")
         for task in self._busy.values():
@@ -115,7 +117,5 @@ class Schedule:
 
             if last and await eventually(behind):
                 self.world.found.append(Violation("watch fell behind", f"after {CALM_S} s it had seen {seen}"))
-            if watching.done():
-                watching.exception()
-                if seen and not any(call.kind == "delete" for call in calls):
-                    self.world.found.append(Violation("watch ended", repr(watching.exception())))
+            if watching.done() and seen and not any(call.kind == "delete" for call in calls):
+                self.world.found.append(Violation("watch ended", repr(watching.exception())))

@@ -249,7 +249,8 @@ def simulated(servers=10, seeds=(0,), converges=True, group_bits=1):
             for seed in seeds:
                 world = World(seed, group_bits)
                 try:
-                    assert [str(violation) for violation in world.run(whole)] == []
+                    violations = world.run(whole)
+                    assert not violations, "\n".join(map(str, violations))
                 except BaseException:
                     print(f"seed {seed}", world.story(), *world.scheduler.errors, sep="\n")
                     raise

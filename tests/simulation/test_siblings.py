@@ -1,0 +1,104 @@
+"""Promise 2: two versions under one number, spread over ten servers in every pattern."""
+
+import asyncio
+import functools
+import itertools
+
+import pytest
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Refusal
+from tenfold.protocol import accept, reading
+from tenfold.protocol.state import Copy, FileState
+from tests.history.convergence import eventually, places_of_newest
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import simulated
+
+ARRIVALS = ("", "w", "l", "wl", "lw")
+"""What reaches one server, in order: the winner of the tie-break, the loser, both or neither."""
+PATTERNS = list(itertools.combinations_with_replacement(ARRIVALS, 10))
+PARTS = 8
+
+
+async def siblings(world, file, device=None):
+    hand = Hand(world, file, device)
+    base = (await hand.look(hand.holders[0])).head
+    drafts = {}
+    for content in b"one", b"two":
+        hand.session = world.random.randbytes(len(hand.session))
+        drafts[content] = hand.sign(base, content, saved=base.version)
+    loser, winner = sorted(drafts.items(), key=lambda item: item[1].header.id)
+    return hand, base, {"l": loser, "w": winner}
+
+
+def newest_with(pattern, shares=NEEDED_SHARES):
+    """The sibling that has that many shares, the winner first. A server that has the winner refuses the loser."""
+    counts = {"w": sum("w" in got for got in pattern), "l": sum(got.startswith("l") for got in pattern)}
+    return next((name for name, count in counts.items() if count >= shares), None)
+
+
+def readable(pattern):
+    """A sibling on exactly three servers is passed over if the other seven answer first."""
+    names = {newest_with(pattern), newest_with(pattern, 4)}
+    if None in names and sum(got.startswith("l") for got in pattern) == NEEDED_SHARES:
+        names.add("l")
+    return names
+
+
+@pytest.mark.parametrize("part", range(PARTS))
+@simulated()
+async def test_every_mixture_stays_readable_and_converges(world, part):
+    """All 1,001 mixtures of arrivals, each on servers drawn at random, with real servers, reads and repair."""
+    world.history.siblings = True
+    writer, reader = world.device(), world.device()
+    patterns = [world.random.sample(pattern, 10) for pattern in PATTERNS[part::PARTS]]
+    files = [await writer.create(b"saved") for _ in patterns]
+    await asyncio.sleep(5)
+    world.network.partition(world.servers, world.servers)
+    wanted = []
+    for file, pattern in zip(files, patterns, strict=True):
+        hand, base, versions = await siblings(world, file, writer)
+        for server, arrivals in zip(hand.holders, pattern, strict=True):
+            for name in arrivals:
+                await hand.send(versions[name][1], server)
+        contents = [versions[name][0] if name else b"saved" for name in readable(pattern)]
+        assert await (await reader.open(file.cap)).read() in contents, pattern
+        wanted.append(versions[name][1].header if (name := newest_with(pattern)) else base)
+    world.network.heal()
+    for header, pattern in zip(wanted, patterns, strict=True):
+
+        async def behind(header=header):
+            version, places = places_of_newest(await world.states(header.index))
+            return (version, len({share for _, share in places})) != (header.version, 10)
+
+        assert not await eventually(behind), pattern
+
+
+@simulated(converges=False)
+async def test_the_rules_give_one_answer_for_every_placement(world):
+    """All 59,049 ways to give each server the winner, the loser or neither, through the rules alone."""
+    _, base, versions = await siblings(world, await world.device().create(b"saved"))
+    headers = {name: draft.header for name, (_, draft) in versions.items()}
+
+    @functools.cache
+    def state_after(share, arrivals):
+        state = accept.with_copy(FileState(), Copy(base, share, 0))
+        for name in arrivals:
+            try:
+                state = accept.with_copy(state, Copy(headers[name], share, 0))
+            except Refusal:
+                assert state.head == headers["w"]
+        return state
+
+    @functools.cache
+    def answer(share, arrivals):
+        state = state_after(share, arrivals)
+        assert state_after(share, arrivals + "wl").head == state_after(share, arrivals + "lw").head == headers["w"]
+        copies = [(copy.header, copy.share) for copy in state.copies]
+        return reading.Answer(
+            bytes([share]), True, copies, {header.version: header for header, _ in copies}, state.floor(), 0
+        )
+
+    for pattern in itertools.product(ARRIVALS[:3], repeat=10):
+        choice = reading.choose([answer(*place) for place in enumerate(pattern)], more=False)
+        assert (choice.verdict, choice.header) == (reading.Verdict.FOUND, headers.get(newest_with(pattern), base))

@@ -1,0 +1,194 @@
+"""Promise 5: a confirmed edit is applied exactly once, and no other device's save drops it."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.format.statements import MAX_EDITORS, Header
+from tenfold.protocol.messages import Announce, Fetch, GetHashes, Propose, Stored, Write
+from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
+
+
+def headers(rule):
+    return {Header.parse(write.header) for _, _, write in rule.caught}
+
+
+@pytest.mark.parametrize("reached", range(11))
+@simulated(seeds=range(2))
+async def test_two_devices_edit_one_version_and_neither_edit_is_lost(world, reached):
+    """Tahoe-LAFS ticket 347. The laptop's write reaches some servers, and the rest only after the phone has saved."""
+    laptop = await world.device().create(b"5")
+    phone = await world.device().open(laptop.cap)
+    assert await phone.read() == b"5"
+    delayed = world.hold(Write, sources=[laptop.device], targets=world.holders(laptop)[reached:])
+    saving = laptop.append(b"L")
+    await asyncio.sleep(0.1)
+    await phone.append(b"P")
+    delayed.release()
+    await saving
+    assert await phone.read() in (b"5LP", b"5PL")
+
+
+@pytest.mark.parametrize("rival", [False, True])
+@pytest.mark.parametrize("lost", [4, 10])
+@simulated(seeds=range(2))
+async def test_an_append_whose_acknowledgements_are_lost_is_applied_once(world, lost, rival):
+    """magic-folder issue 713."""
+    file = await world.device().create(b"_")
+    acknowledgements = world.hold(Stored, sources=world.holders(file)[:lost], targets=[file.device])
+    saving = file.append(b"A")
+    await world.until(lambda: len(acknowledgements.caught) == lost)
+    acknowledgements.lift()
+    if rival:
+        await (await world.device().open(file.cap)).append(b"B")
+    await saving
+    assert await file.read() == (b"_AB" if rival else b"_A")
+
+
+@simulated()
+async def test_acknowledgements_of_different_attempts_do_not_add_up(world):
+    """Six servers acknowledge each attempt, and each later base already contains the edit. It is never confirmed."""
+    file = await world.device().create(b"_")
+    holders = world.holders(file)
+    world.network.partition(holders, holders)
+    first = world.hold(Write, targets=holders[:4])
+    saving = file.append(b"A")
+    await world.until(lambda: first.caught)
+    first.lift()
+    later = world.hold(Write, targets=holders[6:])
+    assert isinstance(await outcome(saving), OutcomeUnknownError)
+    attempts = headers(first) | headers(later)
+    assert len({header.sequence for header in attempts}) == len(attempts) > 1
+    assert await file.read() == b"_A"
+
+
+@simulated()
+async def test_an_edit_that_is_sent_nowhere_is_reported_as_not_applied(world):
+    file = await (device := world.device()).open((await world.device().create(b"_")).cap)
+    world.network.partition([device], world.holders(file)[:4])
+    assert isinstance(await outcome(file.append(b"A")), UnavailableError)
+    world.network.heal()
+    await file.append(b"B")
+    assert await file.read() == b"_B"
+
+
+@simulated()
+async def test_a_cancelled_write_does_not_free_its_number(world):
+    file = await world.device().create(b"_")
+    sent = world.hold(Write, targets=world.holders(file)[2:])
+    saving = file.append(b"A")
+    await world.until(lambda: sent.caught)
+    saving.cancel()
+    sent.lift()
+    stat = await file.append(b"B")
+    assert stat.sequence > max(header.sequence for header in headers(sent))
+    sent.release()
+    assert await file.read() in (b"_B", b"_AB")
+
+
+@simulated()
+async def test_an_edit_is_unknown_once_the_header_has_forgotten_its_session(world):
+    file = await world.device().create()
+    acknowledgements = world.hold(Stored, targets=[file.device])
+    saving = file.append(b"A")
+    await world.until(lambda: len(acknowledgements.caught) == 10)
+    file.device.pause(suspend=True)
+    acknowledgements.lift()
+    for _ in range(MAX_EDITORS + 2):
+        other = world.device()
+        await (await other.open(file.cap)).append(b".")
+        other.kill()
+    file.device.resume()
+    assert isinstance(await outcome(saving), OutcomeUnknownError)
+    assert (await file.read()).count(b"A") == 1
+
+
+@pytest.mark.parametrize("silent", [0, 3])
+@simulated(seeds=range(2))
+async def test_a_writer_does_not_stay_on_a_base_whose_shares_cannot_be_fetched(world, silent):
+    """An unsaved version is on three servers, and one of them sends no data."""
+    file = await world.device().create(b"saved")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    world.hold(Fetch, GetHashes, targets=hand.holders[:1])
+    unsaved = hand.sign((await hand.look(hand.holders[0])).head, b"maybe")
+    for server in hand.holders[:3]:
+        await hand.send(unsaved, server)
+    for server in hand.holders[10 - silent :]:
+        server.kill()
+    phone = await world.device(timeout_s=30).open(file.cap)
+    await phone.append(b"!")
+    assert await phone.read() in (b"saved!", b"maybe!")
+
+
+@simulated(seeds=range(3))
+async def test_busy_devices_do_not_starve_one_with_ten_times_their_round_trip(world):
+    file = await world.device().create()
+    slow = await world.device().open(file.cap)
+    slow.device.latency_s = 19 * file.device.latency_s
+
+    async def keep_busy():
+        own = await world.device().open(file.cap)
+        while not done:
+            await own.append(b".")
+
+    done = False
+    busy = asyncio.gather(keep_busy(), keep_busy())
+    for _ in range(5):
+        await asyncio.wait_for(slow.append(b"S"), 25 * 2 * slow.device.latency_s)
+    done = True
+    await busy
+    content = await file.read()
+    assert content.count(b"S") == 5 and content.count(b".") >= 5
+
+
+@simulated()
+async def test_a_device_that_edits_alone_needs_no_claims_and_batches_what_queues(world):
+    file = await world.device().create()
+    claims = world.hold(Propose)
+    await file.append(b"1")
+    stats = await asyncio.gather(*(file.append(letter) for letter in (b"a", b"b", b"c", b"d")))
+    assert not claims.caught and len({stat.version for stat in stats}) <= 2
+    assert await file.read() == b"1abcd"
+
+
+@pytest.mark.parametrize("reached", [0, 2, 3, 6])
+@simulated(seeds=range(2))
+async def test_a_conditional_write_that_reports_a_conflict_never_takes_effect(world, reached):
+    laptop = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.holders(laptop)
+    world.network.partition(holders, holders)
+    read = await laptop.snapshot()
+    delayed = world.hold(Write, sources=[laptop.device], targets=holders[reached:])
+    saving = laptop.append(b"L", read)
+    await asyncio.sleep(0.1)
+    phone = await world.device().open(laptop.cap)
+    world.network.partition([phone.device], holders[:3])
+    if reached > 3:
+        world.network.heal()
+    await phone.append(b"P")
+    world.network.heal()
+    delayed.release()
+    conflict = isinstance(await outcome(saving), ConflictError)
+    assert conflict == (reached <= 3)
+    assert await phone.read() == (b"_P" if conflict else b"_LP")
+
+
+@simulated()
+async def test_a_watch_learns_of_a_deletion_whose_notice_was_lost_behind_a_later_claim(world):
+    file = await world.device().create(b"_")
+    watcher = await world.device().open(file.cap)
+    watching = watcher.watch(seen := [])
+    await world.until(lambda: seen)
+    watcher.device.pause()
+    notices = world.hold(Announce)
+    await file.delete()
+    file.device.kill()
+    notices.lift()
+    assert isinstance(await outcome((await world.device().open(file.cap)).append(b"A")), NotFoundError)
+    watcher.device.resume()
+    assert isinstance(await asyncio.wait_for(outcome(watching), 10), NotFoundError)
