@@ -14,7 +14,7 @@ from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
 from tenfold.protocol.roster import Roster
 from tenfold.server.pool import Pool
-from tenfold.store.errors import DamagedError, DiskFullError
+from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
 
@@ -168,6 +168,8 @@ class Connection:
             reply = Refused(Reason.DISK_FULL, str(error))
         except DamagedError:
             reply = Refused(Reason.DAMAGED)
+        except StoreError:
+            reply = Refused(Reason.FAILED)  # The store has stopped and said why.
         except Exception:
             log.exception("a request failed")
             reply = Refused(Reason.FAILED)
