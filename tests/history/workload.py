@@ -51,9 +51,13 @@ class Workload:
     async def step(self, file):
         """Make one call, and perhaps give up on it. The history has the outcome, whatever it is."""
         timeout_s = self.random.random() * self.patience_s if self.random.random() < self.cancel else None
-        with contextlib.suppress(TenfoldError, TimeoutError):
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                await self._call(file, *self.random.choices(list(_WEIGHTS), _WEIGHTS.values()))
+                await self._try(file, *self.random.choices(list(_WEIGHTS), _WEIGHTS.values()))
+
+    async def _try(self, file, kind):
+        with contextlib.suppress(TenfoldError):
+            await self._call(file, kind)
 
     async def _call(self, file, kind, if_read=None):
         rng = self.random
@@ -76,7 +80,7 @@ class Workload:
                 await self._call(file, rng.choice(("append", "write", "truncate", "replace")), read)
             case "burst":
                 kinds = rng.choices(("append", "write", "truncate", "update", "read"), k=3)
-                await asyncio.gather(*(self._call(file, kind) for kind in kinds), return_exceptions=True)
+                await asyncio.gather(*(self._try(file, kind) for kind in kinds))
             case "read":
                 await file.read()
             case "part":
