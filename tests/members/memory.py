@@ -1,7 +1,6 @@
 """Files in memory, for testing directories apart from the network."""
 
 import asyncio
-import contextlib
 import random
 from types import SimpleNamespace
 
@@ -53,11 +52,10 @@ class MemoryFile:
         data, sequence = await self._state()
         return Stat(len(data), sequence, str(sequence))
 
-    @contextlib.asynccontextmanager
-    async def snapshot(self, *_):
-        yield Content((await self._state())[0])
+    async def look(self, function):
+        return await function(Content((await self._state())[0]))
 
-    async def edit(self, function, *_):
+    async def edit(self, function):
         data, sequence = await self._state()
         result = await function(draft := Content(data))
         self.grid.files[self.cap.index] = bytes(draft.data), sequence + 1

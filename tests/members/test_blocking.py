@@ -11,7 +11,7 @@ import tenfold
 from tenfold.client import blocking
 
 
-@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", set())])
+@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create", "look"}), ("GridPath", set())])
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {
         method

@@ -136,11 +136,13 @@ def test_a_download_never_writes_through_a_symlink_that_it_finds(cli, root, tmp_
     (out / "sub").symlink_to(outside)
     (out / "file").symlink_to(outside / "file")
     (root / "sub").mkdir()
-    for name in ("file", "sub/file"):
+    (out / "private").touch(0o600)
+    for name in ("file", "sub/file", "private"):
         (root / name).create(b"theirs", mode=0o4755)
     cli("cp", "-r", root.cap(), out)
     assert ((outside / "file").read_text(), (out / "sub/file").read_text()) == ("mine", "theirs")
     assert not (out / "file").stat().st_mode & 0o4000
+    assert (out / "private").stat().st_mode & 0o777 == 0o600
 
 
 def test_mv_keeps_the_cap_and_rm_frees_only_what_has_no_other_name(cli, fails, root, grid):
@@ -181,10 +183,21 @@ def test_bad_paths_give_one_line_and_change_nothing(fails, root, tmp_path):
         ("-r", "cp", f"{top}/d", tmp_path),
         ("on the grid", "cp", tmp_path, tmp_path / "x"),
         ("no alias 'nobody'", "ls", "nobody:x"),
+        ("end in the name", "rm", "-r", f"{top}/"),
+        ("end in the name", "rm", "-r", f"{top}/f", f"{top}/d/e/.."),
         ("is an alias", "rm", "-r", "home:"),
     ]:
         assert cause in fails(2, *command)
     assert [(path.twin, entry) for path, entry in root.walk()] == before
+
+
+def test_bytes_cannot_be_written_over_a_directory(grid, root):
+    (root / "a").create()
+    file = grid.open(root.cap())
+    for change in (lambda: file.append(b"x"), lambda: file.truncate(0), lambda: file.replace(b"x")):
+        with pytest.raises(IsADirectoryError):
+            change()
+    assert names(root) == ["a"]
 
 
 def test_ls_shows_a_name_as_text(cli, root):

@@ -4,6 +4,7 @@ import asyncio
 import random
 
 from tenfold.errors import OutcomeUnknownError, TenfoldError
+from tenfold.protocol.messages import Fetch
 from tests.simulation.world import simulated
 
 ROUND_TRIP_S = 0.2
@@ -89,3 +90,26 @@ async def test_round_trips(world):
         "remove": 3,
         "move": 6,
     }
+
+
+@simulated(converges=False)
+async def test_a_listing_outlasts_a_restart_of_every_server_in_the_middle_of_it(world):
+    maker, device = world.device(), world.device()
+    names = [f"{number:02}" + "x" * 200 for number in range(30)]
+
+    async def make(grid):
+        root = grid.path((await grid.create(directory=True)).cap)
+        await asyncio.gather(*((root / name).symlink("target") for name in names))
+        return root.root
+
+    top = await maker.run(make(maker.grid))
+    rule = world.hold(Fetch)
+    listing = device.run(device.grid.path(top).entries())
+    await world.until(lambda: rule.caught)
+    for server in world.servers:
+        server.kill()
+    rule.lift()
+    await asyncio.sleep(2)
+    for server in world.servers:
+        server.start()
+    assert [entry.name for entry in await listing] == names

@@ -152,11 +152,11 @@ def test_get_keeps_the_mode_of_out_and_writes_through_a_symlink(cli, cap, tmp_pa
     assert (link.is_symlink(), real.stat().st_mode & 0o777, real.read_bytes() == DATA) == (True, 0o640, True)
 
 
-def test_a_closed_pipe_ends_get_without_a_traceback(start, cap):
+def test_a_closed_pipe_ends_get_with_one_line(start, cap):
     process = start("get", cap)
     assert process.stdout.read(10) == DATA[:10]
     process.stdout.close()
-    assert (process.stderr.read(), process.wait()) == (b"", 1)
+    assert (process.stderr.read(), process.wait()) == (b"tenfold: the output was closed before all was written\n", 1)
 
 
 def test_follow_prints_appends_until_interrupted(start, grid):

@@ -135,7 +135,12 @@ def add_rm(parser: argparse.ArgumentParser) -> None:
 
 
 async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
-    for path in [grid.path(text) for text in arguments.paths]:
+    paths = [grid.path(text) for text in arguments.paths]
+    for path, text in zip(paths, arguments.paths, strict=True):
+        # `rm -r "$CAP/$UNSET"` must not mean all of CAP.
+        if text.rstrip("/").endswith(("/.", "/..")) or ("/" in text and not path.names):
+            raise BadInputError("the path must end in the name of what is to be removed")
+    for path in paths:
         try:
             await path.remove(recursive=arguments.recursive)
         except NotEmptyError as error:

@@ -34,6 +34,8 @@ class LocalEnd:
     label: str
     named: bool = False
     """The user typed this path, so a symlink here is followed. One that a copy comes across never is."""
+    existed: bool = False
+    """What was here before the copy keeps its mode, so that nothing private is opened up."""
 
     @property
     def name(self) -> str:
@@ -63,14 +65,14 @@ class LocalEnd:
             yield file
 
     async def make_directory(self, item: Item) -> object:
-        self._drop_symlink()
+        self._prepare()
         if not os.path.isdir(self.label):
             os.mkdir(self.label, 0o700)
         return (await self.item()).identity
 
     async def make_file(self, source: "End", item: Item, progress: Progress) -> None:
         assert isinstance(source, GridEnd)
-        self._drop_symlink()
+        self._prepare()
         with open_output(self.label, mode=item.mode & 0o777) as out:
             await pour((await source.file()).stream(progress=progress), out)
         if os.path.isfile(self.label):
@@ -83,13 +85,15 @@ class LocalEnd:
         os.utime(self.label, ns=(item.mtime_ns, item.mtime_ns), follow_symlinks=False)
 
     async def finish(self, item: Item) -> None:
-        # Whoever wrote the directory chose this mode, so it gets no set-id bits and obeys the umask.
-        os.chmod(self.label, item.mode & 0o777 & ~_umask())
+        if not self.existed:
+            # Whoever wrote the directory chose this mode, so it gets no set-id bits and obeys the umask.
+            os.chmod(self.label, item.mode & 0o777 & ~_umask())
         os.utime(self.label, ns=(item.mtime_ns, item.mtime_ns))
 
-    def _drop_symlink(self) -> None:
+    def _prepare(self) -> None:
         if not self.named and os.path.islink(self.label):
             os.unlink(self.label)
+        self.existed = os.path.exists(self.label)
 
 
 class GridEnd:

@@ -66,7 +66,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     except TenfoldError as error:
         return _fail(str(error), error.exit_code)
     except BrokenPipeError:
-        return TenfoldError.exit_code  # The reader of our output left, as `head` does.
+        return _fail("the output was closed before all was written", TenfoldError.exit_code)
     except OSError as error:
         kind = BadInputError if isinstance(error, WRONG_PATH_ERRORS) else TenfoldError
         where = f"{error.filename}: " if error.filename else ""

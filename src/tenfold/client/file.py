@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TypeVar, cast
 
 from tenfold.client.announcer import Announcer
+from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
 from tenfold.client.fetch import PIN_EVERY_S, FetchError
 from tenfold.client.finder import Finder
@@ -105,6 +106,16 @@ class File:
         with self._pinned(snapshot, brief=True):
             yield snapshot
 
+    async def look(self, function: Callable[[Snapshot], Awaitable[T]]) -> T:
+        """Run `function` on the current version, and again on a fresh snapshot if its servers fail meanwhile."""
+        patience = Patience(self._peers.host, self._peers.timeout_s)
+        while True:
+            async with self.snapshot() as snapshot:
+                try:
+                    return await function(snapshot)
+                except FetchError as error:
+                    await self._before_retry(snapshot, patience, error)
+
     async def watch(self) -> AsyncGenerator[Stat]:
         """The current version, then later ones as they are saved. A slow caller skips some."""
         async with contextlib.aclosing(self._finder.settled()) as snapshots:
@@ -178,7 +189,7 @@ class File:
             await draft.truncate(0)
             draft.deleted = True
 
-        return await self._change(Edit(apply, alone=True), if_version)
+        return await self._save(Edit(apply, alone=True), if_version)
 
     async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
         """Run `function` on a draft and save what it changed, atomically and exactly once.
@@ -225,6 +236,11 @@ class File:
             return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
 
     async def _change(self, edit: Edit, if_version: str | None) -> Stat:
+        if self.cap.directory:
+            raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
+        return await self._save(edit, if_version)
+
+    async def _save(self, edit: Edit, if_version: str | None) -> Stat:
         if if_version is not None:
             edit.apply = _only_on(if_version, edit.apply)
             edit.alone = True

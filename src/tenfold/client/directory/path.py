@@ -94,7 +94,7 @@ class GridPath:
         return cap
 
     async def open(self) -> File:
-        """The file here. Unlike `Grid.open`, this refuses a directory, which a stray write would ruin."""
+        """The file here. Unlike `Grid.open`, this refuses a directory."""
         cap = await self.cap()
         if cap.directory:
             raise IsDirectoryError(f"{self} is a directory")

@@ -33,13 +33,11 @@ class Table:
         self.file = file
 
     async def get(self, name: str) -> Entry | None:
-        async with self.file.snapshot() as snapshot:
-            raw = await BTree(snapshot).get(name)
+        raw = await self.file.look(lambda snapshot: BTree(snapshot).get(name))
         return None if raw is None else Entry.parse(name, raw, self.file.cap)
 
     async def entries(self) -> list[Entry]:
-        async with self.file.snapshot() as snapshot:
-            return [Entry.parse(name, raw, self.file.cap) for name, raw in await scan(snapshot)]
+        return [Entry.parse(name, raw, self.file.cap) for name, raw in await self.file.look(scan)]
 
     async def edit(self, function: Callable[[Rows], Awaitable[T]]) -> T:
         """Runs `function` as one edit: again on the newer entries if another device saves first."""
