@@ -1,0 +1,1 @@
+"""A model of the membership protocol. It shares no code with the product; `python -m model --help` runs it."""

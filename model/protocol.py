@@ -1,0 +1,310 @@
+"""The protocol, as the steps that are possible in a state and what each does.
+
+A message is one step, which may come at any time or never. So there are no clocks, and a pause, a partition or a
+false suspicion needs no step of its own. A round ends as soon as its rule allows, and its replies take effect
+then. `gossip` is a reply taken early or late, a request whose reply is lost, or a heartbeat. The writer and the
+reader may ask any server at all, as a device with any roster, however old, might.
+"""
+
+from itertools import combinations
+
+from model.state import NONE, Job, Seen, Server, initial, put
+
+RULES = {
+    "rejoin": "every start is a join",
+    "one-stamp": "a save counts only acknowledgements with one stamp",
+    "bid-first": "a joiner publishes its bid before it adopts",
+    "witness-sources": "fewer than seven sources must be witnesses",
+    "current-sources": "a source must still hold its slot",
+    "empty-disk": "an empty disk is no source",
+    "listed": "an answer shows an empty disk only if its sender knew that it held the slot",
+    "same-source": "a source must not have restarted since it heard the bid",
+    "take": "a newcomer publishes that it holds the slot before it acknowledges",
+    "confirm": "a read from fewer than seven polls the council",
+    "informed": "a councillor that has not polled since it started counts for less",
+    "steady": "a councillor records a view only by answering twice in one run",
+    "joint": "during a handover, a change is published to both councils",
+    "announce": "a handover publishes the new council before it drops the old",
+    "cold-start": "seven stored states can stand in for four witnesses",
+}
+
+_BID = "record", "verify"
+_TAKE = "take", "record", "verify"
+
+
+def is_recorded(setup, view, recorders):
+    councils = view.councils[:1] if setup.without == "joint" else view.councils
+    return all(sum(member in recorders for member in setup.councils[c]) >= setup.majority(c) for c in councils)
+
+
+def is_polled(setup, view, informed):
+    for council in view.councils:
+        answers = [informed[member] for member in setup.councils[council] if member in informed]
+        needed = len(setup.councils[council]) - setup.majority(council) + 1
+        trusted = len(answers) if setup.without == "informed" else sum(answers)
+        if trusted < needed and len(answers) < needed + setup.outvoted:
+            return False
+    return True
+
+
+def _sources(setup, view, answers):
+    if setup.without == "current-sources":
+        return list({seen.kept: seen for seen in sorted(answers) if seen.kept != NONE}.values())
+    if setup.without == "empty-disk":
+        return [seen for seen in answers if view.slot_of(seen.server) != NONE]
+    return [seen for seen in answers if seen.kept != NONE and view.holders[seen.kept][1] == seen.server]
+
+
+def _may_adopt(setup, view, answers):
+    sources = _sources(setup, view, answers)
+    if sum(seen.witness or setup.without == "witness-sources" for seen in sources) >= setup.read:
+        return True
+    everyone = {holder[1] for holder in view.holders} <= {
+        s.server for s in answers if s.listed or setup.without == "listed"
+    }
+    return setup.without != "cold-start" and len(sources) >= setup.read + (0 if everyone else setup.outvoted)
+
+
+def _heard(server):
+    return server.view.merged(server.job.heard)
+
+
+def _round_is_over(setup, server):
+    job, view = server.job, _heard(server)
+    informed = {seen.server: seen.informed for seen in job.answers}
+    match job.rounds[0]:
+        case "poll":
+            return is_polled(setup, view, informed)
+        case "record":
+            return is_recorded(setup, view, informed)
+        case "verify":
+            steady = {s.server for s in job.answers if setup.without == "steady" or (s.server, s.boot) in job.earlier}
+            return is_recorded(setup, view, steady) and is_polled(setup, view, informed) and _has_sources(setup, server)
+        case "adopt":
+            if setup.without == "bid-first":
+                return _may_adopt(setup, view, job.answers)
+            boots = {seen.server: seen.boot for seen in job.answers}
+            any_boot = setup.without == "same-source"
+            told = [s for s in job.earlier if s.server in boots and (any_boot or boots[s.server] == s.boot)]
+            return _may_adopt(setup, job.sent, told)
+
+
+def _has_sources(setup, server):
+    return server.job.rounds[1:2] != ("adopt",) or _may_adopt(setup, _heard(server), server.job.answers)
+
+
+def steps(state):
+    left = state.left
+    for n, server in enumerate(state.servers):
+        if server.witness and not state.saved and (server.view.stamp, server.kept) not in state.acks:
+            yield "acknowledge", n
+        if job := server.job:
+            answered = {seen.server for seen in job.answers}
+            yield from (("ask", n, other) for other in asked_by(left, server) if other not in answered)
+        else:
+            own = server.view.slot_of(n)
+            if left.joins and not server.witness and n < left.servers - left.bystanders:
+                yield from (("join", n, slot) for slot in (range(left.slots) if own == NONE else [own]))
+            if left.polls and not server.informed:
+                yield "poll", n
+            if left.handovers and server.witness:
+                yield from (("hand_over", n, c) for c in range(server.view.councils[-1] + 1, len(left.councils)))
+        if left.restarts:
+            yield "restart", n
+        if left.rollbacks:
+            yield from (("roll_back", n, whole) for whole in ([False, True] if server.has else [True]))
+        if left.wipes:
+            yield "wipe", n
+        if left.gossips:
+            behind = (m for m, other in enumerate(state.servers) if not other.view.includes(server.view))
+            yield from (("gossip", n, other) for other in behind)
+    if left.power_cuts:
+        yield ("power_cut",)
+
+
+def asked_by(setup, server):
+    job = server.job
+    if job.rounds[0] == "adopt" and job.earlier:
+        return sorted(seen.server for seen in job.earlier)
+    view = _heard(server)
+    holders = () if job.rounds[0] != "adopt" and job.rounds[1:2] != ("adopt",) else view.holders
+    return sorted({*(holder[1] for holder in holders), *(m for c in view.councils for m in setup.councils[c])})
+
+
+def apply(state, step):
+    before, state = state, _STEPS[step[0]](state, *step[1:])
+    if not state.saved:
+        return state
+    changed = [(n, s) for n, s in enumerate(state.servers) if not before.saved or s[:-1] != before.servers[n][:-1]]
+    denials = {(s.view.stamp, s.kept) for _, s in changed if s.witness and not s.has}
+    answers = ((n, s.view._replace(bids=()), s.informed) for n, s in changed)
+    polled = {
+        new for new in answers if new not in state.polled and not any(_misleads_more(old, new) for old in state.polled)
+    }
+    return state._replace(denials=state.denials | denials, polled=state.polled | polled)
+
+
+def _misleads_more(old, new):
+    return old[0] == new[0] and old[2] >= new[2] and old[1].councils == new[1].councils and new[1].includes(old[1])
+
+
+def stale_read(state):
+    """The slots from which a reader could get, and would accept, the version before the save."""
+    setup, by_stamp = state.left, {}
+    for stamp, slot in state.denials:
+        by_stamp.setdefault(stamp, []).append(slot)
+    for (bids, councils), slots in by_stamp.items():
+        if len(slots) >= setup.write > setup.read:
+            return slots
+        for chosen in combinations(slots, setup.read):
+            if setup.without == "confirm" or _could_confirm(state, bids, councils, chosen):
+                return chosen
+    return None
+
+
+def _could_confirm(state, bids, councils, slots):
+    harmless = [answer for answer in state.polled if all(answer[1].holders[j] <= bids[j][:2] for j in slots)]
+    base = initial(state.left).servers[0].view._replace(councils=councils)
+    for view in {base.merged(base._replace(councils=seen.councils)) for _, seen, _ in harmless}:
+        informed = {}
+        for server, seen, flag in harmless:
+            if view.includes(view._replace(councils=seen.councils)):
+                informed[server] = informed.get(server, False) or flag
+        if is_polled(state.left, view, informed):
+            return True
+    return False
+
+
+def _with(state, n, server, spend=None):
+    left = state.left._replace(**{spend: getattr(state.left, spend) - 1}) if spend else state.left
+    return state._replace(servers=put(state.servers, n, server), left=left)
+
+
+def _acknowledge(state, n):
+    server, setup = state.servers[n], state.left
+    acks = state.acks | {(server.view.stamp, server.kept)}
+    slots = {slot for stamp, slot in acks if stamp == server.view.stamp or setup.without == "one-stamp"}
+    saved = len(slots) >= setup.write
+    return _with(state, n, server._replace(has=True))._replace(acks=frozenset() if saved else acks, saved=saved)
+
+
+def _join(state, n, slot):
+    server, without = state.servers[n], state.left.without
+    highest = server.view.bids[slot]
+    term = (*highest[:2], highest[2] + 1, server.boot) if highest[1] == n else (highest[0] + 1, n, 1, server.boot)
+    rounds = ("adopt", "bid", *_BID) if without == "bid-first" else ("bid", *_BID, "adopt")
+    if server.view.holders[slot] != term[:2]:
+        rounds += ("take",) if without == "take" else _TAKE
+    return _with(state, n, _begin(server, Job((*rounds, "enter"), slot, term)), "joins")
+
+
+def _poll(state, n):
+    return _with(state, n, _begin(state.servers[n], Job(("poll",))), "polls")
+
+
+def _hand_over(state, n, council):
+    server = state.servers[n]
+    view = server.view.merged(server.view._replace(councils=(*server.view.councils, council)))
+    rounds = ("drop",) if state.left.without == "announce" else (*_BID, "drop")
+    return _with(state, n, _begin(server._replace(view=view), Job(rounds, council)), "handovers")
+
+
+def _begin(server, job):
+    """Do what needs no messages, up to the next round."""
+    view = server.view
+    while job.rounds and job.rounds[0] in ("bid", "take", "enter", "drop"):
+        kind, slot = job.rounds[0], job.slot
+        if kind == "bid":
+            view = view.merged(view._replace(bids=put(view.bids, slot, job.term)))
+        elif kind == "take":
+            view = view.merged(view._replace(holders=put(view.holders, slot, job.term[:2])))
+        elif kind == "enter":
+            server = server._replace(term=job.term)
+        else:
+            view = view.merged(view._replace(councils=(slot,)))
+        job = job._replace(rounds=job.rounds[1:])
+    sent = job.sent if job.rounds[:1] == ("verify",) else view
+    return server._replace(
+        view=view, job=job._replace(sent=sent, heard=sent, answers=frozenset()) if job.rounds else None
+    )
+
+
+def _ask(state, n, other):
+    job, peer = state.servers[n].job, state.servers[other]
+    kind = job.rounds[0]
+    setup = state.left
+    ignored = (
+        setup.without == "joint" and job.term and other not in setup.councils[_heard(state.servers[n]).councils[0]]
+    )
+    if kind in ("record", "verify") and not (ignored and peer.kept == NONE):
+        peer = peer._replace(view=peer.view.merged(job.sent))
+        state = _with(state, other, peer)
+    # Leaving out of a reply what its round does not use keeps equivalent states equal.
+    seen = Seen(
+        other, peer.boot, informed=kind in ("poll", "verify") and peer.informed, has=kind == "adopt" and peer.has
+    )
+    if job.rounds[1:2] == ("adopt",) or (kind == "adopt" and not job.earlier):
+        seen = seen._replace(kept=peer.kept, witness=peer.caught_up, listed=peer.view.slot_of(other) != NONE)
+    heard = job.heard if kind == "adopt" and job.earlier else job.heard.merged(peer.view)
+    server = state.servers[n]._replace(job=job._replace(heard=heard, answers=job.answers | {seen}))
+    state = _with(state, n, server)
+    return _advance(state, n) if _round_is_over(state.left, server) else state
+
+
+def _advance(state, n):
+    server = state.servers[n]
+    job, kind = server.job, server.job.rounds[0]
+    server = server._replace(view=_heard(server), informed=server.informed or kind in ("poll", "verify"))
+    earlier = frozenset()
+    if kind == "record":
+        earlier = frozenset((seen.server, seen.boot) for seen in job.answers)
+    elif job.rounds[1:2] == ("adopt",):
+        earlier = frozenset(seen._replace(informed=False) for seen in job.answers)
+    elif kind == "adopt":
+        sources = {seen.server for seen in _sources(state.left, job.sent, job.earlier or job.answers)}
+        has = server.has or any(seen.has for seen in job.answers if seen.server in sources)
+        if server.view.bids[job.slot] > job.term:
+            return _with(state, n, server._replace(job=None))
+        server = server._replace(has=has, kept=job.slot, term=server.term if server.kept == job.slot else ())
+    return _with(state, n, _begin(server, job._replace(rounds=job.rounds[1:], earlier=earlier)))
+
+
+def _started(setup, server, view, kept, has):
+    resumes = setup.without == "rejoin" and kept != NONE
+    return Server(view, kept, has, server.boot + 1, term=server.term if resumes else ())
+
+
+def _restart(state, n):
+    server = state.servers[n]
+    return _with(state, n, _started(state.left, server, *server[:3]), "restarts")
+
+
+def _roll_back(state, n, whole):
+    """To the disk with which it was born, or to just before it heard of the save."""
+    server = state.servers[n]
+    disk = initial(state.left).servers[n] if whole else server
+    return _with(state, n, _started(state.left, server, disk.view, disk.kept, False), "rollbacks")
+
+
+def _wipe(state, n):
+    view = initial(state.left).servers[n].view
+    return _with(state, n, _started(state.left, state.servers[n], view, NONE, False), "wipes")
+
+
+def _power_cut(state):
+    servers = tuple(_started(state.left, server, *server[:3]) for server in state.servers)
+    return _with(state._replace(servers=servers), 0, servers[0], "power_cuts")
+
+
+def _gossip(state, n, other):
+    peer = state.servers[other]
+    return _with(state, other, peer._replace(view=peer.view.merged(state.servers[n].view)), "gossips")
+
+
+_STEPS = {
+    step.__name__[1:]: step
+    for step in (
+        *(_acknowledge, _join, _poll, _hand_over, _ask),
+        *(_restart, _roll_back, _wipe, _power_cut, _gossip),
+    )
+}

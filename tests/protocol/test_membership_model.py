@@ -1,0 +1,48 @@
+"""A quick run of `model/`. `python -m model` is the long one."""
+
+import pytest
+
+from model.schedules import councillors_forget
+from model.search import exhaust, wander
+from model.setups import FULL, SMALL
+
+
+@pytest.mark.parametrize("name", ["restarts", "empty disks", "power cut", "new grid", "two joins"])
+def test_no_state_of_a_small_group_has_a_stale_read(name):
+    result = exhaust(SMALL[name])
+    assert (result.failure, result.trace) == ("", ())
+    assert result.saves
+
+
+@pytest.mark.parametrize("name", FULL)
+def test_random_schedules_of_a_full_group_stay_fresh_and_recover(name):
+    result = wander(FULL[name], range(30))
+    assert result.failure == ""
+    assert result.saves
+
+
+@pytest.mark.parametrize(
+    ("rule", "name"),
+    [
+        ("rejoin", "restarts"),
+        ("one-stamp", "restarts"),
+        ("bid-first", "restarts"),
+        ("witness-sources", "restarts"),
+        ("empty-disk", "empty disks"),
+        ("same-source", "empty disks"),
+        ("current-sources", "two joins"),
+        ("take", "two joins"),
+        ("confirm", "two joins"),
+    ],
+)
+def test_the_search_finds_a_stale_read_without_a_rule(rule, name):
+    assert exhaust(SMALL[name]._replace(without=rule)).failure == "stale read"
+
+
+def test_a_councillor_must_answer_twice_in_one_run():
+    assert councillors_forget().failure == ""
+    assert councillors_forget(without="steady").failure == "stale read"
+
+
+def test_a_power_cut_is_for_good_without_the_cold_start():
+    assert wander(FULL["10 servers"]._replace(without="cold-start"), range(30)).failure.startswith("never recovers")
