@@ -13,7 +13,6 @@ numbers that outvote three such disks.
 
 from collections.abc import Collection, Mapping
 
-from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.group_messages import Seen
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import NO_SLOT, Council, View
@@ -54,5 +53,8 @@ def may_adopt_from(view: View, answers: Mapping[bytes, Seen]) -> bool:
     holders = holders_among(view, answers)
     if sum(seen.witness for seen in holders.values()) >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
         return True
-    # When the other disks are empty there is nobody left to wait for.
-    return len(holders) >= READ_QUORUM and sum(key in answers for key in view.servers) == TOTAL_SHARES
+    # When the other disks are empty there is nobody left to wait for. A newcomer that answered before it took its
+    # slot is not such a disk.
+    own_views = (answers[key].view if key in answers else None for key in view.servers)
+    listed = (own and own.holders[slot].rank == view.holders[slot].rank for slot, own in enumerate(own_views))
+    return len(holders) >= READ_QUORUM and all(listed)
