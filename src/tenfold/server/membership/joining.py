@@ -119,8 +119,7 @@ async def hand_over(seat: Seat) -> None:
         seat.rise(seat.view.with_council(replace(council, warrant=warrant)))
     successor = seat.view.councils[-1]
     await publish(seat, seat.view)
-    # That also polled the old council for all that was published without the new one. Now the new one gets it.
-    await publish(seat, seat.view)
+    # The view now has all that was published without the new council, so whoever learns of the drop learns that too.
     await publish(seat, seat.view.handed_to(successor))
 
 

@@ -1,0 +1,83 @@
+"""Seeing that a group's slots are held, and by the servers that the roster prefers."""
+
+from tenfold.client.polls import Answers
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol import quorum, succession
+from tenfold.protocol.group_messages import Invite
+from tenfold.protocol.view import NO_SLOT
+from tenfold.server.membership import joining
+from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.seat import Seat
+
+STEWARD_S = 60.0
+HOLDER_S = 300.0
+"""The gaps between polls of a group in which nothing happens."""
+MOVING_S = 5.0
+DEPUTY_S = 6.0
+"""How long the other witnesses leave a vacancy to the steward, which may be a liar or may not see it."""
+
+
+class Steward:
+    def __init__(self, seat: Seat, heartbeat: Heartbeat) -> None:
+        self._seat = seat
+        self._local = seat.local
+        self._heartbeat = heartbeat
+        self._vacant_since: float | None = None
+
+    def is_calm(self) -> bool:
+        """Whether, as far as can be told without a poll, there is nothing to do."""
+        seat = self._seat
+        council = [server.key for server in self._local.book.roster.placement.council(seat.group)]
+        return (
+            set(council[:TOTAL_SHARES]) == set(seat.holders)
+            and [set(council)] == [set(present.members) for present in seat.view.councils]
+            and not any(map(self._heartbeat.is_absent, seat.holders))
+            and not self._local.leaving
+        )
+
+    async def supervise(self, answers: Answers) -> tuple[float, bool]:
+        """Act on a poll. Returns the longest rest before the next, and whether something may happen sooner."""
+        seat, local, now = self._seat, self._local, self._local.host.now()
+        view, council = seat.view, local.book.roster.placement.council(seat.group)
+        hurried = now < seat.hurried_until
+        vacant, rest_s = self._vacancies(answers, hurried)
+        changes = succession.plan(view, council, answers, vacant) if quorum.may_adopt_from(view, answers) else []
+        urgent = any(change.urgent for change in changes)
+        self._vacant_since = (self._vacant_since or now) if urgent else None
+        if not urgent:
+            seat.hurried_until = 0.0
+        overdue = self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S
+        if not (
+            hurried or overdue or local.leaving or succession.steward(view, seat.group.prefix, answers) == local.key
+        ):
+            return DEPUTY_S if urgent else HOLDER_S if self.is_calm() else STEWARD_S, False
+        if not urgent:
+            await joining.hand_over(seat)
+        for change in changes:
+            local.send(change.server, Invite(seat.group, change.slot, change.urgent), lambda _: None)
+        if changes or any(seen.aim != NO_SLOT for seen in answers.values()):
+            return MOVING_S, True
+        # Someone who did not answer in time may be the one who should take a slot.
+        return rest_s, any(server.key not in (*answers, *view.servers) for server in council[:TOTAL_SHARES])
+
+    def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
+        """The slots to fill now, and how soon to look again."""
+        servers, heartbeat = self._seat.holders, self._heartbeat
+        silent = [slot for slot, key in enumerate(servers) if key not in answers]
+        grace_s = succession.grace_s(len(silent))
+        vacant, rest_s = [], STEWARD_S
+        for slot, key in enumerate(servers):
+            if slot not in silent:
+                if servers.count(key) > 1 and answers[key].witness and answers[key].kept != slot:
+                    vacant.append(slot)
+            elif hurried or key in self._local.book.roster.barred:
+                vacant.append(slot)
+            elif heartbeat.is_absent(key):
+                if (left_s := grace_s - heartbeat.quiet_s(key)) > 0:
+                    rest_s = min(rest_s, left_s)
+                else:
+                    vacant.append(slot)
+        # Those lost together are noticed a few ticks apart. Replacing only the first would give the rest a long grace.
+        if vacant and not grace_s:
+            vacant = sorted({*vacant, *silent})
+        return vacant, rest_s
