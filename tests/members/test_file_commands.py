@@ -159,6 +159,25 @@ def test_a_closed_pipe_ends_get_with_one_line(start, cap):
     assert (process.stderr.read(), process.wait()) == (b"tenfold: the output was closed before all was written\n", 1)
 
 
+@pytest.mark.parametrize("closed", [0, 1, 2])
+def test_a_closed_standard_stream_fails_only_the_commands_that_need_it(start, grid, cap, closed):
+    def run(*command):
+        process = start(*command, stdin=subprocess.DEVNULL, preexec_fn=lambda: os.close(closed))
+        return process.communicate()[1], process.returncode
+
+    assert run("truncate", cap, 4) == (b"", 0)
+    if closed < 2:
+        assert run(*(["put", "-", cap], ["get", cap])[closed]) == (b"tenfold: Bad file descriptor\n", 1)
+    assert grid.open(cap).read() == DATA[:4]
+
+
+def test_dev_stdout_does_not_empty_the_log_behind_it(start, cap, tmp_path):
+    (log := tmp_path / "log").write_bytes(b"earlier")
+    with log.open("ab") as out:
+        assert start("get", cap, "/dev/stdout", "--length", 4, stdout=out).wait() == 0
+    assert log.read_bytes() == b"earlier" + DATA[:4]
+
+
 def test_follow_prints_appends_until_interrupted(start, grid):
     file = grid.create(b"skip one\n")
     process = start("get", file.cap, "--follow", "--offset", 5)

@@ -3,6 +3,8 @@
 import io
 import pickle
 import random
+import subprocess
+import sys
 
 import fsspec
 import pandas
@@ -103,6 +105,20 @@ def test_a_failed_write_or_transaction_leaves_the_old_content(filesystem, top):
         filesystem.write_text(path, "new")
         assert filesystem.cat(path) == b"old"
     assert filesystem.cat(path) == b"new"
+
+
+def test_the_end_of_a_program_loses_no_write_silently(filesystem, top, shared_grid):
+    filesystem.pipe(f"{top}/whole", b"old")
+    program = """if True:
+        import sys, threading, fsspec
+        fs, top = fsspec.filesystem("tenfold", home=sys.argv[1]), sys.argv[2]
+        log, whole = fs.open(f"{top}/log", "ab"), fs.open(f"{top}/whole", "wb")
+        log.write(b"line"), whole.write(b"half")
+        threading.Thread(target=lambda: (threading.main_thread().join(), fs.pipe(f"{top}/late", b"x" * 2**21))).start()
+    """
+    done = subprocess.run([sys.executable, "-c", program, shared_grid.home, top], capture_output=True, check=True)
+    assert b"never closed" in done.stderr and b"Traceback" not in done.stderr
+    assert [filesystem.cat(f"{top}/{name}") for name in ("log", "whole", "late")] == [b"line", b"old", b"x" * 2**21]
 
 
 def test_mv_renames_and_rm_stays_out_of_linked_directories(filesystem, top):

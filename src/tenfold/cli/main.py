@@ -80,10 +80,18 @@ def main(argv: Sequence[str] | None = None) -> int:
 def _start() -> argparse.Namespace:
     """Imports make no garbage. Searching them for it, as they load and at exit, takes a fifth of a small command."""
     gc.disable()
+    _fill_closed_streams()
     arguments = _parse(sys.argv[1:])
     gc.freeze()
     gc.enable()
     return arguments
+
+
+def _fill_closed_streams() -> None:
+    """A socket would take a closed stream's number. These stand-ins fail when used for input or output."""
+    for name, access, mode in (("stdin", os.O_WRONLY, "r"), ("stdout", os.O_RDONLY, "w"), ("stderr", os.O_WRONLY, "w")):
+        if getattr(sys, name) is None:
+            setattr(sys, name, os.fdopen(os.open(os.devnull, access), mode))
 
 
 def _drop_unwritable_output() -> None:

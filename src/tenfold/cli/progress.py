@@ -12,7 +12,7 @@ DELAY_S = 0.3
 def progress_bar() -> Iterator[Callable[[int, int], None]]:
     """Yields `progress(done_bytes, total_bytes)`. A short transfer shows nothing, and never imports the bar."""
     due = time.monotonic() + DELAY_S
-    on_terminal = sys.stderr is not None and sys.stderr.isatty()
+    on_terminal = sys.stderr.isatty()
     bar = None
 
     def progress(done_bytes: int, total_bytes: int) -> None:

@@ -7,18 +7,33 @@ import asyncio
 import os
 import threading
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import ParamSpec, TypeVar
 
 import uvloop
 
 from tenfold.errors import TenfoldError
 
+P = ParamSpec("P")
 T = TypeVar("T")
+
+
+class _Workers(ThreadPoolExecutor):
+    """Python shuts every pool down when the main thread ends, while other threads and exit handlers still save."""
+
+    def submit(self, function: Callable[P, T], /, *arguments: P.args, **options: P.kwargs) -> Future[T]:
+        with suppress(RuntimeError):
+            return super().submit(function, *arguments, **options)
+        done: Future[T] = Future()
+        done.set_result(function(*arguments, **options))
+        return done
 
 
 class LoopThread:
     def __init__(self) -> None:
         self.loop = uvloop.new_event_loop()
+        self.loop.set_default_executor(_Workers())
         self._pid = os.getpid()
         self._stopping = threading.RLock()  # The garbage collector may close a file while this is held.
         self._stopped = False

@@ -5,14 +5,17 @@ object store, writing a file makes the directories above it.
 """
 
 import asyncio
+import atexit
 import functools
 import io
 import os
+import warnings
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from datetime import UTC, datetime
 from itertools import groupby
 from typing import IO, Any, TypeVar, cast
+from weakref import WeakSet
 
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -61,6 +64,8 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
         self.grid = connect_blocking(home, timeout_s=timeout_s)
+        self._streams: WeakSet[io.BufferedIOBase] = WeakSet()
+        atexit.register(self._at_exit)
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
 
     @classmethod
@@ -232,9 +237,19 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> io.BufferedIOBase:
         try:
-            return self._open_stream(path, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit)
+            stream = self._open_stream(path, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit)
         except NotFoundError as error:
             raise NoSuchEntryError(str(error)) from None
+        self._streams.add(stream)
+        return stream
+
+    def _at_exit(self) -> None:
+        """A wrapper may still hold the end of a whole new content, so that must not replace the old."""
+        for stream in list(self._streams) if self.grid.thread.usable else ():
+            if isinstance(stream, Replacement) and not stream.closed:
+                stream.discard()
+                warnings.warn("a tenfold:// file was never closed, so it was not saved", RuntimeWarning, stacklevel=1)
+            stream.close()
 
     def _open_stream(self, path: str, mode: str, autocommit: bool) -> io.BufferedIOBase:
         place = self.grid.path(path)

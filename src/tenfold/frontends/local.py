@@ -10,8 +10,6 @@ from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, contextmanager, nullcontext, suppress
 from typing import BinaryIO
 
-from tenfold.errors import BadInputError
-
 STANDARD = "-"
 POLL_S = 0.1
 PIPE_BYTES = 1 << 16
@@ -34,8 +32,6 @@ class _Pipe(io.FileIO):
 
 @contextmanager
 def open_input(path: str) -> Iterator[BinaryIO]:
-    if path == STANDARD and sys.stdin is None:
-        raise BadInputError("standard input is closed")
     with (
         open(sys.stdin.fileno() if path == STANDARD else path, "rb", closefd=path != STANDARD) as file,
         nullcontext(file) if file.seekable() else _Pipe(file.fileno(), closefd=False) as source,
@@ -47,8 +43,6 @@ def open_input(path: str) -> Iterator[BinaryIO]:
 def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iterator[BinaryIO]:
     """Unless `in_place`, a regular file changes in one step at the end, and not at all if anything fails."""
     if path == STANDARD:
-        if sys.stdout is None:
-            raise BadInputError("standard output is closed")
         # Under `python -u`, sys.stdout.buffer is a raw file, whose writes may stop short.
         with open(sys.stdout.fileno(), "wb", closefd=False) as file:
             yield file
@@ -57,9 +51,10 @@ def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iter
         old = None
         with suppress(FileNotFoundError):
             old = os.stat(path)
-        # Behind /dev/stdout or /dev/fd/3 there may be a regular file that the caller holds open.
-        is_stream = (old and not stat.S_ISREG(old.st_mode)) or path.startswith(("/dev/std", "/dev/fd/", "/proc/"))
-        with open(path, "wb") if in_place or is_stream or path.endswith("/") else _replacing(path, old, mode) as file:
+        # Behind /dev/stdout or /dev/fd/3 there may be a log that the caller holds open, and that must not be emptied.
+        held = path.startswith(("/dev/std", "/dev/fd/", "/proc/"))
+        direct = in_place or held or (old and not stat.S_ISREG(old.st_mode)) or path.endswith("/")
+        with open(path, "ab" if held else "wb") if direct else _replacing(path, old, mode) as file:
             yield file
     except OSError as error:
         if error.strerror:
