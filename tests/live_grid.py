@@ -44,9 +44,9 @@ def is_alive(pid):
 class LiveGrid:
     """Servers are named by their numbers. Use as a context manager."""
 
-    def __init__(self, folder, count=10):
+    def __init__(self, folder, count=10, disk="3 TB"):
         self.folder = Path(folder)
-        self.count = count
+        self._options = ["--servers", count, "--disk", disk]
 
     def __enter__(self):
         # The grid goes down when this pipe closes, even if the tests are killed.
@@ -58,7 +58,7 @@ class LiveGrid:
         )
         with contextlib.ExitStack() as undo:
             undo.push(self)
-            self.command("up", "--servers", self.count)
+            self.command("up", *self._options)
             undo.pop_all()
         return self
 

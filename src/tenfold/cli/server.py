@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import json
 import sys
+import time
 from contextlib import closing
 from datetime import timedelta
 from importlib.resources import files
@@ -28,7 +29,8 @@ from tenfold.protocol.roster import Roster
 from tenfold.protocol.status_messages import GetStatus, Leave, Status
 from tenfold.server.run import run_server
 
-LEAVING_POLL_S = 1.0
+POLL_S = 0.25
+START_S = 60
 CHOSEN_ON_JOINING = ("disk", "bandwidth", "listen", "address", "metrics")
 
 
@@ -40,7 +42,9 @@ def add_server(parser: argparse.ArgumentParser) -> None:
     for name in CHOSEN_ON_JOINING:
         join.add_argument(f"--{name}", type=checked(SETTINGS[name].check), help=SETTINGS[name].meaning)
     verbs.add("run", lambda arguments: run_server(arguments.dir), "run the server in the foreground")
-    verbs.add("status", _status, "show how the running server is").add_argument("--json", action="store_true")
+    status = verbs.add("status", _status, "show how the running server is")
+    status.add_argument("--json", action="store_true", help="print JSON")
+    status.add_argument("--wait", action="store_true", help="first wait until it runs and has caught up")
     verbs.add("leave", _leave, "hand every share over, and return when the server can be switched off for good")
     verbs.add("unit", _unit, "print a systemd unit that runs this server")
 
@@ -74,9 +78,22 @@ async def _ask_status(server: ServerFolder) -> Status:
     return cast(Status, await _ask(server, GetStatus()))
 
 
+async def _when_ready(server: ServerFolder) -> Status:
+    """Catching up may take any time, but starting does not."""
+    deadline = time.monotonic() + START_S
+    while True:
+        try:
+            if (status := await _ask_status(server)).ready:
+                return status
+        except UnavailableError:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(POLL_S)
+
+
 async def _status(arguments: argparse.Namespace) -> None:
     server = load_server(arguments.dir)
-    status = await _ask_status(server)
+    status = await (_when_ready if arguments.wait else _ask_status)(server)
     state = state_of(status, server.entry.retired)
     if arguments.json:
         facts = {"name": server.entry.name, "id": server.entry.key.hex(), "address": server.address, "state": state}
@@ -108,7 +125,7 @@ async def _leave(arguments: argparse.Namespace) -> None:
     while groups := (await _ask_status(server)).groups:
         if groups != shown:
             print(f"Groups still to hand over: {(shown := groups)}", flush=True)
-        await asyncio.sleep(LEAVING_POLL_S)
+        await asyncio.sleep(POLL_S)
     print("Every share is handed over. Stop the server, and ask the cooperative to retire it.")
 
 

@@ -92,7 +92,7 @@ class Cooperative:
         raise BadInputError(f"the roster has no server named {name!r}")
 
     def server_invitation(self, name: str) -> Invitation:
-        return Invitation(self._keys(Role.SERVER, name), roster=self.roster_raw)
+        return Invitation(self._keys(Role.SERVER, self.server(name).name), roster=self.roster_raw)
 
     def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
         by_key = self.roster.by_key | {server.key: server for server in changed}

@@ -7,6 +7,7 @@ servers/N/      a server's keys, settings and log
 data/N/         all that it stores
 """
 
+import contextlib
 import os
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -109,12 +110,14 @@ class Layout:
 
     def write_listing(self, new_ids: Sequence[str] = ()) -> None:
         """Brings grid.json up to date with the folders."""
-        ids = [server.id for server in self.listing().servers] if self.exists() else []
-        servers = []
-        for index, server_id in enumerate([*ids, *new_ids]):
-            settings = read_settings(folder := self.server(index))
-            data = os.path.normpath(settings.data)
-            servers.append(ListedServer(index, server_id, last_pid(folder), settings.listen, data))
+        servers = self.listing().servers if self.exists() else []
+        servers += [ListedServer(index, new_id, None, "", "") for index, new_id in enumerate(new_ids, len(servers))]
+        for server in servers:
+            server.pid = last_pid(folder := self.server(server.index))
+            # A server with bad settings says so when it is started.
+            with contextlib.suppress(BadInputError, FileNotFoundError):
+                settings = read_settings(folder)
+                server.address, server.dir = settings.listen, os.path.normpath(settings.data)
         write_private(self.path / GRID_FILE, msgspec.json.format(msgspec.json.encode(Listing(str(self.home), servers))))
 
     def _offers(self, indexes: range, disk_bytes: int) -> list[Offer]:

@@ -1,0 +1,148 @@
+"""Members, quotas and revocation, through the commands, on real servers."""
+
+import json
+import os
+
+from tests.live_grid import LiveGrid, tenfold, wait_for
+
+KIB = 1024
+
+
+class Member:
+    def __init__(self, grid, name, quota="15 GB"):
+        self.home = grid.folder / name
+        self.code = coop(grid, "invite", name, "--quota", quota).text
+        self("join", self.code)
+
+    def __call__(self, *arguments, **options):
+        return tenfold(*arguments, "--home", self.home, **options)
+
+
+def coop(grid, *arguments, **options):
+    return tenfold("coop", *arguments, "--dir", grid.folder / "cooperative", **options)
+
+
+def publish(grid):
+    grid.cli("publish", grid.folder / "cooperative" / "roster")
+
+
+def test_a_recovery_code_brings_aliases_back_and_an_invitation_does_not(shared_grid, tmp_path):
+    ada = Member(shared_grid, "ada")
+    ada("alias", "add", "notes", ada("mkdir").text)
+    ada("put", "-", "notes:diary", stdin=b"dear diary")
+    code = ada("recovery-code").text
+    pasted = "Hi,\r\n\r\n" + "".join(f">  {code[at : at + 70]} \r\n" for at in range(0, len(code), 70)) + "\r\nBye"
+    tenfold("join", "-", "--home", tmp_path / "phone", stdin=pasted.encode())
+    assert tenfold("get", "notes:diary", "--home", tmp_path / "phone").text == "dear diary"
+    tenfold("join", ada.code, "--home", tmp_path / "treasurer")
+    assert tenfold("get", "notes:diary", "--home", tmp_path / "treasurer", code=None).returncode
+
+
+def test_joining_wrongly_loses_nothing_and_never_repeats_the_code(shared_grid, tmp_path):
+    bo = Member(shared_grid, "bo")
+    keys = (bo.home / "keys.json").read_bytes()
+    for arguments, message in [
+        (["join", bo.code, "--home", bo.home], "already joined"),
+        (["join", bo.code[:-40], "--home", tmp_path / "new"], "cut short"),
+        (["join", bo.code[40:], "--home", tmp_path / "new"], "not a code"),
+        (["server", "join", bo.code, "--dir", tmp_path / "new", "--data", tmp_path / "data"], "for a member"),
+        (["recovery-code", bo.code], "unrecognized"),
+    ]:
+        [line] = tenfold(*arguments, code=2).stderr.decode().splitlines()
+        assert message in line
+        assert bo.code[50:70] not in line
+    assert (bo.home / "keys.json").read_bytes() == keys
+    assert not list(tmp_path.iterdir())
+
+
+def test_over_quota_a_member_can_still_edit_shrink_and_delete(make_grid):
+    grid = make_grid()
+    cy = Member(grid, "cy", quota="1 MB")
+    folder = cy("mkdir").text
+    cy("put", "-", f"{folder}/big", stdin=os.urandom(800 * KIB))
+    assert b"quota" in cy("put", "-", stdin=os.urandom(300 * KIB), code=4).stderr
+    cy("append", f"{folder}/big", "-", stdin=os.urandom(300 * KIB), code=4)
+    # The owner pays, whoever writes.
+    grid.cli("append", f"{folder}/big", "-", stdin=os.urandom(300 * KIB), code=4)
+
+    coop(grid, "quota", "cy", "1 kB", code=2)
+    cy("write", f"{folder}/big", "-", "--offset", 0, stdin=(fresh := os.urandom(800 * KIB)))
+    cy("truncate", f"{folder}/big", 700 * KIB + 1)
+    assert cy("get", f"{folder}/big").stdout == fresh[: 700 * KIB + 1]
+    cy("rm", f"{folder}/big")
+    wait_for(lambda: cy("put", "-", stdin=os.urandom(800 * KIB), code=None).returncode == 0)
+
+    cy("put", "-", stdin=os.urandom(2000 * KIB), code=4)
+    coop(grid, "quota", "cy", "5 MB")
+    publish(grid)
+    cap = cy("put", "-", stdin=os.urandom(2000 * KIB)).text
+    coop(grid, "quota", "cy", "1 MB")
+    publish(grid)
+    cy("write", cap, "-", "--offset", 5, stdin=b"still editable")
+    cy("truncate", cap, 1900 * KIB)
+    cy("append", cap, "-", stdin=bytes(range(256)) * 32, code=4)
+
+
+def test_more_servers_do_not_multiply_a_quota(make_grid):
+    """Each of 30 servers alone would allow the whole quota, which is three times too much in all."""
+    grid = make_grid(30)
+    di = Member(grid, "di", quota="2 MB")
+    saved = 0
+    while saved < 30 and di("put", "-", stdin=os.urandom(190_000), code=None).returncode == 0:
+        saved += 1
+    assert 10 <= saved <= 20
+
+
+def test_growth_stops_at_four_fifths_of_the_disk_and_deleting_makes_room(tmp_path):
+    with LiveGrid(tmp_path / "grid", disk="20 MB") as grid:
+        folder = grid.cli("mkdir").text
+        for number in range(30):
+            result = grid.cli("put", "-", f"{folder}/{number}", stdin=os.urandom(3_000_000), code=None)
+            if result.returncode:
+                break
+        assert (result.returncode, b"full" in result.stderr) == (4, True)
+        used = [server["used_bytes"] for server in json.loads(grid.command("status", "--json").stdout)["servers"]]
+        assert all(14e6 < size < 17e6 for size in used), used
+        grid.cli("write", f"{folder}/0", "-", "--offset", 0, stdin=b"edited in place")
+        for doomed in range(1, number):
+            grid.cli("rm", f"{folder}/{doomed}")
+        wait_for(lambda: grid.cli("put", "-", stdin=os.urandom(3_000_000), code=None).returncode == 0, poll_s=1)
+
+
+def test_a_revoked_members_files_stay_readable_repairable_and_writable_by_others(make_grid):
+    grid = make_grid()
+    ed, fay = Member(grid, "ed"), Member(grid, "fay")
+    cap = ed("put", "-", stdin=b"shared ledger").text
+    coop(grid, "revoke", "ed")
+    publish(grid)
+    for arguments in (["get", cap], ["put", "-"], ["status"]):
+        assert b"revoked" in ed(*arguments, stdin=b"x", code=4).stderr
+    assert b"revoked" in ed("doctor", code=1).stdout
+    tenfold("join", ed.code, "--home", grid.folder / "ed again", code=4)
+
+    grid.kill(0)
+    grid.wipe(0)
+    grid.start(0)
+    wait_for(lambda: 0 in grid.holders(cap))
+    # This device has not yet heard of the revocation.
+    assert b"roster here is old" in fay("doctor").stdout
+    fay("append", cap, "-", stdin=b", continued")
+    assert fay("get", cap).text == "shared ledger, continued"
+
+
+def test_the_cooperative_refuses_changes_that_make_no_sense(shared_grid):
+    roster = (shared_grid.folder / "cooperative" / "roster").read_bytes()
+    address = shared_grid.servers[0].address
+    for arguments, message in [
+        (["retire", "server-3"], "fewer than 10"),
+        (["retire", "nobody"], "no server named"),
+        (["revoke", "nobody"], "no member named"),
+        (["invite", " MEMBER "], "already a member"),
+        (["admit", "Server-3", "--address", "127.0.0.1:1", "--disk", "1 TB"], "two servers would be named"),
+        (["admit", "twin", "--address", address, "--disk", "1 TB"], "both have the address"),
+        (["admit", "new", "--address", "127.0.0.1", "--disk", "1 TB"], "not HOST:PORT"),
+        (["admit", "new", "--address", "127.0.0.1:1", "--disk", "3"], "give a unit"),
+        (["code", "nobody", "--server"], "no server named"),
+    ]:
+        assert message in coop(shared_grid, *arguments, code=2).stderr.decode()
+    assert (shared_grid.folder / "cooperative" / "roster").read_bytes() == roster

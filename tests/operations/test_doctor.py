@@ -1,0 +1,71 @@
+"""`tenfold doctor` names each fault, and a server that has moved is found again."""
+
+import json
+import shutil
+import socket
+import subprocess
+
+import pytest
+
+from tenfold.grid import ports
+from tests.live_grid import tenfold, wait_for
+
+
+def problems(*arguments):
+    result = tenfold("doctor", *arguments, code=None)
+    found = [line for line in result.text.splitlines() if "PROBLEM" in line]
+    assert (result.returncode, result.stderr) == (1 if found else 0, b"")
+    return "\n".join(found)
+
+
+def test_a_healthy_server_and_device_have_no_problems(shared_grid):
+    assert not problems("--dir", shared_grid.settings_folder(0), "--home", shared_grid.home)
+
+
+def test_each_fault_is_named(make_grid, tmp_path):
+    grid = make_grid()
+    folder, server = grid.settings_folder(0), grid.servers[0]
+    grid.pause(0)
+    assert f"process {server.pid} does not answer" in problems("--dir", folder)
+    grid.kill(0)
+    assert "not running; start it" in problems("--dir", folder)
+    with socket.create_server(("127.0.0.1", int(server.address.split(":")[1]))):
+        assert "port is in use" in problems("--dir", folder)
+    grid.wipe(0)
+    assert "is its disk mounted?" in problems("--dir", folder)
+    grid.kill(1, 2, 3)
+    assert f"4 of 10 servers cannot be reached: server-0 ({server.address})" in problems("--home", grid.home)
+    for path in (grid.home, grid.home / "keys.json"):
+        path.chmod(0o755)
+    assert "other users can read the keys" in problems("--home", grid.home)
+    assert "not a device folder" in problems("--home", tmp_path)
+
+
+def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):
+    grid = make_grid()
+    cap = grid.cli("put", "-", stdin=b"before").text
+    folder, old = grid.settings_folder(0), grid.servers[0].address
+    new = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
+    settings = (folder / "server.conf").read_text().replace(old, new)
+    (folder / "server.conf").write_text(settings)
+    grid.restart(0)
+    assert f"unreachable: other servers get no answer at {old}" in problems("--dir", folder)
+
+    (folder / "server.conf").write_text(f"{settings}address = {new}\n")
+    grid.restart(0)
+    assert grid.servers[0].address == new
+    wait_for(lambda: not problems("--dir", folder))
+    tenfold("server", "status", "--wait", "--dir", folder)
+    grid.kill(1, 2, 3)
+    grid.cli("append", cap, "-", stdin=b" and after")
+    status = json.loads(grid.cli("status", "--json").stdout)
+    assert (status["roster"], status["servers"][0]["address"], status["servers_up"]) == (1, new, 7)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_systemd_accepts_the_unit_with_awkward_paths(shared_grid, tmp_path):
+    folder = shutil.copytree(shared_grid.settings_folder(0), tmp_path / "a" / "100% Zoë's $disk")
+    (unit := tmp_path / "tenfold.service").write_bytes(tenfold("server", "unit", "--dir", folder).stdout)
+    assert "100%% Zoë's $$disk\"\n" in unit.read_text()
+    verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
+    assert (verdict.returncode, "tenfold.service" in verdict.stderr) == (0, False), verdict.stderr

@@ -1,0 +1,39 @@
+"""The handbook's commands, run as written, in order, by one shell."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sysconfig
+from pathlib import Path
+
+HANDBOOK = Path(__file__).parents[2] / "docs" / "volunteers.md"
+
+
+def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
+    script = "\n".join(re.findall(r"^```sh\n(.*?)^```", HANDBOOK.read_text(), re.DOTALL | re.MULTILINE))
+    # The one change: a loopback address of this process's own, so that the fixed ports are free.
+    script = script.replace("127.0.0.1", "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3))))
+    environment = {"HOME": str(tmp_path), "PATH": f"{sysconfig.get_path('scripts')}:{os.environ['PATH']}"}
+    with (tmp_path / "output").open("w") as output:
+        shell = subprocess.Popen(
+            ["bash", "-euo", "pipefail", "-c", script],
+            cwd=tmp_path,
+            env=environment,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+    try:
+        shell.wait(240)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGKILL)
+    said = (tmp_path / "output").read_text()
+    assert shell.returncode == 0, said
+    assert "other servers reach it" in said
+    assert "tenfold_ready 1.0" in said
+    assert re.search(r"Zoë Okafor +80 GB\nSam +15 GB +revoked", said)
+    assert "Every share is handed over" in said
+    assert said.endswith("Minutes of the first meeting\n")

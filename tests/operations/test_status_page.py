@@ -1,0 +1,71 @@
+"""The status page, in a real browser, on a real grid."""
+
+import contextlib
+import http.client
+import shutil
+import subprocess
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from tenfold.grid import ports
+from tests.live_grid import TENFOLD, tenfold
+
+HOSTILE_NAME = '<img src=x onerror=alert(1)>"&amp;</table>'
+QUIET_BROWSER = ["--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync"]
+
+
+@contextlib.contextmanager
+def status_page(grid):
+    [port] = ports.reserve_new(grid.folder, 1)
+    command = [*TENFOLD, "status", "--serve", f"127.0.0.1:{port}", "--home", grid.home]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == f"Open http://127.0.0.1:{port}/\n"
+            yield port
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def page():
+    browser_path = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
+    assert browser_path, "this test needs Chromium; 'make test' installs it"
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=browser_path, args=QUIET_BROWSER)
+        yield browser.new_page()
+        browser.close()
+
+
+def test_the_page_follows_the_grid_and_names_stay_text(make_grid, page):
+    expect.set_options(timeout=90_000)
+    grid = make_grid()
+    for number in range(3):
+        grid.cli("put", "-", stdin=b"%d" % number)
+    with status_page(grid) as port:
+        page.goto(f"http://127.0.0.1:{port}/")
+        expect(page.locator("#shares [data-shares='10'] b")).to_have_text("3")
+        expect(page.locator("h1")).to_have_text("All is well")
+        expect(page.locator("#up .figure")).to_have_text("10 of 10")
+
+        grid.kill(4, 7)
+        expect(page.locator("#shares [data-shares='8'] b")).to_have_text("3")
+        expect(page.locator("h1")).to_have_text("2 servers down")
+        expect(page.locator("tr[data-state=down] th")).to_have_text(["server-4", "server-7"])
+
+        cooperative = grid.folder / "cooperative"
+        address = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
+        offer = ["--address", address, "--disk", "1 TB", "--zone", "<b>"]
+        tenfold("coop", "admit", HOSTILE_NAME, *offer, "--dir", cooperative)
+        grid.cli("publish", cooperative / "roster")
+        expect(page.locator("tr[data-state=down] th").last).to_have_text(HOSTILE_NAME)
+        expect(page.locator("#up .cells i").last).to_have_attribute("title", f"{HOSTILE_NAME}: down")
+        expect(page.locator("img, #servers b")).to_have_count(0)
+
+
+def test_another_sites_name_for_this_machine_gets_nothing(shared_grid):
+    with status_page(shared_grid) as port:
+        for host, status in ((f"localhost:{port}", 200), (f"elsewhere.example:{port}", 421)):
+            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+                connection.request("GET", "/", headers={"Host": host})
+                assert connection.getresponse().status == status
