@@ -100,10 +100,16 @@ def test_bad_settings_are_named(tmp_path, saved, message):
         read_settings(tmp_path)
 
 
-@pytest.mark.parametrize("path", ["/a #1/b", "/a;b", "/Zoë's", '/say "x" #y', "/a=b: c", "/ends in a space "])
+@pytest.mark.parametrize("path", ["/a #1/b", "/a;b", "/Zoë's", '/say "x"', "/a=b: c", "/ends in a space "])
 def test_a_written_path_is_read_back(path):
     text = format_settings({"data": path, "listen": "127.0.0.1:1"})
     assert parse_settings(text, Path("/etc/server.conf")).data == Path(path)
+
+
+@pytest.mark.parametrize("path", ['/say "x" #y', "/two\nlisten = lines"])
+def test_a_path_that_would_be_misread_is_refused(path):
+    with pytest.raises(BadInputError, match="plainer name"):
+        format_settings({"data": path})
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ and end with a checksum of the whole.
 """
 
 import base64
+import math
 import re
 import unicodedata
 
@@ -25,7 +26,7 @@ _LOOKALIKES = str.maketrans("018", "olb")
 
 def encode_code(payload: bytes) -> str:
     letters = _base32(len(payload).to_bytes(LENGTH_BYTES) + payload + _checksum(payload))
-    blocks = (letters[at : at + BLOCK_LETTERS] for at in range(0, len(letters), BLOCK_LETTERS))
+    blocks = (letters[at : at + BLOCK_LETTERS].ljust(BLOCK_LETTERS, "a") for at in range(0, len(letters), BLOCK_LETTERS))
     return ".".join([f"tenfold{FORMAT}code", *(_with_check(number, block) for number, block in enumerate(blocks))])
 
 
@@ -42,23 +43,22 @@ def decode_code(text: str) -> bytes:
     if int(prefix[1]) != FORMAT:
         raise BadInputError(f"this code has format {prefix[1]}; it is mistyped or needs a newer release of Tenfold")
     text = text[prefix.end() :].translate(_LOOKALIKES)
-    size = LENGTH_BYTES + int.from_bytes(_unbase32(_block(text, 0, BLOCK_LETTERS))[:LENGTH_BYTES]) + CHECKSUM_BYTES
-    count = -(-size * 8 // 5)
-    starts = range(0, count, BLOCK_LETTERS)
-    data = _unbase32("".join(_block(text, n, min(BLOCK_LETTERS, count - at)) for n, at in enumerate(starts)))
-    payload = data[LENGTH_BYTES : size - CHECKSUM_BYTES]
-    if data[size - CHECKSUM_BYTES : size] != _checksum(payload):
+    end = LENGTH_BYTES + int.from_bytes(_unbase32(_block(text, 0))[:LENGTH_BYTES])
+    blocks = math.ceil((end + CHECKSUM_BYTES) * 8 / (5 * BLOCK_LETTERS))
+    data = _unbase32("".join(_block(text, number) for number in range(blocks)))
+    payload = data[LENGTH_BYTES:end]
+    if data[end : end + CHECKSUM_BYTES] != _checksum(payload):
         raise BadInputError("this code has a typo: its checksum does not match")
     return payload
 
 
-def _block(text: str, number: int, length: int) -> str:
-    typed = text[number * _STRIDE :][: length + CHECK_LETTERS]
-    if len(typed) < length + CHECK_LETTERS:
+def _block(text: str, number: int) -> str:
+    typed = text[number * _STRIDE : (number + 1) * _STRIDE]
+    if len(typed) < _STRIDE:
         raise BadInputError(f"this code is cut short in block {number + 1}; copy all of it")
-    if typed != _with_check(number, typed[:length]) or not re.fullmatch("[a-z2-7]*", typed):
+    if typed != _with_check(number, typed[:BLOCK_LETTERS]) or not re.fullmatch("[a-z2-7]*", typed):
         raise BadInputError(f"this code has a typo, or something missing, in block {number + 1} after the prefix")
-    return typed[:length]
+    return typed[:BLOCK_LETTERS]
 
 
 def _with_check(number: int, block: str) -> str:

@@ -1,5 +1,6 @@
 """A volunteer's settings: lines of `name = value`, read as forgivingly as is safe."""
 
+import contextlib
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -108,8 +109,7 @@ def format_settings(values: dict[str, str]) -> str:
     lines = ["# Settings of a Tenfold server. Restart it after a change."]
     for name, setting in SETTINGS.items():
         value = values.get(name)
-        shown = f'"{value}"' if value and re.search(rf"[#;{_QUOTES}]|\s$", value) else value
-        lines += ["", f"# {setting.meaning}", f"{name} = {shown}" if value else f"# {name} ="]
+        lines += ["", f"# {setting.meaning}", _line(name, value) if value else f"# {name} ="]
     return "\n".join(lines) + "\n"
 
 
@@ -119,6 +119,14 @@ def default_listen(address: str) -> str:
     if is_loopback(host):
         return address
     return f"[::]:{port}" if host.startswith("[") else f"0.0.0.0:{port}"
+
+
+def _line(name: str, value: str) -> str:
+    for line in (f"{name} = {value}", f'{name} = "{value}"'):
+        with contextlib.suppress(BadInputError):
+            if line.isprintable() and _split(line) == (name, value):
+                return line
+    raise BadInputError(f"{value!r} cannot be written in a settings file; choose a plainer name")
 
 
 def _split(line: str) -> tuple[str, str]:
