@@ -91,6 +91,13 @@ class Link:
         finally:
             timer.cancel()
 
+    def aim(self, server: ServerEntry) -> None:
+        """Take a newer entry. Failures at an old address are no reason to wait before trying the new one."""
+        if server.address != self.server.address:
+            self.reset()
+            self._dial_at, self._redial_s = 0.0, REDIAL_S[0]
+        self.server = server
+
     def close(self) -> None:
         self._closed = True
         self.reset()
@@ -174,9 +181,7 @@ class Links:
             if self._closed:
                 link.close()
         elif link.server is not server:
-            if link.server.address != server.address:
-                link.reset()
-            link.server = server
+            link.aim(server)
         return link
 
     def close(self) -> None:
