@@ -9,6 +9,7 @@ returns an exit code, or None for 0.
 import argparse
 import gc
 import importlib
+import io
 import os
 import re
 import signal
@@ -59,6 +60,8 @@ class Parser(argparse.ArgumentParser):
 
 
 def main(argv: Sequence[str] | None = None) -> int:
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        sys.stdout.reconfigure(errors="backslashreplace")  # A name may have letters that the locale lacks.
     try:
         code = _run(_start() if argv is None else _parse(argv))
         sys.stdout.flush()

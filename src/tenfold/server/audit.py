@@ -19,8 +19,8 @@ SAMPLE = 32
 LIARS = 3
 ALLOWANCE_FOR_CHANCE = 2
 ASK_S = 2.0
-TRUST_UNDER_S = 30.0
-TRUST_OVER_S = 1.0
+TRUST_FAR_S = 30.0
+TRUST_NEAR_S = 1.0
 MAX_AUDITS = 64
 MAX_FINDINGS = 4096
 
@@ -56,25 +56,33 @@ class Audits:
 
     def check(self, member: bytes, growth: int, limit: int) -> None:
         """`growth` and `limit` are in bytes of one share."""
-        own = self._usage(member)
-        if own + growth <= limit * self._current_sample().fair_part:
+        own, fair_part = self._usage(member), self._current_sample().fair_part
+        if own + growth <= limit * fair_part:
             return
         finding = self._findings.get(member)
-        over = finding and finding.grid_bytes / TOTAL_SHARES + own - finding.own_bytes + growth > limit
-        if finding and self._peers.host.now() - finding.at < (TRUST_OVER_S if over else TRUST_UNDER_S):
-            if over:
-                raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
+        if not finding:
+            self._start(member)
             return
-        if member not in self._running and len(self._running) < MAX_AUDITS:
-            task = self._running[member] = asyncio.create_task(self._audit(member))
-            task.add_done_callback(lambda _: self._running.pop(member))
-        if over:
-            raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
+        room = limit - finding.grid_bytes / TOTAL_SHARES
+        growth += own - finding.own_bytes
+        # If the member has grown as fast everywhere as here, the finding may be out of date sooner.
+        trusted_s = TRUST_FAR_S if growth <= room * fair_part else TRUST_NEAR_S
+        if stale := self._peers.host.now() - finding.at > trusted_s:
+            self._start(member)
+        if growth > room:
+            if stale:
+                raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
+            raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
 
     async def close(self) -> None:
         for task in self._running.values():
             task.cancel()
         await asyncio.gather(*self._running.values(), return_exceptions=True)
+
+    def _start(self, member: bytes) -> None:
+        if member not in self._running and len(self._running) < MAX_AUDITS:
+            task = self._running[member] = asyncio.create_task(self._audit(member))
+            task.add_done_callback(lambda _: self._running.pop(member))
 
     async def _audit(self, member: bytes) -> None:
         sample, own = self._current_sample(), self._usage(member)
