@@ -1,0 +1,99 @@
+"""Quotas against members and servers that do not play along, in the simulator."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tenfold.errors import RefusedError
+from tenfold.format.deed import Role
+from tenfold.format.refusal import Reason
+from tenfold.protocol.messages import Stored
+from tenfold.protocol.status_messages import GetUsage, Leave, Usage
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import identity, simulated
+
+MEMBER = identity("member", Role.MEMBER).signer.key
+FILE_BYTES = 10 * 4096
+CHARGED_BYTES = FILE_BYTES + 5700
+
+
+async def set_quota(world, quota_bytes):
+    world.amend(quotas={MEMBER: quota_bytes})
+    for server in world.servers:
+        server.kill()
+        server.roster = world.roster, world.roster_raw
+        server.start()
+    await world.until(lambda: all(server.server and server.server.membership.ready for server in world.servers))
+
+
+async def fill(world, attempts):
+    """Every attempt has a new key, and so perhaps other servers."""
+    device, files = world.device(), []
+    for _ in range(attempts):
+        with contextlib.suppress(RefusedError):
+            files.append(await device.create(world.random.randbytes(FILE_BYTES)))
+        await asyncio.sleep(2)
+    return files
+
+
+@simulated(servers=25, group_bits=4, converges=False)
+async def test_the_quota_holds_across_servers_and_deleting_frees_it_at_once(world):
+    await set_quota(world, 8 * CHARGED_BYTES)
+    files = await fill(world, 30)
+    assert 8 <= len(files) <= 11
+    for file in files:
+        await file.delete()
+    await asyncio.sleep(2)
+    assert len(await fill(world, 5)) == 5
+
+
+@simulated(servers=14, converges=False)
+async def test_three_servers_that_overstate_cannot_lock_a_member_out(world):
+    await set_quota(world, 8 * CHARGED_BYTES)
+
+    async def overstate(peer, request):
+        return Usage(1 << 60)
+
+    for liar in world.servers[:3]:
+        liar.server.handle(GetUsage, overstate)
+    assert len(await fill(world, 7)) == 7
+
+
+@simulated()
+async def test_far_over_quota_a_member_still_edits_shrinks_and_deletes(world):
+    file = await world.device().create(world.random.randbytes(FILE_BYTES))
+    await set_quota(world, 0)
+    for _ in range(20):
+        await file.write(0, world.random.randbytes(FILE_BYTES))
+    with pytest.raises(RefusedError, match="quota"):
+        await file.append(b"x")
+    with pytest.raises(RefusedError, match="quota"):
+        await file.truncate(1 << 30)
+    await file.truncate(5000)
+    await file.delete()
+
+
+@simulated(converges=False)
+async def test_versions_that_are_never_confirmed_cannot_pile_up_past_the_quota(world):
+    file = await world.device().create(bytes(FILE_BYTES))
+    await set_quota(world, 2 * CHARGED_BYTES)
+    hand = Hand(world, file)
+    server = hand.holders[0]
+    base = (await hand.look(server)).head
+    replies = [
+        await hand.send(hand.sign(base, world.random.randbytes(FILE_BYTES), base.sequence + step), server)
+        for step in range(1, 21)
+    ]
+    assert [type(reply) for reply in replies[:2]] == [Stored, Stored]
+    assert {reply.reason for reply in replies[5:]} == {Reason.OVER_QUOTA}
+
+
+@simulated()
+async def test_a_member_cannot_dismiss_a_server_or_see_what_others_store(world):
+    file = await world.device().create(b"mine")
+    hand = Hand(world, file)
+    server = hand.holders[0]
+    assert (await hand.ask(server, Leave())).reason == Reason.NOT_ADMITTED
+    assert (await hand.ask(server, GetUsage(bytes(32)))).reason == Reason.NOT_ADMITTED
+    assert not server.server.membership.leaving
