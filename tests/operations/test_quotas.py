@@ -41,7 +41,10 @@ async def fill(world, attempts):
 async def test_the_quota_holds_across_servers_and_deleting_frees_it_at_once(world):
     await set_quota(world, 8 * CHARGED_BYTES)
     files = await fill(world, 30)
-    assert 8 <= len(files) <= 11
+    # Cutting down the three highest reports hides less than a file. After that each server may let one save through
+    # while it audits, and a save needs seven.
+    assert 8 <= len(files) <= 9 + 25 // 7
+    assert not await fill(world, 30)
     for file in files:
         await file.delete()
     await asyncio.sleep(2)
