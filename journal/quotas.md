@@ -1,0 +1,48 @@
+# Quotas that servers check for themselves
+
+## The problem
+
+Anyone can make file keys, so a limit per file limits nothing. Each header therefore carries a deed: the member's pass
+from the cooperative, and the member's signature over the storage index. It is part of the signed header, so it
+survives repair and any server can add up what one member has on its own disk.
+
+That is the whole answer on ten servers, where each holds a share of everything. On 900 a server sees about 1% of a
+member's files, and nobody sees them all.
+
+## Options
+
+`python bench/quotas.py` models 900 servers and a quota of 15 GB, with the servers' own estimator. An honest member
+fills the quota with files of one size. A greedy one tries new keys until 200 in a row are refused.
+
+| Rule on each server | Honest saves refused: files of 0.05 / 0.5 / 2 / 4 GB | Quotas that a greedy member stores |
+|---|---|---|
+| Its fair part of the quota | 29% / 100% / 100% / 100% | 0.9 / 0 / 0 / 0 |
+| One share of the whole quota | none | 90 / 91 / 84 / 71 |
+| That, and past the fair part ask 32 others | 0.6% / 2.5% / 1.3% / none | 1.2 / 1.4 / 2.1 / 3.7 |
+| The same, halving the sample's estimate (**chosen**) | none | 2.1 / 2.5 / 2.9 / 3.7 |
+
+The two local rules fail for one reason: a single 2 GB file is twelve times a server's fair part, so no local limit
+both admits it and bounds the sum. Refusing an honest member is worse than letting a greedy one have three quotas, and
+the cooperative can revoke the greedy one, so the estimate is halved. Grids of up to 33 servers are asked in full, and
+nothing is halved.
+
+An accountant for each member, to which every server reports, would be exact. It was not built: it is state that must
+itself survive lost servers and liars, and 900 servers would report on 40,000 members whether or not any is near a
+limit. The audit keeps nothing on disk, and sends nothing for a member who is under the fair part.
+
+## What it costs and lets through
+
+- A save does not wait for an audit, unless the last one said "over". Then it is told to retry while the server asks
+  again, so deleting takes effect within a second. The price is that each server lets one save through late. I first
+  guessed that 25 simulated servers would stop a quota of 8 files by 11. They stopped it at 12, which is the bound: 8,
+  one that cutting down the three highest reports can hide, and 25 / 7 late ones.
+- Repair is not checked, since it must work for a member who is over quota or revoked. Three servers in league with a
+  member can therefore offer versions that their peers then fetch.
+- Uploads in progress are not charged until they commit. New data cannot enter the last fifth of the disk.
+
+## Over quota must not mean stuck
+
+An overwrite takes space until the old version is pruned, so the plain rule "refuse whatever adds bytes" would stop a
+full member from editing the directory from which they are removing a file. Edits that do not grow a file pass
+instead. Alone, that would let a writer pile up versions and never announce one as saved, so the exemption ends when a
+file's versions take three times its size.
