@@ -18,7 +18,10 @@ CODE = encode_code(PAYLOAD)
 PLAIN = "data = /mnt/spare disk/shares\nlisten = 0.0.0.0:7310\ndisk = 1.5 TB\nbandwidth = 20 Mbit/s\n"
 MEANT = Settings(Path("/mnt/spare disk/shares"), "0.0.0.0:7310", None, 1_500_000_000_000, 2_500_000)
 TABLE = "name,address,disk,zone\nZoë's barn,barn.example.org:7310,2 TB,North\nmill,[::1]:7311,500 GB,\n"
-OFFERS = [Offer("Zoë's barn", "barn.example.org:7310", 2 * 10**12, "north"), Offer("mill", "[::1]:7311", 5 * 10**11, "")]
+OFFERS = [
+    Offer("Zoë's barn", "barn.example.org:7310", 2 * 10**12, "north"),
+    Offer("mill", "[::1]:7311", 5 * 10**11, ""),
+]
 
 
 def test_codes_of_every_length_come_back():

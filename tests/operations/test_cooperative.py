@@ -55,6 +55,14 @@ def test_joining_wrongly_loses_nothing_and_never_repeats_the_code(shared_grid, t
     assert not list(tmp_path.iterdir())
 
 
+def test_joining_into_a_folder_that_others_use_is_refused(shared_grid, tmp_path):
+    (tmp_path / "letter.txt").touch()
+    tmp_path.chmod(0o755)
+    code = coop(shared_grid, "invite", "gus").text
+    assert b"open to other users" in tenfold("join", code, "--home", tmp_path, code=2).stderr
+    assert (tmp_path.stat().st_mode & 0o777, os.listdir(tmp_path)) == (0o755, ["letter.txt"])
+
+
 def test_over_quota_a_member_can_still_edit_shrink_and_delete(make_grid):
     grid = make_grid()
     cy = Member(grid, "cy", quota="1 MB")

@@ -123,6 +123,20 @@ def test_a_server_on_an_empty_disk_says_so_in_its_log(make_grid):
     assert [event["level"] for event in events if "data folder is empty" in event["event"]] == ["warning"]
 
 
+def test_a_server_whose_data_is_deleted_under_it_reopens_and_is_refilled(make_grid):
+    grid = make_grid()
+    cap = grid.cli("put", "-", stdin=b"first").text
+    server = grid.servers[0]
+    grid.pause(0)
+    grid.wipe(0)
+    grid.resume(0)
+    grid.cli("append", cap, "-", stdin=b" and second")
+    wait_for(lambda: "reopening" in grid.log(0))
+    wait_for(lambda: states(grid)[0] == "ready" and 0 in grid.holders(cap))
+    assert is_alive(server.pid)
+    assert any(server.dir.iterdir())
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

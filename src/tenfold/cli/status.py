@@ -54,10 +54,10 @@ def _print(grid: Overview) -> None:
         rows.append((server.name, server.state, server.zone, server.address, disk))
     print_table(rows)
     print(f"\n{verdict(grid)[1]}.")
-    print(f"Files:  {describe_files(grid.files_by_shares)}")
+    print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
 
 
-def describe_files(files_by_shares: list[int]) -> str:
+def _describe_files(files_by_shares: list[int]) -> str:
     parts = [f"{count:,} with {shares} shares" for shares, count in enumerate(files_by_shares) if count]
     return ", ".join(reversed(parts)) or "none"

@@ -26,7 +26,9 @@ _LOOKALIKES = str.maketrans("018", "olb")
 
 def encode_code(payload: bytes) -> str:
     letters = _base32(len(payload).to_bytes(LENGTH_BYTES) + payload + _checksum(payload))
-    blocks = (letters[at : at + BLOCK_LETTERS].ljust(BLOCK_LETTERS, "a") for at in range(0, len(letters), BLOCK_LETTERS))
+    blocks = (
+        letters[at : at + BLOCK_LETTERS].ljust(BLOCK_LETTERS, "a") for at in range(0, len(letters), BLOCK_LETTERS)
+    )
     return ".".join([f"tenfold{FORMAT}code", *(_with_check(number, block) for number, block in enumerate(blocks))])
 
 

@@ -6,10 +6,16 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from tenfold.errors import BadInputError
+
 
 def make_private_folder(path: Path) -> None:
+    """An existing folder with other things in it, such as a home, is never closed to those who use it."""
     path.mkdir(mode=0o700, parents=True, exist_ok=True)
-    path.chmod(0o700)
+    if path.stat().st_mode & 0o077:
+        if any(path.iterdir()):
+            raise BadInputError(f"{path} is open to other users and not empty; name a new folder")
+        path.chmod(0o700)
 
 
 def write_private(path: Path, data: bytes) -> None:

@@ -78,8 +78,8 @@ def create_server(path: Path, invitation: Invitation, values: dict[str, str]) ->
         )
     if data.exists() and any(data.iterdir()):
         raise BadInputError(f"the data folder {data} is not empty; name a new folder, such as {data / 'tenfold'}")
-    make_private_folder(data)
     make_private_folder(path)
+    make_private_folder(data)
     write_private(path / SETTINGS_FILE, text.encode())
     write_private(path / NEVER_STARTED_FILE, b"")
     create_keys(path, invitation.keys, invitation.roster)

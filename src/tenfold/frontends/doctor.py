@@ -20,10 +20,10 @@ from tenfold.folders.text import cannot_listen
 from tenfold.folders.units import show_size
 from tenfold.net.tls import split_address
 from tenfold.protocol.addresses import AddressBook
+from tenfold.protocol.reading import WRITE_QUORUM
 from tenfold.protocol.roster import ServerEntry
 from tenfold.protocol.status_messages import GetStatus, Reach, Reached, Status
 
-SAVE_SERVERS = 7
 NAMED_SERVERS = 5
 CALLERS = 3
 NEARLY_FULL = 0.8
@@ -106,7 +106,7 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
         return _ok(f"all {len(servers)} servers answer")
     names = ", ".join(silent[:NAMED_SERVERS]) + (" and more" if len(silent) > NAMED_SERVERS else "")
     text = f"{len(silent)} of {len(servers)} servers cannot be reached: {names}"
-    return _note(text) if len(servers) - len(silent) >= SAVE_SERVERS else _problem(f"{text}; saves need {SAVE_SERVERS}")
+    return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
 
 
 def _data_folder(server: ServerFolder) -> Finding:

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from tenfold.errors import TenfoldError
-from tenfold.folders.private import locked, make_private_folder
+from tenfold.folders.private import locked
 
 LOOPBACK = "127.0.0.1"
 PORTS = range(10_000, 32_768)
@@ -47,7 +47,9 @@ def release(grid: Path, ports: Iterable[int]) -> None:
 
 def _notes() -> Path:
     notes = Path(tempfile.gettempdir(), f"tenfold-ports-{os.getuid()}")
-    make_private_folder(notes)
+    notes.mkdir(mode=0o700, exist_ok=True)
+    if notes.lstat().st_uid != os.getuid():
+        raise TenfoldError(f"{notes} belongs to another user; remove it, or set TMPDIR")
     return notes
 
 

@@ -7,6 +7,7 @@ then stay a zombie whose id looks alive.
 
 import contextlib
 import gc
+import logging
 import os
 import select
 import selectors
@@ -21,6 +22,7 @@ from typing import NoReturn
 
 from tenfold.errors import TenfoldError
 from tenfold.folders.running import running_pid
+from tenfold.server.logs import log_to_stderr
 
 LOG_FILE = "server.log"
 START_TIMEOUT_S = 120
@@ -107,8 +109,9 @@ def _serve(serve: Serve, folder: Path, number: int, reporter: int) -> None:
         try:
             serve(folder, report)
         except (TenfoldError, OSError) as error:
+            log_to_stderr()
+            logging.getLogger(__name__).error("stopped", extra={"cause": str(error)})
             report(str(error))
-            raise
 
 
 def _exit_after(work: Callable[[], None]) -> NoReturn:

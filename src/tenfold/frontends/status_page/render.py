@@ -7,9 +7,9 @@ import jinja2
 from tenfold.client.overview import Overview
 from tenfold.folders.units import show_size
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.protocol.reading import WRITE_QUORUM
 
 REFRESH_S = 5
-SAVE_SHARES = 7
 
 _templates = jinja2.Environment(
     loader=jinja2.PackageLoader(__package__, "."), autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True
@@ -42,10 +42,10 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "bad", "No server answers"
     if lost := sum(files[:NEEDED_SHARES]):
         return "bad", f"{_count(lost, 'file')} cannot be read until servers return"
-    if overview.servers_up < SAVE_SHARES:
-        return "bad", f"Saves need {SAVE_SHARES} servers, and {overview.servers_up} can be reached"
-    if weak := sum(files[:SAVE_SHARES]):
-        return "weak", f"{_count(weak, 'file')} with fewer than {SAVE_SHARES} shares"
+    if overview.servers_up < WRITE_QUORUM:
+        return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached"
+    if weak := sum(files[:WRITE_QUORUM]):
+        return "weak", f"{_count(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
     if down:
         return "short", f"{_count(down, 'server')} down"
     if short := sum(files[:TOTAL_SHARES]):
@@ -58,7 +58,7 @@ def verdict(overview: Overview) -> tuple[str, str]:
 def _share_tone(shares: int) -> str:
     if shares < NEEDED_SHARES:
         return "bad"
-    return "weak" if shares < SAVE_SHARES else "short" if shares < TOTAL_SHARES else "good"
+    return "weak" if shares < WRITE_QUORUM else "short" if shares < TOTAL_SHARES else "good"
 
 
 def _count(number: int, noun: str) -> str:
