@@ -48,8 +48,12 @@ class Machine:
         self.drive.lose_power()
 
     @property
+    def sizes(self):
+        return {name: len(file.data) for name, file in self.drive.files.items()}
+
+    @property
     def disk_bytes(self):
-        return sum(len(file.data) for file in self.drive.files.values())
+        return sum(self.sizes.values())
 
 
 class History:

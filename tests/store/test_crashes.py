@@ -40,7 +40,7 @@ def test_random_edits_agree_with_the_model_through_crashes(seed):
         store = await machine.start()
         await machine.run(workload.resume(store))
         live_bytes = await come_to_rest(machine)
-        assert machine.disk_bytes < 1.5 * live_bytes + (260 << 10)
+        assert machine.disk_bytes < 1.5 * live_bytes + (260 << 10), machine.sizes
 
     simulate(scenario, seed)
 

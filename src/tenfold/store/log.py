@@ -162,6 +162,10 @@ class Log:
             self._writing = True
             self._volume.loop.call_soon(self._commit)
 
+    @property
+    def needs_checkpoint_to_trim(self) -> bool:
+        return self.start.file != self._file or self._offset + _HEADER_BYTES > MIN_LOG_BYTES
+
     def trim(self) -> None:
         """Give back the space that a burst of saves took."""
         self._trim = max(self.sizes) > MIN_LOG_BYTES
@@ -202,7 +206,7 @@ class Log:
                 self.synced.advance(frame[2])
             else:
                 self._trim = False
-                if self.start.number == self._number and not self._offset:
+                if not self.needs_checkpoint_to_trim:
                     await self._volume.write(self._shrink)
         self._writing = False
 

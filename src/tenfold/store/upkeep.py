@@ -109,6 +109,8 @@ class Upkeep:
             idle or self._cleaned_at_saves != parts.saves
         ):
             self._tidy, self._cleaned_at_saves = idle, parts.saves
+            if idle and parts.log.needs_checkpoint_to_trim:
+                parts.wanted_checkpoint = parts.files.next_checkpoint
             if chosen := cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s):
                 self._cleaner = parts.volume.spawn(self._clean(chosen))
             await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
