@@ -1,10 +1,12 @@
 """A device's or a server's reach into the grid: its links, who holds what, and the statements it has verified."""
 
+import asyncio
+
 from tenfold.client.groups import Groups
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
-from tenfold.net.link import Link, Links
+from tenfold.net.link import MAX_REQUESTS, Link, Links
 from tenfold.protocol.messages import Message
 from tenfold.protocol.roster import Identity, Roster
 
@@ -23,6 +25,8 @@ class Peers:
         self.timeout_s = timeout_s
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
+        self.sending = asyncio.Semaphore(MAX_REQUESTS // 2)
+        """Held while a version is on its way. Further saves wait here, because a full link would fail them."""
         self._verified: dict[bytes, Header | Claim | Notice] = {}
         self._verified_before: dict[bytes, Header | Claim | Notice] = {}
 

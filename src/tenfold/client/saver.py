@@ -206,13 +206,14 @@ class Saver:
             if base:
                 self._finder.note_failure(base)
             raise
-        header = self._sign(draft, sequence, upload.root)
-        self._announcer.stop(save.delivery)
-        delivery = save.delivery = Delivery(self._peers, header)
-        save.attempts[sequence] = results
-        save.exposed.append(sequence)
-        self._claims.note(sequence)
-        saved = await upload.send(delivery, save.edits[0].progress)
+        async with self._peers.sending:
+            header = self._sign(draft, sequence, upload.root)
+            self._announcer.stop(save.delivery)
+            delivery = save.delivery = Delivery(self._peers, header)
+            save.attempts[sequence] = results
+            save.exposed.append(sequence)
+            self._claims.note(sequence)
+            saved = await upload.send(delivery, save.edits[0].progress)
         if not saved:
             self._explain_failure(save, delivery, patience, started_at)
         self._claims.used()

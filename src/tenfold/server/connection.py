@@ -1,9 +1,10 @@
 """One member's or server's connection: who it is, and its requests in flight."""
 
 import asyncio
+import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
 from tenfold.format import crypto
@@ -27,6 +28,11 @@ MAX_REQUESTS_PER_CONNECTION = 1024
 MAX_REQUESTS = 16384
 MAX_REQUEST_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 32 << 20
+MAX_BULK_READS = 32
+MAX_BULK_READS_PER_CONNECTION = 8
+_DRAINED_BYTES = 2 << 20
+_DRAIN_POLL_S = 0.02
+_DRAIN_POLLS = 3000
 HELLO_S = 15.0
 _HELLO_BYTES = 1024
 _FAREWELL_S = 1.0
@@ -45,6 +51,7 @@ class Connections:
         self.places = Pool(MAX_CONNECTIONS)
         self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
+        self.bulk_reads = asyncio.Semaphore(MAX_BULK_READS)
         self.member_request_at = -math.inf
         """On the event loop's clock. Repair gives way to members."""
 
@@ -83,6 +90,7 @@ class Connection:
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
         self._all = connections
         self._requests = 0
+        self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
         self._timer = asyncio.get_running_loop().call_later(HELLO_S, channel.close)
         channel.limit_frames(_HELLO_BYTES)
 
@@ -114,6 +122,21 @@ class Connection:
         self._all.strangers.pop(self, None)
         while self.when_closed:
             self.when_closed.popitem()[1]()
+
+    @contextlib.asynccontextmanager
+    async def room_for_bulk(self) -> AsyncIterator[None]:
+        """Hold this while making a large reply. It waits until the peer has read most of the earlier ones."""
+        async with self._bulk_reads:
+            for _ in range(_DRAIN_POLLS):
+                if self.closed:
+                    break
+                if self.channel.unsent_bytes() <= _DRAINED_BYTES:
+                    async with self._all.bulk_reads:
+                        yield
+                    return
+                await asyncio.sleep(_DRAIN_POLL_S)
+            self.channel.close()
+            raise Refusal(Reason.BUSY, "earlier replies have not been read")
 
     def turn_away(self, refusal: Refusal) -> None:
         """Say why, and give the peer a moment to hear it."""

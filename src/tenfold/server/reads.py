@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable
 
+from tenfold.client.fetch import INLINE_CHUNKS
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
@@ -50,13 +51,19 @@ class Reads:
         if count and state.copies:
             head = state.copies[-1]
             first = head.header.chunks - 1 if first is None else first
-            count = min(count, head.header.chunks - first)
+            count = min(count, head.header.chunks - first, INLINE_CHUNKS)
             with contextlib.suppress(Refusal):
                 report.data = Records(first, *await self._shares.records(head.header, head.share, first, count))
         await self._store.durable(index)
         return report
 
     async def fetch(self, peer: Connection, request: Fetch) -> Records:
+        if request.count <= INLINE_CHUNKS:
+            return await self._records(request)
+        async with peer.room_for_bulk():
+            return await self._records(request)
+
+    async def _records(self, request: Fetch) -> Records:
         header = await self._shares.readable(request.index, request.version, request.share)
         records, proof = await self._shares.records(header, request.share, request.first, request.count)
         if request.salts:

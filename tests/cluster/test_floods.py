@@ -1,0 +1,37 @@
+"""Thousands of requests at once wait their turn. They neither fail nor fill a server's memory."""
+
+import asyncio
+import re
+from pathlib import Path
+
+import tenfold
+from tenfold.net.link import MAX_REQUESTS
+from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch
+from tests.cluster.raw import raw_member
+from tests.cluster.wire import frame, greeted, next_frame
+
+
+def peak_mib(pid):
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+
+
+async def test_small_requests_for_large_replies_take_little_memory_even_if_nobody_reads_them(make_grid):
+    grid = make_grid()
+    with raw_member(grid) as raw:
+        built = await raw.store(raw.build(range(MAX_RUN_CHUNKS)))
+        server, records = raw.link(built.cap, 0).server, built.records(0)
+        fetch = Fetch(built.cap.index, built.header.id, 0, 0, MAX_RUN_CHUNKS)
+        flood = b"".join(frame(number, fetch) for number in range(1, 1001))
+        async with greeted(raw.identity, server) as (_, deaf), greeted(raw.identity, server) as (reader, writer):
+            deaf.write(flood)
+            writer.write(flood)
+            for _ in range(1000):
+                assert (await next_frame(reader))[1].records == records
+        assert peak_mib(grid.servers[raw.number(built.cap, 0)].pid) < 150
+
+
+async def test_more_saves_at_once_than_a_connection_carries_all_succeed(make_grid):
+    async with tenfold.connect(make_grid().home) as client:
+        files = await asyncio.gather(*(client.create(b"%d" % number) for number in range(4 * MAX_REQUESTS)))
+        for number in range(0, len(files), 100):
+            assert await files[number].read() == b"%d" % number
