@@ -114,3 +114,16 @@ async def test_full_disks_refuse_an_upload_lose_nothing_and_free_its_parts(make_
         assert (await file.read() == content) is True
         wait_for(lambda: grid.cli("append", file.cap, "-", stdin=content, code=None).returncode == 0, poll_s=1)
         await file.delete()
+
+
+async def test_only_a_few_uploads_wait_for_a_paused_server(make_grid):
+    """Each keeps a local copy of its whole edit."""
+    grid = make_grid()
+    async with tenfold.connect(grid.home) as client:
+        file = await client.create(b"all ten connections are up")
+        grid.pause(0)
+        descriptors = len(os.listdir("/proc/self/fd"))
+        for _ in range(12):
+            await file.write(0, bytes(MIB))
+        await file.write(0, b"a small save gives the abandoned ones time to end")
+        assert len(os.listdir("/proc/self/fd")) < descriptors + 5

@@ -20,6 +20,8 @@ from tenfold.protocol.reading import WRITE_QUORUM
 NOTICE_AFTER_S = 3.0
 _NOTICE_SOON_S = 0.02
 _CLOSE_WAIT_S = 1.0
+_MAX_STRAGGLERS = 3
+"""Each keeps its spool on this device's disk. A holder that is given up on fetches the version from the others."""
 
 
 class Announcer:
@@ -45,12 +47,13 @@ class Announcer:
     def finish(self, delivery: Delivery | None, spool: Spool) -> None:
         """Let a saved upload's slowest servers finish, and then free its spool."""
         if delivery and delivery.complete and not all(task.done() for task in delivery.tasks):
-            task = asyncio.create_task(self._straggle(delivery, spool))
+            task = asyncio.create_task(_until_sent(delivery))
             self._stragglers[task] = delivery.elapsed_s()
             task.add_done_callback(self._stragglers.pop)
+            task.add_done_callback(lambda _: self._end(delivery, spool))
+            abandon(list(self._stragglers)[:-_MAX_STRAGGLERS])
         else:
-            self.stop(delivery)
-            spool.close()
+            self._end(delivery, spool)
 
     async def close(self) -> None:
         """Wait a little for what is under way. A holder that still misses a version fetches it from the others."""
@@ -69,12 +72,9 @@ class Announcer:
         for timer in self._timers.values():
             timer.cancel()
 
-    async def _straggle(self, delivery: Delivery, spool: Spool) -> None:
-        try:
-            await asyncio.wait(delivery.tasks)
-        finally:
-            self.stop(delivery)
-            spool.close()
+    def _end(self, delivery: Delivery | None, spool: Spool) -> None:
+        self.stop(delivery)
+        spool.close()
 
     def _when_due(self, index: bytes) -> None:
         loop = asyncio.get_running_loop()
@@ -94,6 +94,10 @@ class Announcer:
         for key in sent.holders.servers:
             sent.send(key, request)
         return sent
+
+
+async def _until_sent(delivery: Delivery) -> None:
+    await asyncio.wait(delivery.tasks)
 
 
 def _heard(sent: Round) -> bool:
