@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -25,6 +26,7 @@ Source = tuple[bytes, int]
 INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 """More than this many chunks are hashed and decoded off the event loop."""
 PIN_EVERY_S = 10.0
+_RANK_HOLDS_S = 0.25
 _NODES_PER_REQUEST = 192
 _MAX_CACHED_NODES = 50_000
 
@@ -50,7 +52,8 @@ class _Pinning(Round):
 
 
 class Fetcher:
-    def __init__(self, peers: Peers, header: Header, sources: list[Source]) -> None:
+    def __init__(self, peers: Peers, header: Header, sources: list[Source], *, ranked: bool = False) -> None:
+        """`ranked` says that the sources are in order of how quickly they have just answered."""
         self.peers = peers
         self.header = header
         self.sources = sources
@@ -60,6 +63,7 @@ class Fetcher:
         """Servers that were asked for a part of this version and did not deliver it."""
         self.hedge_s = 0.002
         """How much later than usual a small reply may be before another server is asked as well."""
+        self._ranked_until = peers.host.now() + _RANK_HOLDS_S if ranked else 0.0
         self._pinned_at = -PIN_EVERY_S
 
     @property
@@ -128,9 +132,9 @@ class Fetcher:
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
+        with suppress(KeyError):
+            return dict(zip(nodes, map(self.nodes.__getitem__, nodes), strict=True))
         found = {node: self.nodes[node] for node in nodes if node in self.nodes}
-        if len(found) == len(nodes):
-            return found
         missing = sorted((node for node in nodes if node not in found), key=tree.span_of)
         batches = [missing[at : at + _NODES_PER_REQUEST] for at in range(0, len(missing), _NODES_PER_REQUEST)]
         if len(batches) == 1:
@@ -197,7 +201,8 @@ class Fetcher:
         while len(good) < needed:
             awaited = [source[1] for source, outstanding in asked.items() if outstanding]
             unasked = [source for source in self.sources if source not in asked and source[1] not in good]
-            unasked.sort(key=lambda source: cost(peers.link(source[0])) + (source[0] in self.let_down))
+            if asked or bulk or self.let_down or peers.host.now() > self._ranked_until:
+                unasked.sort(key=lambda source: cost(peers.link(source[0])) + (source[0] in self.let_down))
             while unasked and len(good) + len(awaited) < needed + spare:
                 source = next((source for source in unasked if source[1] not in awaited), unasked[0])
                 unasked.remove(source)

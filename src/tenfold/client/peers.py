@@ -27,11 +27,15 @@ class Peers:
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.sending = asyncio.Semaphore(MAX_REQUESTS // 2)
         """Held while a version is on its way. Further saves wait here, because a full link would fail them."""
+        self._links: dict[bytes, Link] = {}
+        self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}
         self._verified_before: dict[bytes, Header | Claim | Notice] = {}
 
     def link(self, key: bytes) -> Link:
-        return self.groups.link(key)
+        if self._revision is not self.groups.book.revision:
+            self._links, self._revision = {}, self.groups.book.revision
+        return self._links.get(key) or self._links.setdefault(key, self.groups.link(key))
 
     async def call(self, key: bytes, request: Message, timeout_s: float) -> Message | None:
         return await self.link(key).ask(request, timeout_s)

@@ -34,6 +34,8 @@ class Round:
         self.replies: dict[bytes, Message] = {}
         self.counted: dict[bytes, Standing] = {}
         """The largest set of witnesses that said yes under one view."""
+        self.complete = False
+        """Seven are counted."""
         self.signal = Signal()
         self.started_at = peers.host.now()
         self._by_view: dict[int, dict[bytes, Standing]] = {}
@@ -51,20 +53,17 @@ class Round:
             standing: Standing | None = getattr(reply, "standing", None)
             if standing:
                 self.peers.groups.learn(self.index, key, standing)
-                if agrees and standing.witness and self._holds_slot(key, standing):
+                if agrees and standing.witness and standing.slot >= 0 and self.holders.servers[standing.slot] == key:
                     view = self._by_view.setdefault(standing.stamp, {})
                     view[key] = standing
                     if len(view) > len(self.counted):
                         self.counted = view
+                    self.complete = len(self.counted) >= WRITE_QUORUM
         self.signal.check()
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         """Take a reply in, and say whether it is the yes that this round asks for."""
         return False
-
-    @property
-    def complete(self) -> bool:
-        return len(self.counted) >= WRITE_QUORUM
 
     @property
     def hopeless(self) -> bool:
@@ -91,6 +90,3 @@ class Round:
             return None
         reasons = [refusal.reason for refusal in refusals]
         return RefusedError(_LASTING_REFUSALS[Reason(max(reasons, key=reasons.count))])
-
-    def _holds_slot(self, key: bytes, standing: Standing) -> bool:
-        return 0 <= standing.slot < TOTAL_SHARES and self.holders.servers[standing.slot] == key

@@ -242,8 +242,8 @@ class Saver:
         claimed, self._claimed = self._claimed, None
         if not claimed or claimed[0] is not self._finder.latest:
             return None
-        holders = self._peers.groups.holders(self._finder.index).servers
-        return claimed if sum(not self._peers.link(key).down for key in holders) >= WRITE_QUORUM else None
+        links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
+        return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None
 
     def _earlier_results(self, save: _Save, base: Snapshot | None) -> Results | None:
         """What the edits returned, if the base already contains one of this batch's attempts."""

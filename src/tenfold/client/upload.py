@@ -41,6 +41,11 @@ class Delivery(Round):
         self.progressed_at = self.started_at
 
     def agrees(self, key: bytes, reply: Message) -> bool:
+        if isinstance(reply, Stored):
+            self.contended |= reply.contended
+            self.watched |= reply.watched
+            if reply.acknowledged:
+                return True
         if isinstance(reply, Stored | Refused) and reply.highest:
             try:
                 rival = self.peers.verified(reply.highest, self.index)
@@ -48,11 +53,7 @@ class Delivery(Round):
                 return False
             if rival.sequence >= self.header.sequence and rival.id != self.header.id:
                 self.highest = max(self.highest, rival.sequence)
-        if not isinstance(reply, Stored):
-            return False
-        self.contended |= reply.contended
-        self.watched |= reply.watched
-        return reply.acknowledged
+        return False
 
     @property
     def may_be_stored(self) -> int:
@@ -138,8 +139,9 @@ class Upload:
 
     def successor(self, delivery: Delivery) -> Snapshot:
         """The saved version. It takes over whatever the base had cached that still holds."""
-        sources = [(key, share) for share, key in enumerate(delivery.holders.servers)]
-        snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources), self._key)
+        # Those that acknowledged first are near, idle, and known to have it.
+        sources = [(key, standing.slot) for key, standing in delivery.counted.items()]
+        snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
         base = self._base
         if base and not self._parts and self._draft.kept_chunks == base.header.chunks:
             snapshot.cache, base.cache = base.cache, {}

@@ -28,6 +28,10 @@ class Link:
         self.server = server
         self.round_trip_s = 0.0
         """A running mean over prompt requests; 0 before the first."""
+        self.backlog = 0
+        """Unanswered requests, not counting patient ones."""
+        self.down = False
+        """The last connection failed, and none has worked since."""
         self.rejection: Refused | None = None
         """Why the server turned the last connection away."""
         self._host = host
@@ -35,26 +39,15 @@ class Link:
         self._channel: Channel | None = None
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
         self._number = 0
-        self._prompt = 0
         self._heard_at = 0.0
         self._dial_at = 0.0
         self._redial_s = REDIAL_S[0]
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
 
-    @property
-    def backlog(self) -> int:
-        """Unanswered requests, not counting patient ones."""
-        return self._prompt
-
-    @property
-    def down(self) -> bool:
-        """The last connection failed, and none has worked since."""
-        return self._redial_s > REDIAL_S[0]
-
     def silent_s(self) -> float:
         """How long the server has owed an answer without giving any."""
-        return self._host.now() - self._heard_at if self._prompt else 0.0
+        return self._host.now() - self._heard_at if self.backlog else 0.0
 
     def send(self, request: Message | bytes, on_reply: OnReply, *, patient: bool = False) -> None:
         """Send a request, which may be encoded already. `on_reply` is called once, later.
@@ -63,14 +56,13 @@ class Link:
         """
         now = self._host.now()
         channel = self._channel or self._dial(now)
-        waiting = len(self._waiting)
-        if not channel or (waiting >= QUIET_REQUESTS and self._congested(channel)):
+        if not channel or (len(self._waiting) >= QUIET_REQUESTS and self._congested(channel)):
             asyncio.get_running_loop().call_soon(on_reply, None)
             return
         if not patient:
-            if not self._prompt:
+            if not self.backlog:
                 self._heard_at = now
-            self._prompt += 1
+            self.backlog += 1
         self._number = self._number % 0xFFFFFFFF + 1
         self._waiting[self._number] = on_reply, None if patient else now
         channel.send(self._number, request if isinstance(request, bytes) else messages.encode(request))
@@ -114,7 +106,7 @@ class Link:
             self.reset()
             return
         if not number:
-            self.rejection = reply if isinstance(reply, Refused) else None
+            self.down, self.rejection = True, reply if isinstance(reply, Refused) else None
             self.reset()
             return
         entry = self._waiting.pop(number, None)
@@ -123,10 +115,10 @@ class Link:
             return
         on_reply, sent_at = entry
         self._heard_at = self._host.now()
-        self._redial_s = REDIAL_S[0]
-        self.rejection = None
+        if self.down:
+            self.down, self.rejection, self._redial_s = False, None, REDIAL_S[0]
         if sent_at is not None:
-            self._prompt -= 1
+            self.backlog -= 1
             sample = self._heard_at - sent_at
             self.round_trip_s += (sample - self.round_trip_s) / 8 if self.round_trip_s else sample
         on_reply(reply)
@@ -135,8 +127,9 @@ class Link:
         self._channel = None
         if self._timer:
             self._timer.cancel()
-        waiting, self._waiting, self._prompt = self._waiting, {}, 0
+        waiting, self._waiting, self.backlog = self._waiting, {}, 0
         if waiting:
+            self.down = True
             self._dial_at = self._host.now() + self._redial_s
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for on_reply, _ in waiting.values():
@@ -159,7 +152,7 @@ class Link:
 
     def _watch(self) -> None:
         quiet_s = self._host.now() - self._heard_at
-        if quiet_s > (DEAD_S if self._prompt else IDLE_S):
+        if quiet_s > (DEAD_S if self.backlog else IDLE_S):
             self.reset()
         else:
             self._timer = asyncio.get_running_loop().call_later(DEAD_S / 2, self._watch)

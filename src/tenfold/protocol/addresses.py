@@ -41,6 +41,8 @@ class AddressBook:
         self.moves: dict[bytes, Move] = {}
         self.digest = 0
         """Of the moves; 0 if there are none."""
+        self.revision = object()
+        """Another object whenever `find` may give other answers."""
         self._moved: dict[bytes, ServerEntry] = {}
 
     def find(self, key: bytes) -> ServerEntry | None:
@@ -74,7 +76,7 @@ class AddressBook:
         return self.digest != digest
 
     def _index(self) -> None:
-        self._moved = {}
+        self._moved, self.revision = {}, object()
         for key, move in self.moves.items():
             if (entry := self.roster.by_key[key]).address == move.listed:
                 self._moved[key] = replace(entry, address=move.address)
