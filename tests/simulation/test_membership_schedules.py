@@ -143,6 +143,37 @@ async def power_fails_while_two_hold_an_unsaved_version(world):
     assert await read_from(world, file, holders) == b"v2"
 
 
+async def _unsaved_version_on_a(world):
+    file, holders = await stored_everywhere(world, b"v2")
+    hand = Hand(world, file)
+    base = (await holders[0].state(file.cap.index)).head
+    await hand.send(hand.sign(base, b"v3", saved=base.version), holders[0])
+    return file, holders
+
+
+async def an_unsaved_version_meets_a_power_cut_and_three_empty_disks(world):
+    file, holders = await _unsaved_version_on_a(world)
+    for server in holders:
+        server.kill(power=True)
+    for server in holders[7:]:
+        server.wipe()
+    world.calm()
+    await asyncio.sleep(15)
+    assert await read_from(world, file, holders) == b"v2"
+
+
+async def an_unsaved_version_outlives_six_holders_until_they_return(world):
+    """For all that the stand-ins can tell, the six had saved it."""
+    file, holders = await _unsaved_version_on_a(world)
+    for server in holders[4:]:
+        server.kill(power=True)
+    await replaced(world, file, holders[4:])
+    assert await read_from(world, file, world.servers) is None
+    world.calm()
+    await asyncio.sleep(90)
+    assert await read_from(world, file, world.servers) == b"v2"
+
+
 async def power_fails_just_after_stand_ins_join(world):
     file, holders = await stored_everywhere(world, b"v1")
     for server in holders[:4]:
@@ -216,6 +247,16 @@ ANY_STAMP = edit("client.round:Round.receive", "setdefault(standing.stamp,", "se
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
 SCHEDULES = [
+    (
+        an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
+        10,
+        edit("protocol.adoption:is_refuted", "denials + emptied", "denials"),
+    ),
+    (
+        an_unsaved_version_outlives_six_holders_until_they_return,
+        16,
+        edit("protocol.adoption:is_refuted", "tenure < juror.denies_below", "juror.witness_denies"),
+    ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
     (a_stand_in_joins_between_acknowledgements, 14, ANY_STAMP),
     (an_acknowledgement_is_lost_with_a_disk, 10, ANY_STAMP),
@@ -228,7 +269,7 @@ SCHEDULES = [
     (
         power_fails_while_two_hold_an_unsaved_version,
         10,
-        edit("protocol.adoption:is_refuted", "juror.denied", "False"),
+        edit("protocol.adoption:is_refuted", "tenure < juror.denies_below", "False"),
     ),
     (
         power_fails_just_after_stand_ins_join,

@@ -71,9 +71,15 @@ def _shares(header: Header, sources: Sequence[Source]) -> set[int]:
     return {copy.share for source in sources for copy in source.state.copies if copy.header.id == header.id}
 
 
-def is_refuted(jurors: Collection[Testimony], holders: Collection[Testimony]) -> bool:
-    """Whether an adopted version was never saved. `jurors` held the ten slots when it was adopted; `holders` do now."""
-    if sum(juror.denied for juror in jurors) >= WRITE_QUORUM:
+def is_refuted(jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony]) -> bool:
+    """Whether an adopted version was never saved.
+
+    `jurors` held the ten slots when it was adopted, in the tenures with these numbers; `holders` do now. If it was
+    saved, seven jurors acknowledged it, and at most three of those can have forgotten.
+    """
+    denials = sum(tenure < juror.denies_below for tenure, juror in jurors)
+    emptied = sum(juror.denies_below <= tenure == juror.emptied_in for tenure, juror in jurors)
+    if denials >= READ_QUORUM and denials + emptied >= WRITE_QUORUM:
         return True
     recoverable = sum(holder.held for holder in holders) >= NEEDED_SHARES
     return not recoverable and sum(holder.witness_denies for holder in holders) >= READ_QUORUM

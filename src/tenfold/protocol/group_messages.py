@@ -120,8 +120,10 @@ class Testimony(Message):
     stamp: int
     kept: SlotOrNone
     held: bool
-    denied: bool
-    """Nothing that the server did itself says that it had the version."""
+    denies_below: Number
+    """By its own disk, it did not acknowledge the version in any tenure with a lower number."""
+    emptied_in: int
+    """The tenure in which it came back with an empty disk and was told of the version, or -1."""
     witness_denies: bool
     """It is a witness, and has not even a doubt of it."""
 

@@ -55,11 +55,11 @@ async def list_files(local: Local, request: ListFiles) -> Files:
 
 
 class Adoption:
-    def __init__(self, seat: Seat, slot: int, told: Answers) -> None:
+    def __init__(self, seat: Seat, grounds: doubts.Grounds, told: Answers) -> None:
         self._seat = seat
         self._local = seat.local
         self._view = seat.view
-        self._own_disk = seat.kept == slot and seat.view.servers[slot] == seat.local.key
+        self._grounds = grounds
         self._told = dict(told)
 
     async def run(self) -> None:
@@ -130,7 +130,7 @@ class Adoption:
             after = adoption.adopt(before, index, told)
             if after is not before:
                 for header in adoption.unsettled(before, after, told):
-                    doubts.open_case(store, header, self._view.servers, self._own_disk)
+                    doubts.open_case(store, header, self._grounds)
                 self._local.update(index, before, after)
 
     async def _list_alike(self, keys: list[bytes], buckets: list[int], sums: tuple[bytes, ...]) -> dict[bytes, Listing]:

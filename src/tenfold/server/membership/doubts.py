@@ -1,5 +1,7 @@
 """Versions that were adopted for want of answers, and that more answers may show never to have been saved."""
 
+from typing import Self
+
 import msgspec
 
 from tenfold.client.polls import POLL_TIMEOUT_S
@@ -7,24 +9,39 @@ from tenfold.format.statements import Header, Version
 from tenfold.protocol import accept, adoption
 from tenfold.protocol.group_messages import Question, Testimony
 from tenfold.protocol.placement import Group
+from tenfold.protocol.view import Tenure
 from tenfold.server.membership.seat import Seat
 from tenfold.store.store import Store
 
 _PREFIX = b"doubt/"
+_ALWAYS = 1 << 62
+
+
+class Grounds(msgspec.Struct, array_like=True):
+    """How things stood when a version was adopted. The last two are as in `Testimony`."""
+
+    jurors: list[tuple[int, bytes]]
+    """The ten holders, each with the number of its tenure."""
+    denies_below: int
+    emptied_in: int
+
+    @classmethod
+    def of(cls, seat: Seat, slot: int, tenure: Tenure) -> Self:
+        jurors = [holder.rank for holder in seat.view.holders]
+        listed = seat.holders[slot] == seat.local.key
+        if seat.kept == slot:
+            return cls(jurors, tenure.number + listed, -1)
+        return cls(jurors, 0, jurors[slot][0] if listed else -1)
 
 
 class _Case(msgspec.Struct, array_like=True):
     index: bytes
     version: bytes
-    jurors: tuple[bytes, ...]
-    """The ten holders at the time of adoption."""
-    own_disk: bool
-    """This server was one of them, and its disk had no trace of the version."""
+    grounds: Grounds
 
 
-def open_case(store: Store, header: Header, jurors: tuple[bytes, ...], own_disk: bool) -> None:
-    case = _Case(header.index, header.id, jurors, own_disk)
-    store.put_meta(_PREFIX + header.index + header.id, msgspec.msgpack.encode(case))
+def open_case(store: Store, header: Header, grounds: Grounds) -> None:
+    store.put_meta(_PREFIX + header.index + header.id, msgspec.msgpack.encode(_Case(header.index, header.id, grounds)))
 
 
 def _cases(store: Store, group: Group) -> list[_Case]:
@@ -42,10 +59,12 @@ async def testify(seat: Seat, question: Question) -> Testimony:
     version = Version(question.sequence, question.version)
     held = any(copy.header.version == version for copy in state.copies)
     unknown = state.floor() < version and all(header.version != version for header in state.headers())
+    testimony = Testimony(seat.view.stamp, seat.kept, held, _ALWAYS if unknown else 0, -1, unknown and seat.witness)
     raw = store.get_meta(_PREFIX + question.index + question.version)
-    only_told = bool(raw and msgspec.msgpack.decode(raw, type=_Case).own_disk)
-    denied = unknown or (only_told and state.floor() < version and state.high < version)
-    return Testimony(seat.view.stamp, seat.kept, held, denied, unknown and seat.witness)
+    if raw and not (unknown or held) and state.high != version > state.floor():
+        grounds = msgspec.msgpack.decode(raw, type=_Case).grounds
+        testimony.denies_below, testimony.emptied_in = grounds.denies_below, grounds.emptied_in
+    return testimony
 
 
 async def examine(seat: Seat) -> None:
@@ -55,11 +74,7 @@ async def examine(seat: Seat) -> None:
         state = await store.load(case.index)
         header = next((doubt for doubt in state.doubts if doubt.id == case.version), None)
         if header and header.version > state.floor():
-            view = seat.view
-            question = Question(case.index, header.sequence, header.id)
-            replies = await local.ask_all((*case.jurors, *view.servers), question, Testimony, POLL_TIMEOUT_S)
-            jurors, holders = (_in_slots(servers, replies, view.stamp) for servers in (case.jurors, view.servers))
-            if not adoption.is_refuted(jurors, holders):
+            if not await _is_refuted(seat, header, case.grounds):
                 continue
             state = await store.load(case.index)
             if header in state.doubts and header.version > state.floor():
@@ -67,7 +82,11 @@ async def examine(seat: Seat) -> None:
         store.put_meta(_PREFIX + case.index + case.version, None)
 
 
-def _in_slots(servers: tuple[bytes, ...], replies: dict[bytes, Testimony], stamp: int) -> list[Testimony]:
-    """The same stamp shows that a server knows of this one's bid, so no later acknowledgement can complete a save."""
-    given = ((slot, replies.get(key)) for slot, key in enumerate(servers))
-    return [reply for slot, reply in given if reply and reply.stamp == stamp and reply.kept == slot]
+async def _is_refuted(seat: Seat, header: Header, grounds: Grounds) -> bool:
+    view, question = seat.view, Question(header.index, header.sequence, header.id)
+    keys = *(key for _, key in grounds.jurors), *view.servers
+    replies = await seat.local.ask_all(keys, question, Testimony, POLL_TIMEOUT_S)
+    # The same stamp shows that a server knows of this one's bid, so no later acknowledgement can complete a save.
+    usable = {(reply.kept, key): reply for key, reply in replies.items() if reply.stamp == view.stamp}
+    jurors = [(tenure, usable[slot, key]) for slot, (tenure, key) in enumerate(grounds.jurors) if (slot, key) in usable]
+    return adoption.is_refuted(jurors, [usable[place] for place in enumerate(view.servers) if place in usable])
