@@ -27,7 +27,7 @@ class Schedule:
         self.world = world
         self.random = rng = world.random
         (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
-        (world.group_bits,) = rng.choices((0, 1, 16), (80, 19, 1))
+        (world.group_bits,) = rng.choices((0, 1, 2, 16), (800, 180, 19, 1))
         self.lying = rng.random() < 0.12
         self.trip_s = rng.choice((0.001, 0.004, 0.04))
         large = rng.random() < 0.03

@@ -30,7 +30,8 @@ class Round:
         self.peers = peers
         self.index = index
         self.holders = peers.groups.holders(index)
-        self.pending: dict[bytes, None] = {}
+        self.pending: dict[bytes, int] = {}
+        """How many replies each server owes. One that has bid for a second slot is asked for both."""
         self.replies: dict[bytes, Message] = {}
         self.counted: dict[bytes, Standing] = {}
         """The largest set of witnesses that said yes under one view."""
@@ -40,12 +41,16 @@ class Round:
         self.started_at = peers.host.now()
         self._by_view: dict[int, dict[bytes, Standing]] = {}
 
+    def expect(self, key: bytes) -> None:
+        self.pending[key] = self.pending.get(key, 0) + 1
+
     def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
-        self.pending[key] = None
+        self.expect(key)
         self.peers.link(key).send(request, partial(self.receive, key), patient=patient)
 
     def receive(self, key: bytes, reply: Message | None) -> None:
-        del self.pending[key]
+        if owed := self.pending.pop(key) - 1:
+            self.pending[key] = owed
         reply = reply or self.peers.link(key).rejection
         if reply:
             self.replies[key] = reply

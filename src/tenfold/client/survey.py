@@ -37,7 +37,7 @@ class Survey(Round):
     def ask(self, request: Callable[[int | None, int], Message], hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
         plain = with_data = messages.encode(request(*NO_HINT))
-        servers = list(self.holders.servers)
+        servers = list(dict.fromkeys(self.holders.servers))
         if hint[1]:
             with_data = messages.encode(request(*hint))
             servers.sort(key=lambda key: cost(self.peers.link(key)))

@@ -127,7 +127,7 @@ class Upload:
         if self._parts:
             report = self._reporter(progress)
             for share, key in enumerate(holders.servers):
-                delivery.pending[key] = None
+                delivery.expect(key)
                 commit = Commit(holders.stamp, header.raw, base, share, self._holes)
                 delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
             return await delivery.outcome(3 * self._peers.timeout_s)
@@ -202,7 +202,7 @@ class Upload:
         finally:
             abandon(task for _, task in in_flight)
         if isinstance(reply, Done):
-            delivery.send(key, commit)
+            self._peers.link(key).send(commit, partial(delivery.receive, key))
         else:
             delivery.receive(key, reply if isinstance(reply, Refused) else None)
 
