@@ -46,7 +46,8 @@ class LiveGrid:
 
     def __init__(self, folder, count=10, disk="3 TB"):
         self.folder = Path(folder)
-        self._options = ["--servers", count, "--disk", disk]
+        self.count = count
+        self.disk = disk
 
     def __enter__(self):
         # The grid goes down when this pipe closes, even if the tests are killed.
@@ -58,7 +59,7 @@ class LiveGrid:
         )
         with contextlib.ExitStack() as undo:
             undo.push(self)
-            self.command("up", *self._options)
+            self.command("up", "--servers", self.count, "--disk", self.disk)
             undo.pop_all()
         return self
 

@@ -123,18 +123,20 @@ def test_a_server_on_an_empty_disk_says_so_in_its_log(make_grid):
     assert [event["level"] for event in events if "data folder is empty" in event["event"]] == ["warning"]
 
 
-def test_a_server_whose_data_is_deleted_under_it_reopens_and_is_refilled(make_grid):
+def test_a_running_server_starts_afresh_if_its_files_vanish_and_stops_if_their_folder_does(make_grid):
     grid = make_grid()
     cap = grid.cli("put", "-", stdin=b"first").text
-    server = grid.servers[0]
-    grid.pause(0)
-    grid.wipe(0)
-    grid.resume(0)
+    emptied, removed = grid.servers[:2]
+    grid.pause(0, 1)
+    for path in emptied.dir.iterdir():
+        path.unlink()
+    shutil.rmtree(removed.dir)
+    grid.resume(0, 1)
     grid.cli("append", cap, "-", stdin=b" and second")
     wait_for(lambda: "reopening" in grid.log(0))
-    wait_for(lambda: states(grid)[0] == "ready" and 0 in grid.holders(cap))
-    assert is_alive(server.pid)
-    assert any(server.dir.iterdir())
+    wait_for(lambda: states(grid)[:2] == ["ready", "stopped"] and 0 in grid.holders(cap))
+    assert is_alive(emptied.pid)
+    assert "data folder" in json.loads(grid.log(1).splitlines()[-1])["cause"]
 
 
 @pytest.mark.parametrize(
