@@ -1,0 +1,76 @@
+# Directories
+
+## The problem
+
+A directory has to be an ordinary file, so that servers learn nothing and need no new rule. One change among 100,000
+entries should move about a segment, while the usual directory of a dozen entries should cost one chunk and one round
+trip. And no save spans two files, although a move or a removal touches two.
+
+## The layout
+
+Three layouts were built over a file that counts chunks. Each was filled to 100,000 entries of 124 bytes under random
+names, and the last adds were counted one by one (50,000 of them; 30 for the flat list). The script is in commit
+`ef1a37e`, and `ee53c4e` removed it. Means, with the worst add in brackets:
+
+| Layout | Name bytes | Reads in a row | Chunks read | Chunks written | File length |
+|---|---|---|---|---|---|
+| one sorted list | 20 | 1 | 3,589 | 1,505 (2,834) | 14.7 MB |
+| linear hashing | 20 | 1.07 (2) | 2.1 (4) | 1.21 (5) | 53.9 MB |
+| **B+ tree** | 20 | 3 (3) | 3 (3) | 1.11 (5) | 21.8 MB |
+| one sorted list | 200 | 1 | 8,007 | 4,270 (7,599) | 32.8 MB |
+| linear hashing | 200 | 1.16 (2,963) | 2.3 (5,926) | 1.42 (6,356) | 132.6 MB |
+| **B+ tree** | 200 | 3 (3) | 3 (3) | 1.23 (5) | 48.2 MB |
+
+The list shifts everything behind a new name, so sending only changed chunks does not save it.
+
+Linear hashing was the real rival. The file's size gives the number of buckets, so a lookup needs one read after the header.
+The tree's root comes with the header, so hashing saves one round trip in a cold lookup at 100,000 entries, and none in a small
+directory. It lost on its tail: buckets split in a fixed order, so one that overflows early waits for all those before it,
+and with long names one add rewrote 6,356 chunks. Overflow chains would cure that, at the price of the single read; they
+were not built. Its files were also 2.5 times as long, and quotas charge for length.
+
+The tree has no free list. The last page moves into a freed one, so the file shrinks with the directory, and a listing
+is a plain sequential read.
+
+## Moves
+
+The first idea was to add the entry at the destination and then remove it at the source. That never loses the name, but `rm`
+has to free space, so an entry has to say that it owns its file. A crash between the two steps would leave two owners,
+and tidying up the apparent duplicate would delete the data. Reference counts would live in a third file, with the same
+problem. So a move marks the source first, and doubt about ownership is always settled towards leaking space. That makes four saves.
+
+Undoing the add when the source turns out to be gone looked tidy, and is wrong: two devices that make the same move
+share one destination entry, and the loser would remove it. A move that loses a race leaves its new name and says so.
+
+Two directories moved into each other at once drop out of the tree together. The first defence was for each move to
+mark its source, read the path to its destination, and call off any move that it saw there. On paper that was enough.
+Seeded interleavings (`tests/members/test_directory_races.py`) lost files in all three such cases: the rival could
+finish between being seen and being called off. Since `48bbb55` the path is read again until it shows no move.
+
+What remains: a file whose move was cut off or raced, or that was given a second name with `ln`, is freed only by removing its cap. A
+crash between creating a file and naming it, or between unnaming and deleting it, leaves space that nobody can free.
+
+## Modification times
+
+A time kept only in the entry would need a second save for each write, and would still miss writes through the file's
+own cap, which rsync and git would then take for no change. So the signed header has the time of the save, and the entry has only
+an override, tied to one sequence number. The price is that `ls -l` asks each file's servers: 0.6 to 0.8 s for 1,000 files on loopback.
+
+## Aliases
+
+Aliases in the device folder would be lost with the device, and a cached copy could send a write to the file that an alias used
+to name. They are a directory on the grid under a key derived from the member's secret, looked up at each use. That
+costs one round trip, and the recovery code never changes when an alias does.
+
+## Round trips
+
+Counted in the simulator, with connections up (`test_round_trips`):
+
+| Operation | First version | Now | Why |
+|---|---|---|---|
+| cold lookup of three names | 6 | 3 | a directory's first chunk comes with its version |
+| create a file with a given time | 3 | 2 | the new file's version is already known |
+| move between directories | 6 | 6 | four saves, a lookup and a claim |
+
+A lookup also failed at once if its servers restarted between the header and a page, where a file's read would have
+waited. It now runs again on a fresh snapshot.

@@ -1,0 +1,33 @@
+# The command line, the blocking API and fsspec
+
+## One implementation
+
+The async API has all the logic. The blocking API forwards each method to a loop on another thread. Running the loop
+in the caller's thread would save the hand-over, but was not built: nothing would run between calls, so the last three
+servers would miss saves and a long read's pin would lapse, and it cannot work inside Jupyter's loop. The hand-over cost 0.1 to 0.6 ms a call
+in `bench/frontends.py`, on a busy machine.
+
+The thread had a trap. Python shuts every thread pool down when the main thread ends, before other threads and exit
+handlers have finished, and large saves use the pool. The loop's pool now runs the work itself from then on.
+
+fsspec's defaults were wrong here in four places, each now a test: `isfile` answers False when the grid is unavailable, `rm`
+walks into linked directories, `mv` copies and so changes the cap, and the error for a pattern without matches shows the cap.
+Its buffered file class cannot edit in place, so the file objects are raw streams under the `io` module's buffers.
+
+## Start-up
+
+The first table showed the blocking API and fsspec within a millisecond of the async API on small operations, and the command line
+150 to 190 ms behind. Connecting to ten servers and saving was about 20 ms of that; the rest was Python starting and stopping.
+
+The guess was that the directory code should load lazily, but it took 5 ms of about 70 in imports. The garbage
+collector mattered more. Medians of 40 interleaved runs of a 4 KiB `write`, on a busy machine:
+
+| Variant | ms |
+|---|---|
+| plain | 162 |
+| objects frozen before exit | 139 |
+| collector off throughout, and frozen before exit | 127 |
+| collector off, and `os._exit` | 127 |
+
+`os._exit` gained nothing more, and a mount or a server cannot run without the collector. So it is off while a command
+imports, and those objects are then frozen: 172 ms before and 149 after, in a later run. Importing `asyncio`, `ssl` and `argparse` alone took 55 ms.
