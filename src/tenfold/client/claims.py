@@ -1,5 +1,8 @@
 """Claiming a sequence number, which is also how a writer finds its base."""
 
+import asyncio
+import math
+
 from tenfold.client.finder import Finder, absent_error
 from tenfold.client.round import LATE_S
 from tenfold.client.snapshot import Snapshot
@@ -12,6 +15,9 @@ from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
 from tenfold.protocol.reading import WRITE_QUORUM, Verdict
 
 _LEAST_TURN_S = 0.1
+_BURST_S = 0.012
+"""Handing the turn over costs as much as a save, so a session that edits without pause keeps it this long."""
+_PAUSE_S = 0.002
 
 
 class Contended(Exception):
@@ -42,9 +48,13 @@ class Claims:
         self._highest = 0
         self._ahead_us = 0
         self._waiting_with = 0
+        self._round_trip_s = 0.0
         self._refused_in_s = 0.0
         """Stands in for the round trip until the links have measured one, which claims alone never do."""
         self._holding: tuple[bytes, ...] = ()
+        self._granted_at = self._saved_at = -math.inf
+        self._contended = False
+        self._pause: asyncio.TimerHandle | None = None
 
     def note(self, sequence: int) -> None:
         """A number that has been used or promised."""
@@ -58,7 +68,7 @@ class Claims:
         self.note(floor.sequence)
         proposal = _Proposal(self._peers, finder.index, finder.take_let_down())
         round_trips = sorted(self._peers.link(key).round_trip_s for key in proposal.holders.servers)
-        round_trip_s = round_trips[WRITE_QUORUM - 1] or self._refused_in_s
+        round_trip_s = self._round_trip_s = round_trips[WRITE_QUORUM - 1] or self._refused_in_s
         patience = 1 << min(losses, 4)
         claim = Claim.sign(self._signer, self._next_number(round_trip_s * patience), self._session)
         self._peers.trust(claim)
@@ -79,7 +89,8 @@ class Claims:
                     self._refused_in_s = min(proposal.elapsed_s(), self._refused_in_s or LATE_S)
                 raise Contended
             raise UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
-        proposal.started_at = self._peers.host.now() - round_trip_s
+        self._granted_at = self._peers.host.now()
+        proposal.started_at = self._granted_at - round_trip_s
         header = await proposal.decide(floor)
         if header and header.sequence >= claim.sequence:
             self.note(header.sequence)
@@ -94,12 +105,31 @@ class Claims:
             raise absent_error()
         return None, claim.sequence
 
-    def used(self) -> None:
-        """The write that ends the turn is on its way."""
-        self._holding = ()
+    def begin(self) -> bool:
+        """A save begins. False if the turn that was kept for it has been given up."""
+        pause, self._pause = self._pause, None
+        if pause:
+            pause.cancel()
+        return bool(self._holding) or not self._contended
 
-    def withdraw(self) -> None:
-        """Let the next session have its turn."""
+    def keeps_turn(self, queued_at: float) -> bool:
+        """Whether to expect another edit straight after this one, and to make rivals wait for it."""
+        eager = self._contended and bool(self._holding) and queued_at < self._saved_at + _PAUSE_S
+        return eager and self._peers.host.now() + self._round_trip_s < self._granted_at + _BURST_S
+
+    def saved(self, *, kept_turn: bool, contended: bool) -> None:
+        self._saved_at, self._contended = self._peers.host.now(), contended
+        if kept_turn:
+            self._pause = asyncio.get_running_loop().call_later(_PAUSE_S, self._withdraw)
+        else:
+            self._holding = ()
+
+    def end(self) -> None:
+        """A save has ended, in any way."""
+        if not self._pause:
+            self._withdraw()
+
+    def _withdraw(self) -> None:
         holding, self._holding = self._holding, ()
         if not holding:
             return

@@ -120,6 +120,8 @@ class Saver:
 
     async def _run(self, edits: list[Edit]) -> None:
         self._running = edits
+        if not self._claims.begin():
+            self._claimed = None
         save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
         try:
             results, stat = await self._save(save)
@@ -130,7 +132,7 @@ class Saver:
                 _settle(edit, failure or (result, stat))
         finally:
             self._running = []
-            self._claims.withdraw()
+            self._claims.end()
             self._announcer.finish(save.delivery, save.spool)
             for edit in edits:
                 edit.done.cancel()
@@ -213,13 +215,14 @@ class Saver:
             save.attempts[sequence] = results
             save.exposed.append(sequence)
             self._claims.note(sequence)
-            saved = await upload.send(delivery, save.edits[0].progress)
+            more = not draft.slots and self._claims.keeps_turn(save.edits[0].queued_at)
+            saved = await upload.send(delivery, save.edits[0].progress, more=more)
         if not saved:
             self._explain_failure(save, delivery, patience, started_at)
-        self._claims.used()
+        self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)
         self._finder.latest = successor = upload.successor(delivery)
-        self._claimed = None if delivery.contended else (successor, sequence + 1)
+        self._claimed = successor, sequence + 1
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._signer, header, soon=frees_space or delivery.watched)
         return results, successor.stat

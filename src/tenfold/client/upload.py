@@ -120,7 +120,7 @@ class Upload:
         self._tiling = change.new_tiling({node: known[node] for node in change.kept}, written)
         self.root = tree.fold(self._tiling, self._chunks)
 
-    async def send(self, delivery: Delivery, progress: Progress | None) -> bool:
+    async def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> bool:
         """Send the version to all its holders. Returns as soon as seven have acknowledged it, or cannot."""
         header, holders = delivery.header, delivery.holders
         base = self._base.header.id if self._base else None
@@ -133,7 +133,7 @@ class Upload:
             return await delivery.outcome(3 * self._peers.timeout_s)
         for share, key in enumerate(holders.servers):
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
-            delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes))
+            delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
         sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // 3
         return await delivery.outcome(LATE_S + sent_bytes / SLOWEST_UPLINK_BYTES_S)
 

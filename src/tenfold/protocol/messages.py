@@ -79,6 +79,8 @@ class Write(Message):
     runs: Annotated[list[tuple[Chunk, bytes]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
     holes: Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS + 1)]
     hashes: bytes
+    more: bool = False
+    """The session keeps its turn, because another write follows at once."""
 
 
 class Part(Message):

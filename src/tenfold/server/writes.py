@@ -173,7 +173,8 @@ class Writes:
             reply.contended = self._turns.is_contended(index, header.session)
             reply.watched = index in self._reads.watchers
         finally:
-            self._turns.end(index, header.session, header.sequence)
+            if not (isinstance(request, Write) and request.more):
+                self._turns.end(index, header.session, header.sequence)
         await self._store.durable(index)
         return reply
 
