@@ -100,7 +100,7 @@ REFUSED = {
     ],
     "sequence lowered": [[held(1, 2), held(2, 1)], [held(1, 2), held(2, 1, 2)]],
     "acknowledged but lost": [[held(1, 2), held(2, 1, run=1)]],
-    "two versions under one number": [[held(1, 1), Holding(1, "s1", "f", [((1, "other"), 1)])]],
+    "two versions under one number": [[held(1, 1), Holding(1, "s1", "f", [((1, "other"), 1)], (1, "other"))]],
 }
 REFUSED_IF_COMPLETE = {
     "confirmed by too few": [[A, *SEVEN[:6]], [A, *SEVEN[:6], held(1.5, 1, server="s6", share=0)]],

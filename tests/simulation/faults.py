@@ -6,8 +6,9 @@ import contextlib
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
 from tenfold.protocol.group_messages import Files, Poll, Seen, Sums
-from tenfold.protocol.messages import Announce, Commit, Part, Propose, Records, Report, Stored, Write
+from tenfold.protocol.messages import Announce, Commit, Look, Part, Propose, Records, Report, Stored, Write
 from tenfold.protocol.quorum import ROLLBACKS
+from tenfold.protocol.repair_messages import Inventory
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import flip
 from tests.simulation.taps import kind_of
@@ -27,7 +28,12 @@ _OF_THE_GRID = {
     "old_disk": 2,
     "empty_disk": 1,
     "rot": 1,
-    "grow": 0.15,
+    "grow": 0.2,
+    "retire": 1,
+    "bury": 1,
+    "delay_one_kind": 4,
+    "miss_a_save": 1.5,
+    "replace_holders": 2,
 }
 _KINDS = (Write, Write, Stored, Stored, Propose, Report, Announce, Commit, Records, Poll, Seen, Sums, Files)
 
@@ -250,8 +256,8 @@ class Faults:
         behind = self._pick("leave behind", [s for s in self.holders if s not in self._forgetful], (2, 3, 3, 3))
         disks = {server: self.random.choice(({}, server.snapshot())) for server in self._forgetful}
         await self._save_without(behind)
-        # They can still take part in a join, but nobody can send them a share.
-        starved = self.world.hold(Records, targets=behind)
+        # They can still take part in a join, but their repair hears nothing.
+        starved = self.world.hold(Look, Inventory, sources=behind + self._forgetful)
         if self.random.random() < 0.7:
             self.world.network.heal()
         self._just_forgot = self._pick("make forget", self._forgetful, (1, 1, 3))

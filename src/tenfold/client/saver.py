@@ -201,6 +201,9 @@ class Saver:
                 # An exposed attempt is certain not to take effect only once a version without it is saved above it.
                 # A deletion gets no next save, so this is the only chance to have it known as saved.
                 if not (save.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
+                    if base and base.header.version == self._finder.floor:
+                        # The unused claim keeps watchers from seeing for themselves that the base is settled.
+                        self._announcer.saved(self._signer, base.header, soon=True)
                     return results, draft.base
             upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
