@@ -97,6 +97,22 @@ async def test_with_three_down_the_others_can_restart_in_turn(world, silent, lim
         assert world.clock() - start_s < limit_s
 
 
+@simulated(servers=10)
+async def test_servers_that_cannot_join_yet_stay_quiet(world):
+    file = await world.device().create(b"data")
+    await asyncio.sleep(2)
+    for server in world.servers[4:]:
+        server.kill()
+    for server in world.servers[4:6]:
+        server.start()
+    await asyncio.sleep(30)
+    stamp, frames = world.servers[0].standing(file).stamp, world.network.frames
+    await asyncio.sleep(60)
+    assert world.servers[0].standing(file).stamp == stamp
+    assert world.network.frames - frames < 60 * 100
+    assert await file.read() == b"data"
+
+
 @simulated(servers=14)
 async def test_a_grid_that_is_paused_as_a_whole_replaces_nobody(world):
     file = await world.device().create(b"data")

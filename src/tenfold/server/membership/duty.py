@@ -33,7 +33,7 @@ class Duty:
         self._steward = Steward(seat, heartbeat)
         self._copy = copy
         self._changed = changed
-        self._retry_s = RETRY_S[0]
+        self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
         self._copying: asyncio.Future[None] | None = None
         self.task = seat.local.spawn(self._run())
@@ -64,14 +64,20 @@ class Duty:
                 rest_s = self._backoff_s()
             except StoreError:
                 return
+            except Exception:
+                log.exception("a group's duty failed", extra={"group": str(seat.group)})
+                rest_s = RETRY_S[1]
             if rest_s is None:
                 await seat.wake.wait()
             else:
                 await wait(seat.wake, rest_s * self._local.host.random.uniform(1.0, 1.25))
 
     def _backoff_s(self, longest_s: float = RETRY_S[1]) -> float:
-        rest_s, self._retry_s = min(self._retry_s, longest_s), min(2 * self._retry_s, STEWARD_S)
-        return rest_s
+        """Half as long as nothing has changed. Counting tries would let a burst of wake-ups use up the short rests."""
+        now, mark = self._local.host.now(), self.seat.view.mark
+        if not self._stuck or self._stuck[0] != mark:
+            self._stuck = mark, now
+        return min(longest_s, RETRY_S[0] + (now - self._stuck[1]) / 2)
 
     async def _step(self) -> float | None:
         """How long to rest afterwards, if not until woken."""
@@ -93,7 +99,7 @@ class Duty:
         rest_s, awaiting = await self._steward.supervise(answers)
         if awaiting or doubts.has_cases(seat):
             return min(rest_s, self._backoff_s(STEWARD_S))
-        self._retry_s = RETRY_S[0]
+        self._stuck = None
         return rest_s
 
     async def _rejoin(self) -> None:
@@ -111,7 +117,7 @@ class Duty:
     async def _join(self, slot: int) -> None:
         level = logging.DEBUG if self.seat.slot == slot else logging.INFO
         await joining.join(self.seat, slot)
-        self._contested_at, self._retry_s = None, RETRY_S[0]
+        self._contested_at = self._stuck = None
         log.log(level, "joined", extra={"group": str(self.seat.group), "share": slot})
         self._changed(self.seat.group)
 

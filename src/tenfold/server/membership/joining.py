@@ -97,6 +97,8 @@ async def join(seat: Seat, slot: int) -> None:
 async def _next_term(seat: Seat, slot: int) -> Term:
     local, highest = seat.local, seat.view.bids[slot]
     if highest.tenure.server == local.key:
+        if highest.nonce == local.boot:
+            return highest  # A new bid for every try would keep changing the stamp under the witnesses.
         term = Term(highest.tenure, highest.run + 1, local.boot)
     else:
         tenure = Tenure(highest.tenure.number + 1, local.key)

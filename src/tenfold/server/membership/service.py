@@ -194,7 +194,7 @@ class Membership:
             if group.bits == self._bits and (seat := self._seat(group)).view.mark != mark:
                 self._local.spawn(seat.compare_with(key))
         for seat in self._heartbeat.shared().get(key, ()) if back else ():
-            if not seat.witness:
+            if not seat.witness or doubts.has_cases(seat):
                 seat.wake.set()
             self._changed(seat.group)
 
