@@ -26,6 +26,8 @@ def search(name, schedules, without=""):
 
 def break_rule(rule, names, schedules):
     for name in names:
+        if name == SCRIPTED and rule != "steady":
+            continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"
     return "nothing breaks"
