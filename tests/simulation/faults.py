@@ -39,9 +39,9 @@ _KINDS = (Write, Write, Stored, Stored, Propose, Report, Announce, Commit, Recor
 
 
 class Faults:
-    """With liars about the grid is not `honest`, and the promises hold only while the other servers respond."""
+    """With `liars` about, the promises hold only while the other servers respond, so those suffer no faults."""
 
-    def __init__(self, world, devices, files, *, honest):
+    def __init__(self, world, devices, files, liars, only=None):
         self.world = world
         self.random = rng = world.random
         self.devices = devices
@@ -49,10 +49,12 @@ class Faults:
         self.holders = world.holders(files[0])
         self.long_s = 15.0 if len(world.servers) > 10 else 1.0
         """How long a long wait is: enough for stand-ins to take over, where there are any."""
-        self._honest = honest
+        self._liars = liars
         # Leaving some kinds out of each schedule makes runs of the others likelier.
-        kinds = _OF_DEVICES | (_OF_THE_GRID if honest else {})
+        kinds = _OF_DEVICES | ({"outvote": 2} if liars else _OF_THE_GRID)
         self._weights = {kind: weight for kind, weight in kinds.items() if rng.random() < 0.6} or kinds
+        if only:
+            self._weights = {only: 1}
         self._forgetful = rng.sample(self.holders, ROLLBACKS)
         self._snapshots = {server: [server.snapshot()] for server in self._forgetful}
         self._just_forgot = []
@@ -229,7 +231,7 @@ class Faults:
         """A new device reads from the few servers that know least."""
         world, rng = self.world, self.random
         cap, device = self.files[0].cap, world.device(timeout_s=0.5)
-        if self._honest:
+        if not self._liars:
             known = dict.fromkeys((server.name for server in world.servers), NO_VERSION)
             for held in world.history.holdings:
                 if held.whole and held.file == cap.index.hex():
@@ -240,7 +242,7 @@ class Faults:
             world.note(f"{device} reaches only {near}")
             world.network.join(near)
             far = [server for server in world.servers if server not in near]
-            world.network.partition([device, *near] if rng.random() < 0.3 else [device], far)
+            world.network.partition([device, *near] if rng.random() < 0.5 else [device], far)
             for server in near:
                 server.start()
                 server.resume()
@@ -258,7 +260,7 @@ class Faults:
         await self._save_without(behind)
         # They can still take part in a join, but their repair hears nothing.
         starved = self.world.hold(Look, Inventory, sources=behind + self._forgetful)
-        if self.random.random() < 0.7:
+        if self.random.random() < 0.6:
             self.world.network.heal()
         self._just_forgot = self._pick("make forget", self._forgetful, (1, 1, 3))
         for server in self._just_forgot:
@@ -274,12 +276,31 @@ class Faults:
             await self._save_without(self._pick("replace", self.holders, (4, 4, 5, 6)), timeout_s=25)
             return await self.probe()
 
+    async def outvote(self):
+        """Three honest holders miss a save, and a reader hears from them and the liars before the rest."""
+        world, honest = self.world, [server for server in self.holders if server not in self._liars]
+        behind = self._pick("leave behind", honest, (3,))
+        writer, reader = world.device(timeout_s=0.5), world.device()
+        rules = [
+            world.hold(Write, Announce, sources=[writer], targets=behind),
+            world.hold(Look, Inventory, sources=behind),
+        ]
+        await self._append(writer)
+        slow = world.hold(Report, sources=[server for server in honest if server not in behind], targets=[reader])
+        world.loop.call_later(1, slow.release)
+        with contextlib.suppress(TenfoldError):
+            await (await reader.open(self.files[0].cap)).snapshot()
+        for rule in rules:
+            rule.release()
+
     async def _save_without(self, servers, timeout_s=1):
         self.world.isolate(*servers)
         if self.random.random() < 0.3:
             for server in servers:
                 server.pause(suspend=True)
-        device = self.world.device(timeout_s=timeout_s)
+        await self._append(self.world.device(timeout_s=timeout_s))
+
+    async def _append(self, device):
         with contextlib.suppress(TenfoldError):
             await (await device.open(self.files[0].cap)).append(self.random.randbytes(8))
         device.kill()

@@ -6,6 +6,8 @@ import pkgutil
 import textwrap
 from unittest import mock
 
+from tenfold.client.round import Round
+from tenfold.client.survey import Survey
 from tenfold.errors import UnavailableError
 
 
@@ -53,6 +55,10 @@ async def agree(*_, **__):
     return True
 
 
+def _expects_only_four(survey):
+    return Round.expects_more(survey) and (type(survey) is not Survey or len(survey.counted) < 4)
+
+
 _NO_POLL = swap("client.groups.Groups.confirm", agree)
 
 BUGS = {
@@ -60,14 +66,7 @@ BUGS = {
     "read-from-three": together(
         swap("protocol.reading.READ_QUORUM", 3), swap("client.survey.READ_QUORUM", 3), _NO_POLL
     ),
-    "read-from-first-four": together(
-        edit(
-            "protocol.reading.choose",
-            "    witnesses = [",
-            "    more = more and sum(a.counts for a in answers) < 4\n    witnesses = [",
-        ),
-        swap("client.survey.Survey.expects_more", lambda self: len(self.counted) < 4 and bool(self.pending)),
-    ),
+    "read-from-first-four": swap("client.survey.Survey.expects_more", _expects_only_four),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
     "prune-early": edit("protocol.accept._pruned", "copy.header.version >= floor or ", ""),
     "accept-older": together(

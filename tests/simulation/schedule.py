@@ -16,19 +16,22 @@ from tests.simulation.world import World
 LONGEST_CALL_S = 600.0
 
 
-def run_schedule(seed):
-    """Returns the world and the violations."""
+def run_schedule(seed, only=None):
+    """Returns the world and the violations. `only` names the one kind of fault to use."""
     world = World(seed)
-    return world, world.run(lambda world: Schedule(world).run())
+    return world, world.run(lambda world: Schedule(world, only).run())
 
 
 class Schedule:
-    def __init__(self, world):
+    def __init__(self, world, only):
+        self.only = only
         self.world = world
         self.random = rng = world.random
         (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
         (world.group_bits,) = rng.choices((0, 1, 2, 16), (800, 180, 19, 1))
-        self.lying = rng.random() < 0.12
+        self.lying = only == "outvote" if only else rng.random() < 0.12
+        if only == "replace_holders":
+            self.server_count = 16
         self.trip_s = rng.choice((0.001, 0.004, 0.04))
         large = rng.random() < 0.03
         self.workload = Workload(
@@ -53,12 +56,12 @@ class Schedule:
             server.drive.latency_s = rng.choice((0.0002, self.trip_s))
         files = [await devices[0].create(self.workload.data()) for _ in range(rng.choice((1, 1, 1, 2)))]
         world.note(f"{self.server_count} servers, held by {world.holders(files[0])}")
-        if self.lying:
-            for server in rng.sample(world.holders(files[0]), rng.choice((1, 3, 3))):
-                lies, often = rng.sample(LIES, rng.randint(1, 4)), rng.choice((0.3, 1))
-                world.note(f"{server} lies: {lies}, {often}")
-                Liar(server, rng, lies, often)
-        else:
+        liars = rng.sample(world.holders(files[0]), rng.choice((1, 3, 3))) if self.lying else []
+        for server in liars:
+            lies, often = rng.sample(LIES, rng.randint(1, 4)), rng.choice((0.3, 1))
+            world.note(f"{server} lies: {lies}, {often}")
+            Liar(server, rng, lies, often)
+        if not liars:
             world.network.loss = rng.choice((0, 0, 0.01, 0.1))
             world.network.resets = rng.choice((0, 0, 0, 0.01))
         if rng.random() < 0.15:
@@ -66,7 +69,7 @@ class Schedule:
             watching = file.watch(seen := [])
             watching.add_done_callback(lambda done: done.exception())
             self._watchers.append((watching, seen))
-        faults = Faults(world, devices, files, honest=not self.lying)
+        faults = Faults(world, devices, files, liars, self.only)
         for _ in range(rng.randint(2, 5)):
             await self._round(devices, faults)
         world.note("calm")

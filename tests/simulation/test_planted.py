@@ -1,0 +1,41 @@
+"""The simulator and the checker can fail: each planted bug is caught, and by the check that should catch it."""
+
+import pytest
+
+from tests.simulation.planted import BUGS
+from tests.simulation.schedule import run_schedule
+
+MAX_SEEDS = 150
+
+# The check, and for bugs that mixed schedules seldom meet, the one fault to use.
+CAUGHT_BY = {
+    "quorum-of-six": ("confirmed by too few", None),
+    "read-from-three": ("stale read", "miss_a_save"),
+    "read-from-first-four": ("stale read", "outvote"),
+    "acknowledge-before-fsync": ("acknowledged but lost", None),
+    "prune-early": ("pruned early", None),
+    "accept-older": ("sequence lowered", None),
+    "acknowledge-when-overtaken": ("edit not applied exactly once", None),
+    "retry-applies-again": ("edit not applied exactly once", None),
+    "unknown-called-failed": ("edit not applied exactly once", "cut_device_off"),
+    "ignore-if-version": ("edit not applied exactly once", None),
+    "store-unchecked": ("invalid share stored", "corrupt_writes"),
+    "serve-unchecked": ("invalid share served", "rot"),
+    "read-unchecked": ("unexpected error", "outvote"),
+    "vote-without-catching-up": ("stale read", "miss_a_save"),
+    "count-non-witnesses": ("stale read", "miss_a_save"),
+    "trust-replaced-holders": ("stale read", "replace_holders"),
+    "no-repair": ("shares are not restored", None),
+}
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_the_bug_is_caught(bug):
+    check, only = CAUGHT_BY[bug]
+    with BUGS[bug]():
+        caught = (
+            seed for seed in range(MAX_SEEDS) if any(found.check == check for found in run_schedule(seed, only)[1])
+        )
+        seed = next(caught, None)
+    assert seed is not None
+    assert run_schedule(seed, only)[1] == []

@@ -1,0 +1,37 @@
+"""A fixed set of random schedules. `python -m tests.simulation COUNT` runs as many as wanted."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.schedule import run_schedule
+
+BATCH = 10
+
+
+@pytest.mark.parametrize("first", range(0, 200, BATCH))
+def test_random_schedules_keep_the_promises(first):
+    for seed in range(first, first + BATCH):
+        _, violations = run_schedule(seed)
+        assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
+
+
+def test_a_seed_replays_exactly_in_any_process_and_after_any_other_seed():
+    program = (
+        "import sys; from tests.simulation.schedule import run_schedule\n"
+        "for seed in sys.argv[1:]:\n"
+        "    world, _ = run_schedule(int(seed))\n"
+        "    print(seed, world.scheduler.steps, world.scheduler.now, world.network.trace.hexdigest())"
+    )
+
+    def traces(seeds, hash_seed):
+        command = [sys.executable, "-c", program, *map(str, seeds)]
+        environment = os.environ | {"PYTHONHASHSEED": hash_seed}
+        return subprocess.check_output(command, env=environment, cwd=Path(__file__).parents[2]).splitlines()
+
+    first, second = traces(range(20), "1"), traces(reversed(range(20)), "2")
+    assert first == second[::-1]
+    assert len({line.split()[-1] for line in first}) == 20
