@@ -14,6 +14,8 @@ from tenfold.store.parts import Parts
 from tenfold.store.space import Change, Mover
 from tenfold.store.versions import BROKEN, Version
 
+VIEWS_FREED_AT_ONCE = 4
+
 
 class Note(msgspec.Struct, array_like=True):
     """What one checkpoint put in a pack: for each file, the keys of the pages that use it."""
@@ -51,9 +53,10 @@ class Checkpoint:
     async def write(self) -> None:
         parts, packs = self._parts, self._parts.packs
         rows = {}
-        with parts.pages.roomy():
-            for frozen in self._frozen:
-                rows[frozen.file.index] = await self._write_file(frozen)
+        parts.pages.make_room()
+        for frozen in self._frozen:
+            rows[frozen.file.index] = await self._write_file(frozen)
+        await parts.pages.give_room_back()
         try:
             await parts.index.update(rows)
         except DamagedError as error:
@@ -91,9 +94,7 @@ class Checkpoint:
         for version, root in zip(frozen.held, roots, strict=True):
             version.root, version.packs = root, needed
         # A reader's view may hold records in memory, or places that have just moved.
-        file.views_dropped += 1
-        for version in file.versions.values():
-            version.view = None
+        views = file.drop_views()
         if file.place:
             packs.count(file.place, -file.row_bytes)
         file.roots, file.packs, file.place = roots, used, 0
@@ -104,6 +105,9 @@ class Checkpoint:
             self._notes.setdefault(file.place >> OFFSET_BITS, {}).setdefault(file.index, [])
         if BROKEN in roots:
             self._parts.doubt_broken(file)
+        while views:
+            del views[-VIEWS_FREED_AT_ONCE:]
+            await packs.pace()
         await packs.pace()
         return file.place
 

@@ -25,12 +25,12 @@ def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
     tight = parts.free_bytes < dead
     if busy and not tight and dead < BUSY_SLACK_BYTES + packs.size // 4:
         return []
-    fraction = 8 if idle or tight else 2
+    fraction = 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
     staging = {number for extent in parts.staged for number in extent.packs}
     chosen = [
         pack
         for pack in packs.all.values()
-        if pack.size - pack.live > max(MIN_DEAD_BYTES, pack.size // fraction)
+        if pack.size - pack.live > max(MIN_DEAD_BYTES, pack.size * fraction)
         and pack.number not in staging
         and (pack in packs.filling or pack.live)
     ]

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -16,6 +17,8 @@ MAX_OPEN_FILES = 128
 MAX_THREADS = 6
 QUICK_SYNC_S = 0.002
 QUICK_SYNCS = 4
+WARY_FACTOR = 100
+MAX_WARY_S = 60.0
 
 
 class Disk(Protocol):
@@ -89,6 +92,8 @@ class FolderDisk:
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
         self._quick_syncs = 0
+        self._wary_until = 0.0
+        self._owner = threading.get_ident()
         self._threads = Threads(MAX_THREADS)
 
     def __str__(self) -> str:
@@ -136,7 +141,11 @@ class FolderDisk:
     def sync(self, name: str) -> None:
         descriptor, started = self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
-        self._quick_syncs = self._quick_syncs + 1 if time.monotonic() - started < QUICK_SYNC_S else 0
+        took_s = time.monotonic() - started
+        self._quick_syncs = self._quick_syncs + 1 if took_s < QUICK_SYNC_S else 0
+        if took_s >= QUICK_SYNC_S and threading.get_ident() == self._owner:
+            # A throttled disk is quick until it stalls, again and again.
+            self._wary_until = started + took_s + min(took_s * WARY_FACTOR, MAX_WARY_S)
 
     def remove(self, name: str) -> None:
         os.unlink(name, dir_fd=self._folder)
@@ -153,7 +162,7 @@ class FolderDisk:
         return os.urandom(length)
 
     def is_quick(self) -> bool:
-        return self._quick_syncs >= QUICK_SYNCS
+        return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= self._wary_until
 
     async def run(self, work: Callable[[], T]) -> T:
         return await self._threads.run(work)

@@ -20,9 +20,7 @@ def _by_segment(first: int, count: int) -> Iterator[tuple[int, int]]:
 
 
 def _opened(page: Page) -> Page:
-    copy = Page(bytearray(page.hashes), page.places[:])
-    copy.children, copy.records, copy.open = page.children.copy(), page.records.copy(), True
-    return copy
+    return Page(bytearray(page.hashes), page.places[:], 0, page.children.copy(), page.records.copy(), True)
 
 
 def _set(page: Page, at: int, hashes: bytes | bytearray, places: "array[int]") -> None:

@@ -66,6 +66,14 @@ class File:
         self.changed_in = 0
         """The checkpoint that writes its newest change."""
 
+    def drop_views(self) -> list[object]:
+        """Returns them, since freeing thousands in one go would hold up the event loop."""
+        self.views_dropped += 1
+        views: list[object] = [version.view for version in self.versions.values() if version.view]
+        for version in self.versions.values():
+            version.view = None
+        return views
+
 
 class Files:
     def __init__(self, packs: Packs, index: Index, tables: Tables, checkpoints: int) -> None:

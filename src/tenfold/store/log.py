@@ -13,6 +13,7 @@ from functools import partial
 import msgspec
 
 from tenfold.store.delta import Delta
+from tenfold.store.disk import QUICK_SYNC_S
 from tenfold.store.errors import DamagedError
 from tenfold.store.volume import Volume
 
@@ -189,6 +190,7 @@ class Log:
             if small and volume.write_now(self._write_frame, *self._frames[0]):
                 self._frames.clear()
                 self._writing = False
+                volume.quick_save_at = volume.loop.time()
                 self.synced.advance(number)
                 # After the waiters have replied, and before the next commit.
                 volume.loop.call_soon(volume.write_now, self._mark_end, file, self._offset, number + 1)
@@ -202,7 +204,11 @@ class Log:
                 if not self._frames:
                     self._close_frame()
                 frame = self._frames.popleft()
+                self._volume.log_due = self._volume.loop.time() + 2 * QUICK_SYNC_S
                 await self._volume.write(partial(self._grow_write_and_mark, *frame))
+                if (now := self._volume.loop.time()) < self._volume.log_due:
+                    self._volume.quick_save_at = now
+                self._volume.log_due = 0.0
                 self.synced.advance(frame[2])
             else:
                 self._trim = False

@@ -22,6 +22,7 @@ MIN_PACK_BYTES = 2 << 20
 MAX_PACK_BYTES = 128 << 20
 FLUSH_BYTES = 1 << 20
 SYNC_BYTES = 16 << 20
+QUICK_SYNC_BYTES = 1 << 20
 PACK_NAME = re.compile(r"pack-[0-9a-f]{9}")
 
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
@@ -119,7 +120,8 @@ class Packs:
             data, offset, new = bytes(pack.tail), pack.written, not pack.synced
             end = offset + len(data)
             # Syncing in steps keeps a bulk upload from piling up work ahead of the log's next sync.
-            sync = end - pack.synced > (0 if sync or self._is_full(pack) else SYNC_BYTES)
+            step = QUICK_SYNC_BYTES if not patient and self._volume.has_quick_saves else SYNC_BYTES
+            sync = end - pack.synced > (0 if sync or self._is_full(pack) else step)
 
             def work() -> None:
                 if data:

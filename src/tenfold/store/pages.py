@@ -7,9 +7,9 @@ only ever under the same key.
 
 from array import array
 from collections import OrderedDict
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import Any, TypeAlias
+from typing import TypeAlias
+
+import msgspec
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS, parents
 from tenfold.format.tree import EMPTY, Node
@@ -33,20 +33,17 @@ Root: TypeAlias = "int | Page"
 """A page's place, or zero for no page; or a page that is only in memory."""
 
 
-class Page:
-    __slots__ = "_tree", "children", "hashes", "open", "places", "records", "size"
-
-    def __init__(self, hashes: bytes | bytearray, places: "array[int]", size: int = 0) -> None:
-        self.hashes = hashes
-        self.places = places
-        """Zero for a hole, and for whatever is in memory."""
-        self.children: dict[int, Page] = _NONE
-        self.records: dict[int, bytes] = _NONE
-        self.size = size
-        """Bytes that it takes in its pack."""
-        self.open = False
-        """An editor owns it."""
-        self._tree = b""
+class Page(msgspec.Struct, eq=False, gc=False):
+    hashes: bytes | bytearray
+    places: "array[int]"
+    """Zero for a hole, and for whatever is in memory."""
+    size: int = 0
+    """Bytes that it takes in its pack."""
+    children: "dict[int, Page]" = {}
+    records: dict[int, bytes] = {}
+    open: bool = False
+    """An editor owns it."""
+    _tree: bytes = b""
 
     def child(self, at: int) -> Root:
         return self.children.get(at) or self.places[at]
@@ -68,7 +65,6 @@ class Page:
         return self._tree
 
 
-_NONE: dict[int, Any] = {}
 NOTHING = Page(EMPTY * SLOTS, array("Q", [0] * SLOTS))
 
 
@@ -79,16 +75,16 @@ class Pages:
         self._cache: OrderedDict[int, Page] = OrderedDict()
         self._room = CACHED_PAGES
 
-    @contextmanager
-    def roomy(self) -> Iterator[None]:
+    def make_room(self) -> None:
         """For a job that comes back to each page that it reads or writes."""
         self._room = 4 * CACHED_PAGES
-        try:
-            yield
-        finally:
-            self._room = CACHED_PAGES
-            while len(self._cache) > CACHED_PAGES:
-                self._cache.popitem(last=False)
+
+    async def give_room_back(self) -> None:
+        self._room = CACHED_PAGES
+        while len(self._cache) > CACHED_PAGES:
+            self._cache.popitem(last=False)
+            if not len(self._cache) % SLOTS:
+                await self.volume.breathe()
 
     async def load(self, place: Root) -> Page:
         if not isinstance(place, int):
@@ -119,7 +115,7 @@ class Pages:
             for at in order:
                 page.places[at] = place
                 place += RECORD_BYTES
-        page.records = page.children = _NONE
+        page.records, page.children = NOTHING.records, NOTHING.children
         places = page.places.tobytes()
         used = -(-len(places.rstrip(b"\0")) // _PLACE_BYTES)
         page.hashes = bytes(page.hashes)

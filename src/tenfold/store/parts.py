@@ -83,7 +83,7 @@ class Parts:
             free = self.free_bytes
             if size > free:
                 raise DiskFullError("the server's disk is full")
-            self._allowance_bytes = min(free, max(size, UNCHECKED_BYTES))
+            self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
 
     def record(self, entry: Saved | MetaPut, size: int, *, loggable: bool = True) -> int:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import cached_property
@@ -19,6 +20,8 @@ BALLAST = "ballast"
 MIN_BALLAST_BYTES = 128 << 10
 MAX_BALLAST_BYTES = 32 << 20
 RETRY_S = 1.0
+RECENT_S = 1.0
+GIVE_WAY_S = 0.001
 STEPS_PER_TURN = 4
 
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
@@ -37,6 +40,9 @@ class Volume:
         self.ballast_bytes = disk.size(BALLAST) if BALLAST in disk.names() else 0
         self.owed_steps = 0
         """Background work that saves have caused since it last had a turn."""
+        self.log_due = 0.0
+        """While a thread writes the log, when a quick disk would have finished."""
+        self.quick_save_at = -math.inf
         self.tasks: dict[asyncio.Task[None], None] = {}
         self._marks: list[Watermark] = []
         self._writes_since: list[float] = []
@@ -90,7 +96,8 @@ class Volume:
         self._steps -= 1
         if self._steps < 0 and not self.blocking:
             self.owed_steps = 0
-            await asyncio.sleep(0)
+            # A loop that never sleeps keeps the GIL from the thread that is syncing the log.
+            await asyncio.sleep(GIVE_WAY_S if self.loop.time() < self.log_due else 0)
             self._steps = STEPS_PER_TURN + self.owed_steps
 
     @property
@@ -150,6 +157,11 @@ class Volume:
     def is_quick(self) -> bool:
         """Whether a small write and its sync would cost the event loop less than a hand-off to a thread."""
         return not self._writes_since and self.disk.is_quick()
+
+    @property
+    def has_quick_saves(self) -> bool:
+        """Whether there are members whose saves a long sync would slow down noticeably."""
+        return self.loop.time() < self.quick_save_at + RECENT_S
 
     def write_now(self, work: Callable[..., object], *args: object) -> bool:
         """Run blocking writes on the event loop. False if they failed."""
