@@ -16,13 +16,14 @@ from tests.simulation.schedule import run_schedule
 
 
 def summarise(seed):
-    counts = collections.Counter()
+    counts, started = collections.Counter(), time.process_time()
     try:
         world, violations = run_schedule(seed)
     except Exception:
         return seed, [Violation("the schedule raised", traceback.format_exc())], counts
     counts.update(f"{'edits' if call.kind in EDITS else 'reads'} {call.outcome.value}" for call in world.history.calls)
     counts.update({"frames": world.network.frames, "simulated seconds": round(world.scheduler.now)})
+    counts["milliseconds of CPU"] = round(1000 * (time.process_time() - started))
     return seed, violations, counts
 
 
@@ -30,8 +31,10 @@ def run_many(seeds, jobs):
     totals, failures, started = collections.Counter(), collections.defaultdict(list), time.monotonic()
     gc.freeze()
     with multiprocessing.get_context("fork").Pool(jobs) as pool:
-        for seed, violations, counts in pool.imap_unordered(summarise, seeds, chunksize=8):
+        for done, (seed, violations, counts) in enumerate(pool.imap_unordered(summarise, seeds, chunksize=8), 1):
             totals += counts
+            if not done % 5000:
+                print(f"{done:,} after {time.monotonic() - started:.0f} s", flush=True)
             if violations:
                 failures[violations[0].check].append(seed)
                 lines = violations[0].detail.strip().splitlines()

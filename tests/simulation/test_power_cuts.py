@@ -6,9 +6,11 @@ import itertools
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.repair_messages import Supply
 from tests.history.workload import LARGE_BYTES
+from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
-from tests.simulation.world import World
+from tests.simulation.world import World, simulated
 
 
 @pytest.mark.parametrize("victims", [1, 10])
@@ -40,3 +42,32 @@ def test_a_file_is_old_or_new_and_never_behind_an_acknowledgement(length, victim
         if not cut[-1]:
             break
     assert changes > 3
+
+
+@pytest.mark.parametrize("loss", ["wipe", "revoke"])
+@pytest.mark.parametrize("reached", [1, 2, 4, 5])
+@simulated(servers=14)
+async def test_an_unsaved_version_and_three_lost_disks_do_not_hide_the_saved_one(world, reached, loss):
+    """After a power cut everyone doubts the unsaved version. Then its shares fall below three before any repair."""
+    file = await world.device().create(b"saved")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    no_repair = world.hold(Supply)
+    unsaved = hand.sign((await hand.look(hand.holders[0])).head, b"maybe")
+    for server in hand.holders[:reached]:
+        await hand.send(unsaved, server)
+    for server in world.servers:
+        server.kill(power=True)
+    lost = hand.holders[-3:] if reached < 3 else hand.holders[:3]
+    for server in world.servers:
+        if reached > 3 or server not in lost:
+            server.start()
+    await asyncio.sleep(2)
+    for server in lost:
+        server.wipe() if loss == "wipe" else server.bury()
+    if loss == "revoke":
+        world.amend(revoked=tuple(server.key for server in lost))
+    no_repair.lift()
+    world.calm()
+    reader = await world.device(timeout_s=60).open(file.cap)
+    assert await reader.read() == b"saved"

@@ -13,6 +13,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header, Statement
 from tenfold.protocol import accept
 from tenfold.protocol.group_messages import Testimony
+from tenfold.protocol.quorum import ROLLBACKS
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.state import FileState
 
@@ -61,9 +62,13 @@ def _may_be_saved(header: Header, sources: Sequence[Source]) -> bool:
 
 
 def unsettled(before: FileState, after: FileState, sources: Sequence[Source]) -> Iterator[Header]:
-    """The newly adopted versions that may yet turn out never to have been saved."""
+    """The newly adopted versions that may yet turn out never to have been saved.
+
+    One with shares to spare needs no verdict: it can be repaired even if three disks are lost first.
+    """
     for doubt in after.doubts:
-        if doubt not in before.doubts and doubt.version > after.floor() and len(_shares(doubt, sources)) < READ_QUORUM:
+        scarce = len(_shares(doubt, sources)) < NEEDED_SHARES + ROLLBACKS
+        if doubt not in before.doubts and doubt.version > after.floor() and scarce:
             yield doubt
 
 
@@ -71,15 +76,17 @@ def _shares(header: Header, sources: Sequence[Source]) -> set[int]:
     return {copy.share for source in sources for copy in source.state.copies if copy.header.id == header.id}
 
 
-def is_refuted(jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony]) -> bool:
+def is_refuted(jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony], revoked: int = 0) -> bool:
     """Whether an adopted version was never saved.
 
     `jurors` held the ten slots when it was adopted, in the tenures with these numbers; `holders` do now. If it was
-    saved, seven jurors acknowledged it, and at most three of those can have forgotten.
+    saved, seven jurors acknowledged it, and at most three of those can have forgotten. The disks of the `revoked`
+    jurors are as good as empty.
     """
     denials = sum(tenure < juror.denies_below for tenure, juror in jurors)
-    emptied = sum(juror.denies_below <= tenure == juror.emptied_in for tenure, juror in jurors)
+    emptied = revoked + sum(juror.denies_below <= tenure == juror.emptied_in for tenure, juror in jurors)
+    if sum(holder.held for holder in holders) >= NEEDED_SHARES:
+        return denials >= WRITE_QUORUM
     if denials >= READ_QUORUM and denials + emptied >= WRITE_QUORUM:
         return True
-    recoverable = sum(holder.held for holder in holders) >= NEEDED_SHARES
-    return not recoverable and sum(holder.witness_denies for holder in holders) >= READ_QUORUM
+    return sum(holder.witness_denies for holder in holders) >= READ_QUORUM

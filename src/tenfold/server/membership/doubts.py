@@ -9,7 +9,7 @@ from tenfold.format.statements import Header, Version
 from tenfold.protocol import accept, adoption
 from tenfold.protocol.group_messages import Question, Testimony
 from tenfold.protocol.placement import Group
-from tenfold.protocol.view import Tenure
+from tenfold.protocol.view import NO_SLOT, Tenure
 from tenfold.server.membership.seat import Seat
 from tenfold.store.store import Store
 
@@ -64,6 +64,8 @@ async def testify(seat: Seat, question: Question) -> Testimony:
     if raw and not (unknown or held) and state.high != version > state.floor():
         grounds = msgspec.msgpack.decode(raw, type=_Case).grounds
         testimony.denies_below, testimony.emptied_in = grounds.denies_below, grounds.emptied_in
+    elif state.high == version > state.floor() and not held and seat.kept != NO_SLOT:
+        testimony.emptied_in = seat.view.holders[seat.kept].number  # Its share has rotted.
     return testimony
 
 
@@ -89,4 +91,6 @@ async def _is_refuted(seat: Seat, header: Header, grounds: Grounds) -> bool:
     # The same stamp shows that a server knows of this one's bid, so no later acknowledgement can complete a save.
     usable = {(reply.kept, key): reply for key, reply in replies.items() if reply.stamp == view.stamp}
     jurors = [(tenure, usable[slot, key]) for slot, (tenure, key) in enumerate(grounds.jurors) if (slot, key) in usable]
-    return adoption.is_refuted(jurors, [usable[place] for place in enumerate(view.servers) if place in usable])
+    holders = [usable[place] for place in enumerate(view.servers) if place in usable]
+    barred = seat.local.book.roster.barred
+    return adoption.is_refuted(jurors, holders, sum(key in barred and key not in replies for _, key in grounds.jurors))
