@@ -25,7 +25,9 @@ from pathlib import Path
 from typing import Any
 
 import localgrid
+import uvloop
 from contents import Contents, Write, check_ledger
+from far_link import Conditions, FarLink
 from figures import FAILED, summary
 from pacing import Weighted, arrivals, open_loop, popular
 
@@ -62,13 +64,19 @@ def parse_options() -> argparse.Namespace:
     add("--read-first", action="store_true", help="the saving device has just read the place that it changes")
     add("--cold", action="store_true", help="each save is made by a new device with no connections")
     add("--fault", choices=FAULTS, help="what happens to three of the ten servers a third of the way through")
+    add(
+        "--link",
+        type=Conditions.parse,
+        metavar="MS,MBIT,LOSS",
+        help="round trip, uplink and percent lost, such as 40,20,0",
+    )
     add("--uvloop", action="store_true", help="run the devices on uvloop")
     add("--home", help="a device folder of a running grid; otherwise ten servers are started")
     add("--scratch", type=Path, help="where the grid and the files go")
     add("--seed", type=int, help="fixes the schedule and the offsets; the data is always fresh")
     options = parser.parse_args()
-    if options.fault and options.home:
-        parser.error("--fault needs a grid of the benchmark's own, so it cannot go with --home")
+    if (options.fault or options.link) and options.home:
+        parser.error("--fault and --link need a grid of the benchmark's own, so they cannot go with --home")
     return options
 
 
@@ -132,7 +140,6 @@ class Run:
             before = self._usage()
             await self._load(options.seconds)
             after = self._usage()
-        await self._check()
         report: dict[str, Any] = {name: summary(waits) for name, waits in sorted(self.waits.items())}
         count = max(1, len(self.waits["start_lag"]))
         report["per_operation"] = {name: round((after[name] - before[name]) / count, 1) for name in after}
@@ -225,7 +232,7 @@ class Run:
         if self.options.fault:
             self.waits[f"{kind}_{'after' if self.faulted else 'before'}_fault"].append(wait_s)
 
-    async def _check(self) -> None:
+    async def check(self) -> None:
         for subject, *answer in self.answers:
             subject.contents.check(*answer)
         async with tenfold.connect(self.home) as grid:
@@ -241,14 +248,12 @@ def main() -> None:
     options = parse_options()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as stack:
+        link = FarLink(options.link) if options.link else None
         grid = None if options.home else stack.enter_context(localgrid.fresh_grid(10, options.scratch))
         run = Run(options, grid.home if grid else options.home, grid)
-        if options.uvloop:
-            import uvloop
-
-            report = uvloop.run(run.measure())
-        else:
-            report = asyncio.run(run.measure())
+        with link.far_side() if link else contextlib.nullcontext():
+            report = (uvloop.run if options.uvloop else asyncio.run)(run.measure())
+        asyncio.run(run.check())
     print(json.dumps(report))
 
 
