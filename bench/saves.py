@@ -68,7 +68,7 @@ def parse_options() -> argparse.Namespace:
         "--link",
         type=Conditions.parse,
         metavar="MS,MBIT,LOSS",
-        help="round trip, uplink and percent lost, such as 40,20,0",
+        help="round trip, uplink, percent lost: 40,20,0",
     )
     add("--uvloop", action="store_true", help="run the devices on uvloop")
     add("--home", help="a device folder of a running grid; otherwise ten servers are started")

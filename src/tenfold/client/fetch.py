@@ -16,7 +16,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node
 from tenfold.net.link import Link
-from tenfold.protocol.messages import Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
+from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
 from tenfold.protocol.reading import WRITE_QUORUM
 
 T = TypeVar("T")
@@ -27,6 +27,8 @@ INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 """More than this many chunks are hashed and decoded off the event loop."""
 PIN_EVERY_S = 10.0
 _RANK_HOLDS_S = 0.25
+_FAR_S = 0.008
+_FEW_CHUNKS = 10
 _NODES_PER_REQUEST = 192
 _MAX_CACHED_NODES = 50_000
 
@@ -38,6 +40,16 @@ class FetchError(UnavailableError):
 def cost(link: Link) -> float:
     """About how long this server would take to answer."""
     return link.down * LATE_S + link.silent_s() + link.round_trip_s * (1 + link.backlog)
+
+
+def spares(link: Link, count: int) -> int:
+    """How many more servers than needed to ask for this many chunks.
+
+    On a long link one lost packet costs several round trips, and a small reply next to nothing.
+    """
+    if count > SEGMENT_CHUNKS or 0 < link.round_trip_s < _FAR_S:
+        return 0
+    return 3 if count <= _FEW_CHUNKS else 1
 
 
 class _Pinning(Round):
@@ -63,6 +75,8 @@ class Fetcher:
         """Servers that were asked for a part of this version and did not deliver it."""
         self.hedge_s = 0.002
         """How much later than usual a small reply may be before another server is asked as well."""
+        self.thrifty = False
+        """Never ask more servers at once than are needed."""
         self._ranked_until = peers.host.now() + _RANK_HOLDS_S if ranked else 0.0
         self._pinned_at = -PIN_EVERY_S
 
@@ -96,7 +110,11 @@ class Fetcher:
         self.remember(validate.check_leaves(self.header, first, leaves, proof))
         return leaves
 
-    async def records(self, first: int, count: int, *, spare: int = 0) -> list[tuple[int, bytes]]:
+    async def records(
+        self,
+        first: int,
+        count: int,
+    ) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
         proved: list[bytes] = []
 
@@ -110,7 +128,7 @@ class Fetcher:
             return reply.records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
-        return await self._gather(request, check, NEEDED_SHARES, spare, bulk=count > SEGMENT_CHUNKS)
+        return await self._gather(request, check, NEEDED_SHARES, count)
 
     async def salts(self, first: int, count: int) -> bytes:
         """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed."""
@@ -128,7 +146,7 @@ class Fetcher:
                 if isinstance(reply, Records) and len(reply.records) == count * SALT_BYTES:
                     return reply.records
                 self.let_down[key] = None
-        return decode_salts(*await self._gather(request, check, NEEDED_SHARES, 0, bulk=True))
+        return decode_salts(*await self._gather(request, check, NEEDED_SHARES, MAX_RUN_CHUNKS))
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
@@ -168,8 +186,7 @@ class Fetcher:
             return tiling
 
         request = partial(GetHashes, self.header.index, self.header.id, nodes=wanted)
-        small = len(nodes) <= 2 * SEGMENT_CHUNKS
-        [(_, tiling)] = await self._gather(request, check, 1, 0, bulk=not small)
+        [(_, tiling)] = await self._gather(request, check, 1, len(nodes) // 2)
         self.remember(tiling)
         return tiling
 
@@ -178,11 +195,12 @@ class Fetcher:
         request: Callable[..., Message],
         check: Callable[[int, Message], Awaitable[T]],
         needed: int,
-        spare: int,
-        *,
-        bulk: bool,
+        count: int,
     ) -> list[tuple[int, T]]:
-        """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply."""
+        """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply.
+
+        `count` is about how many chunks' work one reply is.
+        """
         peers = self.peers
         good: dict[int, T] = {}
         asked: dict[Source, bool] = {}  # True while the reply is outstanding.
@@ -190,6 +208,8 @@ class Fetcher:
         signal = Signal()
         deadline = peers.host.now() + peers.timeout_s
         searched = False
+        bulk = count > SEGMENT_CHUNKS
+        spare = 0 if self.thrifty or not self.sources else min(needed, spares(peers.link(self.sources[0][0]), count))
 
         def receive(source: Source, reply: Message | None) -> None:
             inbox.append((source, reply))

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Container
 
-from tenfold.client.fetch import Fetcher, cost
+from tenfold.client.fetch import Fetcher, cost, spares
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, Round
 from tenfold.format.chunks import NEEDED_SHARES
@@ -38,11 +38,13 @@ class Survey(Round):
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
         plain = with_data = messages.encode(request(*NO_HINT))
         servers = list(dict.fromkeys(self.holders.servers))
+        senders = 0
         if hint[1]:
             with_data = messages.encode(request(*hint))
             servers.sort(key=lambda key: cost(self.peers.link(key)))
+            senders = NEEDED_SHARES + max(1, spares(self.peers.link(servers[0]), hint[1]))
         for rank, key in enumerate(servers):
-            self.send(key, with_data if rank <= NEEDED_SHARES else plain, patient=patient)
+            self.send(key, with_data if rank < senders else plain, patient=patient)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if not isinstance(reply, Report):

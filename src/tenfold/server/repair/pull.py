@@ -89,7 +89,7 @@ class Pull:
         self.staging = None
 
     def _restage(self, fetcher: Fetcher) -> Staging:
-        fetcher.hedge_s = LATE_S / 4
+        fetcher.hedge_s, fetcher.thrifty = LATE_S / 4, True
         self._aimed_at = self._shares.peers.host.now()
         self.staging = self.staging or Staging(self._shares, fetcher.header, self._share, MAX_SUPPLY_CHUNKS)
         self.staging.aim(fetcher.header)
