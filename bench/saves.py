@@ -18,8 +18,11 @@ import socket
 import struct
 import sys
 import tempfile
+import threading
 import time
 from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -70,6 +73,7 @@ def parse_options() -> argparse.Namespace:
         metavar="MS,MBIT,LOSS",
         help="round trip, uplink, percent lost: 40,20,0",
     )
+    add("--beside", type=size, metavar="SIZE", help="another device uploads files of this size throughout")
     add("--uvloop", action="store_true", help="run the devices on uvloop")
     add("--home", help="a device folder of a running grid; otherwise ten servers are started")
     add("--scratch", type=Path, help="where the grid and the files go")
@@ -95,6 +99,27 @@ def upload(label: str, home: str, scratch: Path | None) -> Subject:
         source.writelines(contents.first_version())
         source.flush()
         return Subject(label, localgrid.tenfold("put", source.name, "--home", home), contents)
+
+
+@contextlib.contextmanager
+def uploading(length: int, home: str, scratch: Path | None) -> Iterator[list[float]]:
+    """Upload one file after another, and yield a list that gets the time each took. Sealing hides the zeros."""
+    took_s, stop = [], threading.Event()
+
+    def repeat() -> None:
+        while not stop.is_set():
+            began = time.monotonic()
+            localgrid.tenfold("put", source.name, "--home", home)
+            took_s.append(time.monotonic() - began)
+
+    with tempfile.NamedTemporaryFile(dir=scratch) as source, ThreadPoolExecutor(1) as thread:
+        source.truncate(length)
+        uploads = thread.submit(repeat)
+        try:
+            yield took_s
+        finally:
+            stop.set()
+            uploads.result()
 
 
 def socket_bytes() -> tuple[int, int]:
@@ -251,8 +276,11 @@ def main() -> None:
         link = FarLink(options.link) if options.link else None
         grid = None if options.home else stack.enter_context(localgrid.fresh_grid(10, options.scratch))
         run = Run(options, grid.home if grid else options.home, grid)
-        with link.far_side() if link else contextlib.nullcontext():
+        beside = uploading(options.beside, run.home, options.scratch) if options.beside else contextlib.nullcontext()
+        with beside as took_s, link.far_side() if link else contextlib.nullcontext():
             report = (uvloop.run if options.uvloop else asyncio.run)(run.measure())
+        if took_s:
+            report["beside"] = {"mb_s": round(options.beside / took_s[0] / 1e6)}
         asyncio.run(run.check())
     print(json.dumps(report))
 
