@@ -7,6 +7,7 @@ that writes ends by reading some of what it wrote. Disk operations are those of 
 
 import argparse
 import asyncio
+import gc
 import json
 import os
 import random
@@ -350,6 +351,7 @@ def main() -> None:
     parser.add_argument("--chunks", type=int, help="steady, day: the size of every edit; default mixed")
     parser.add_argument("--edits", type=int, default=300_000, help="day: how many")
     parser.add_argument("--shares", type=int, default=222_000, help="full: how many")
+    gc.freeze()  # as a server does
     uvloop.run(run(parser.parse_args()))
 
 
