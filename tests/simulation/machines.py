@@ -26,6 +26,7 @@ class SimServer(Machine):
         self.server = None
         self.roster = None
         """The signed roster in its settings, which a lost disk does not take with it."""
+        self.bandwidth_bytes_s = None
         self.disks = 0
         self.runs = 0
         self.rotted = False
@@ -87,7 +88,7 @@ class SimServer(Machine):
                 await asyncio.sleep(1)  # The process exits on a disk too full to start on, and is started again.
                 continue
             self._record(store)
-            server = Server(host, self.identity, *self.roster, store, self.address)
+            server = Server(host, self.identity, *self.roster, store, self.address, self.bandwidth_bytes_s)
             if not self._founded:
                 await server.membership.found(store)
                 self._founded = True

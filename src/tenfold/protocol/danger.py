@@ -9,10 +9,14 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.protocol.reading import WRITE_QUORUM
 
 WAITED_FOR = 0
 """The rank of a file whose save needs this server. Lower goes first."""
-ROUTINE = TOTAL_SHARES
+SAVABLE = 2 * WRITE_QUORUM - 1
+"""Below this rank, a file needs the share before it can be saved to."""
+LAST_SHARE = 2 * (TOTAL_SHARES - 1)
+ROUTINE = LAST_SHARE + 1
 """The rank of work that adds no share or cannot succeed, such as copying ahead of a planned move."""
 RANKS = ROUTINE + 1
 FEW_FILES = 32
@@ -25,7 +29,8 @@ def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
         return ROUTINE
     own = _turn(index, share)
     ahead = sum(_turn(index, other) < own for other in rebuilding)
-    return min(live + ahead, TOTAL_SHARES - 1)
+    # Shares that are only expected count for a little less than shares that exist.
+    return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
 
 
 def estimate(files: int, lacking: Sequence[int]) -> list[int]:

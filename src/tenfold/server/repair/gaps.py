@@ -1,7 +1,7 @@
 """Turning a peer's list of files into jobs, each ranked by its danger."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
@@ -9,7 +9,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import danger
 from tenfold.protocol.placement import Group
 from tenfold.protocol.reading import WRITE_QUORUM
-from tenfold.protocol.repair_messages import Item
+from tenfold.protocol.repair_messages import MAX_ITEMS, Item
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import WORKERS, Job, Jobs
@@ -18,6 +18,7 @@ from tenfold.server.shares import Shares
 
 _COPY_TRIES = 3
 _RANKING_S = 5.0
+_MAX_RANKED_ITEMS = 4 * MAX_ITEMS
 
 
 class Gaps:
@@ -34,11 +35,13 @@ class Gaps:
 
     async def fill(self, seat: Seat, share: int, key: bytes, buckets: Sequence[Buckets]) -> None:
         """Queue whatever that server has in these buckets and this one lacks. Raises a refusal unless all was."""
+        start = 0
         async for page in stock.pages(self._peers, key, buckets):
-            missing = [item for item in await self._news(page, share) if not self._jobs.has_waiting(item.index, share)]
-            ranks = await self._ranks(seat, share, missing, buckets)
-            for item, rank in sorted(zip(missing, ranks, strict=True), key=lambda pair: pair[1]):
-                if not self._jobs.want(item.index, share, rank):
+            stop = buckets[-1][1] if len(page) < MAX_ITEMS else int.from_bytes(page[-1].index[:2]) + 1
+            covered = [(max(lo, start), min(hi, stop)) for lo, hi in buckets if lo < stop and start < hi]
+            start = stop - 1
+            for rank, index in await self._ranked(seat, share, page, covered):
+                if not self._jobs.want(index, share, rank):
                     raise Refusal(Reason.BUSY, "too many repairs are waiting")
 
     async def copy(self, group: Group, share: int, sources: Sequence[bytes], *, spare: bool = False) -> None:
@@ -87,28 +90,42 @@ class Gaps:
             await asyncio.sleep(0)
         return news
 
-    async def _ranks(self, seat: Seat, share: int, items: list[Item], buckets: Sequence[Buckets]) -> list[int]:
-        """With a worker free for every file the order does not matter, and a guess will do."""
+    async def _ranked(
+        self, seat: Seat, share: int, page: list[Item], covered: list[Buckets]
+    ) -> list[tuple[int, bytes]]:
+        """What this server lacks, most endangered first. That takes every holder's list, unless there is little."""
         present = self.present(seat.holders)
-        if len(items) + len(self._jobs.jobs) <= WORKERS or not items:
-            return [danger.rank(item.index, share, max(NEEDED_SHARES, len(present)), ()) for item in items]
-        having: dict[bytes, set[int]] = {item.index: set() for item in items}
-        wanted = {item.index: item.floor or item.sequence for item in items}
-        around = list(stock.buckets_of(list(having), buckets))
+        missing = [item.index for item in await self._news(page, share) if not self._jobs.is_queued(item.index, share)]
+        if not missing or len(missing) + len(self._jobs.jobs) <= WORKERS:
+            return [(danger.rank(index, share, max(NEEDED_SHARES, len(present)), ()), index) for index in missing]
+        listed: dict[bytes, dict[int, Item]] = {index: {} for index in missing}
 
         async def ask(slot: int) -> None:
+            room = _MAX_RANKED_ITEMS
             with suppress(Refusal, TimeoutError):
                 async with asyncio.timeout(_RANKING_S):
-                    async for page in stock.pages(self._peers, present[slot], around):
-                        for item in page:
-                            if item.index in wanted and item.sequence >= wanted[item.index]:
-                                having[item.index].add(slot)
+                    async for items in stock.pages(self._peers, present[slot], covered):
+                        for item in items:
+                            listed.setdefault(item.index, {})[slot] = item
+                        if (room := room - len(items)) <= 0:
+                            return
 
-        if around:
-            await asyncio.gather(*map(ask, present))
-        ranks = []
-        for index, slots in having.items():
-            # Below a quorum the absent holders are replaced at once, so their slots are as good as being rebuilt.
-            others = range(TOTAL_SHARES) if len(slots) < WRITE_QUORUM else present
-            ranks.append(danger.rank(index, share, len(slots), (slot for slot in others if slot not in slots)))
-        return ranks
+        await asyncio.gather(*map(ask, present))
+        known = {item.index for item in page}
+        others = [max(items.values(), key=_newness) for index, items in listed.items() if index not in known]
+        missing += [item.index for item in await self._news(others, share)]
+        return sorted((_rank(index, share, listed[index], present), index) for index in missing)
+
+
+def _newness(item: Item) -> int:
+    return item.sequence
+
+
+def _rank(index: bytes, share: int, items: dict[int, Item], present: Iterable[int]) -> int:
+    """The third newest number is about that of the newest recoverable version."""
+    numbers = sorted(map(_newness, items.values()), reverse=True)[:NEEDED_SHARES]
+    needed = max((*numbers[-1:], *(item.floor for item in items.values())), default=0)
+    live = [slot for slot, item in items.items() if item.sequence >= needed]
+    # Below a quorum the absent holders are replaced at once, so their slots are as good as being rebuilt.
+    slots = range(TOTAL_SHARES) if len(live) < WRITE_QUORUM else present
+    return danger.rank(index, share, len(live), (slot for slot in slots if slot not in live))

@@ -11,9 +11,8 @@ from dataclasses import dataclass
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
 from tenfold.net.host import Host
-from tenfold.protocol.danger import RANKS, ROUTINE
+from tenfold.protocol.danger import RANKS, ROUTINE, SAVABLE
 from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import WRITE_QUORUM
 from tenfold.server.repair.pull import Pull
 from tenfold.server.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
@@ -76,7 +75,7 @@ class Jobs:
         self._express: dict[Job, asyncio.Task[None]] = {}
         self._closed = False
 
-    def has_waiting(self, index: bytes, share: int) -> bool:
+    def is_queued(self, index: bytes, share: int) -> bool:
         job = self.jobs.get((index, share))
         return job is not None and job.queued
 
@@ -87,7 +86,7 @@ class Jobs:
         """None if too many are waiting. Files below a quorum have more room. Digests will show the rest again."""
         job = self.jobs.get((index, share))
         if not job:
-            if len(self.jobs) >= MAX_JOBS * (1.5 if rank < WRITE_QUORUM else 1):
+            if len(self.jobs) >= MAX_JOBS * (1.5 if rank < SAVABLE else 1):
                 return None
             job = self.jobs[index, share] = Job(index, share, rank)
         if job.running:

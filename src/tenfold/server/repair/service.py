@@ -11,7 +11,7 @@ from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
 from tenfold.protocol import repair_messages as asked
-from tenfold.protocol.danger import ROUTINE
+from tenfold.protocol.danger import LAST_SHARE
 from tenfold.protocol.messages import Done, Message
 from tenfold.protocol.placement import Group
 from tenfold.server.connection import Connection, Connections
@@ -133,12 +133,12 @@ class Repair:
         if share is not None and waiting:
             self.jobs.hurry(index, share)
         elif share is not None:
-            self.jobs.want(index, share, ROUTINE - 1, after_s=_AFTER_NOTICE_S)
+            self.jobs.want(index, share, LAST_SHARE, after_s=_AFTER_NOTICE_S)
 
     def _on_rot(self, index: bytes, share: int, spans: list[Span]) -> None:
         job = self.jobs.jobs.get((index, share))
         # Readers that keep meeting rot which cannot be mended must not make the server keep trying.
-        job = job if job and job.damaged else self.jobs.want(index, share, ROUTINE - 1, after_s=0.01)
+        job = job if job and job.damaged else self.jobs.want(index, share, LAST_SHARE, after_s=0.01)
         if job:
             job.spare = share != self._membership.seat(index).share
             spans = tree.merge([*job.damaged, *spans])

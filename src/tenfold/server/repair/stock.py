@@ -1,6 +1,6 @@
 """Short lists of what a server has, and what another server's list shows to be missing here."""
 
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from tenfold.client.peers import Peers
 from tenfold.format.refusal import Reason, Refusal
@@ -58,12 +58,6 @@ async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets], after: byt
         if not (reply.more and reply.items):
             return
     raise Refusal(Reason.NOT_HELD, "a holder did not list its files")
-
-
-def buckets_of(indexes: Sequence[bytes], within: Sequence[Buckets]) -> Iterator[Buckets]:
-    """The parts of some ranges from the first of these sorted indexes to the last."""
-    first, stop = int.from_bytes(indexes[0][:2]), int.from_bytes(indexes[-1][:2]) + 1
-    return ((max(lo, first), min(hi, stop)) for lo, hi in within if lo < stop and first < hi)
 
 
 def is_news(item: Item, state: FileState, share: int) -> bool:

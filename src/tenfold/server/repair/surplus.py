@@ -9,7 +9,7 @@ from tenfold.client.waiting import together
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.protocol import accept, recovery
-from tenfold.protocol.danger import ROUTINE
+from tenfold.protocol.danger import LAST_SHARE
 from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import Item
 from tenfold.protocol.view import NO_SLOT
@@ -129,7 +129,7 @@ class Surplus:
                 # Digests do not tell share numbers apart, so they cannot show that this server lacks its own.
                 own = held(state, seat.slot)
                 if seat.slot != NO_SLOT and (not own or own.version < header.version):
-                    self._jobs.want(index, seat.slot, ROUTINE - 1)
+                    self._jobs.want(index, seat.slot, LAST_SHARE)
         return left or any(job.share == share and job.running for job in self._jobs.jobs.values())
 
     async def _free(self, mark: Mark, holder: bytes, item: Item) -> None:

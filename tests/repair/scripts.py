@@ -1,0 +1,92 @@
+"""What the repair tests ask of a simulated grid."""
+
+import asyncio
+from collections import Counter
+
+from tenfold.client import health
+from tenfold.protocol import recovery
+from tenfold.protocol.messages import Records
+from tests.history.convergence import eventually
+from tests.simulation.taps import decode, kind_of
+
+KIB = 1 << 10
+MIB = 1 << 20
+
+
+def budget(size):
+    return 1.1 * size + 16 * KIB
+
+
+async def offers(world, file, version=None):
+    """Each (server, share number) with a copy of a version, or else of the newest that any server has."""
+    states = await world.states(file.cap.index)
+    copies = [(copy.header.version, server, copy.share) for server, state in states.items() for copy in state.copies]
+    version = version or max(copy[0] for copy in copies)
+    return [(server, share) for held, server, share in copies if held == version]
+
+
+async def restored(world, *files, shares=10, limit_s=20):
+    """Wait until that many servers each have a different share of each file's newest version."""
+
+    async def complaint():
+        counts = [len(recovery.placed(await offers(world, file))) for file in files]
+        return None if set(counts) == {shares} else f"files by shares: {Counter(counts)}"
+
+    assert await eventually(complaint, limit_s) is None
+
+
+async def head(server, file):
+    return (await server.state(file.cap.index)).head
+
+
+def check(world, file):
+    device = world.device()
+    return device.run(health.check(device.grid.peers, file.cap.verify_cap().index))
+
+
+def repair(world, file):
+    device = world.device()
+    return device.run(health.repair(device.grid.peers, file.cap.verify_cap().index))
+
+
+async def record(server, file, chunk):
+    state = await server.state(file.cap.index)
+    copy = state.copies[-1]
+    return await server.run(server.server.store.read(file.cap.index, copy.header.id, copy.share, chunk, 1))
+
+
+async def rot(world, server, inside):
+    """Damage a stopped server's disk, so that no cache hides it."""
+    await asyncio.sleep(15)  # Long enough for the store to move the bytes from its log to where they stay.
+    server.kill()
+    server.rot(inside)
+    server.start()
+    await world.until(lambda: server.server and server.server.membership.ready)
+
+
+class Traffic:
+    """Counts what servers send each other."""
+
+    def __init__(self, world):
+        self.messages = Counter()
+        self.received_bytes = Counter()
+        """By server, heartbeats aside."""
+        self.records_in = Counter()
+        self.records_out = Counter()
+        self._servers = world.servers
+        self._network = world.network
+        world.network.taps.append(self)
+
+    def __call__(self, end, number, body):
+        if number and end.local in self._servers and end.remote in self._servers:
+            kind = kind_of(body)
+            self.messages[kind] += 1
+            self.received_bytes[end.remote] += len(body) * (kind != "Beat")
+            if kind == Records.__name__:
+                size = len(decode(end, body).records)
+                self.records_in[end.remote] += size
+                self.records_out[end.local] += size
+        return body
+
+    def stop(self):
+        self._network.taps.remove(self)
