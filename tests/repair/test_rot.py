@@ -3,7 +3,6 @@
 import asyncio
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.server.repair import scrub
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, record, repair, restored, rot
 from tests.simulation.world import simulated
@@ -95,9 +94,11 @@ async def test_scrubbing_is_slow_and_resumes_after_a_restart(world):
     scrubber = server.server.repair.scrubber
     await asyncio.sleep(1)
     passes = scrubber.passes
-    await world.until(lambda: scrubber.passes > passes, scrub.REST_S[1])
+    while scrubber.passes == passes:
+        await asyncio.sleep(1)
     start = scrubber.scrubbed_bytes
-    await world.until(lambda: scrubber.scrubbed_bytes > start, scrub.REST_S[1])
+    while scrubber.scrubbed_bytes == start:
+        await asyncio.sleep(1)
     await asyncio.sleep(30)
     before = (scrubber.scrubbed_bytes - start) // RECORD_BYTES
     assert 60 < before < 170

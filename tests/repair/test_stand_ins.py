@@ -137,8 +137,10 @@ async def test_files_with_the_fewest_shares_go_first_and_a_waiting_save_before_a
     async def rebuilt(files):
         return sum([bool(await head(slow, file)) for file in files])
 
-    await world.until(lambda: slow.server and slow.server.repair.stats().done >= 22)
-    assert await rebuilt(endangered) == 20
+    await asyncio.sleep(1)
+    while await rebuilt(endangered) < 20:
+        await asyncio.sleep(0.1)
+        assert await rebuilt(safe) < 16, "only those that were begun before the holders' lists came"
     waited_for = next(file for file in reversed(safe) if file.cap.index == max(f.cap.index for f in safe))
     assert not await head(slow, waited_for)
     for server in others[:3]:

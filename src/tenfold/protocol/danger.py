@@ -27,8 +27,7 @@ def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
     """`live` counts the file's shares within reach. `rebuilding` has the share numbers that servers are fetching."""
     if not NEEDED_SHARES <= live < TOTAL_SHARES:
         return ROUTINE
-    own = _turn(index, share)
-    ahead = sum(_turn(index, other) < own for other in rebuilding)
+    ahead = sum(_turn(index, other) < _turn(index, share) for other in rebuilding)
     # Shares that are only expected count for a little less than shares that exist.
     return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
 

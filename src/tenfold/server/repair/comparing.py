@@ -34,7 +34,7 @@ IDLE_S = 300.0
 _MODULUS = 1 << 128
 _LISTED_FILES = 64
 """A range with more files than this is narrowed down before it is listed."""
-_RESTLESS_LOOKS = (4, 256)
+_RESTLESS_LOOKS = (8, 256)
 """A difference that never holds still is listed anyway: at this look, at each double of it, and then this often."""
 
 
@@ -49,6 +49,8 @@ class _Partner:
     lacking: int = 0
     """How many fewer files it had up to date than either server knew of."""
     far_behind_at: float | None = None
+    look: bool | None = None
+    """Set while a difference waits to be looked into: whether it was the same twice."""
     asked_for: bool = False
     """It sent a digest that differs."""
     explained: dict[Buckets, int] = field(default_factory=dict)
@@ -173,13 +175,17 @@ class Comparer:
             partner.agreed = None
             # A holder that is rebuilding has little to teach, and listing it would mean listing everything.
             rebuilding = partner.far_behind_at is not None and now - partner.far_behind_at < IDLE_S
-            if (
-                before
-                and not rebuilding
-                and group not in self._tasks
-                and self._jobs.queued_in(group) <= danger.FEW_FILES
-            ):
-                self._spawn(group, self._look_into(group, key, partner, steady=difference == before))
+            partner.look = None if rebuilding or not before else difference == before
+            if partner.look is not None and group not in self._tasks:
+                self._spawn(group, self._look_into_all(group))
+
+    async def _look_into_all(self, group: Group) -> None:
+        """One at a time, since what the first partner shows is usually all there is. A long queue can wait."""
+        while waiting := [entry for entry in self._partners.get(group, {}).items() if entry[1].look is not None]:
+            key, partner = min(waiting, key=lambda entry: entry[1].lacking)
+            steady, partner.look = bool(partner.look), None
+            if self._jobs.queued_in(group) <= danger.FEW_FILES:
+                await self._look_into(group, key, partner, steady=steady)
 
     async def _look_into(self, group: Group, key: bytes, partner: _Partner, *, steady: bool) -> None:
         with suppress(Refusal, StoreError):

@@ -41,7 +41,7 @@ class Gaps:
             covered = [(max(lo, start), min(hi, stop)) for lo, hi in buckets if lo < stop and start < hi]
             start = stop - 1
             for rank, index in await self._ranked(seat, share, page, covered):
-                if not self._jobs.want(index, share, rank):
+                if not self._jobs.want(index, share, rank, listed=True):
                     raise Refusal(Reason.BUSY, "too many repairs are waiting")
 
     async def copy(self, group: Group, share: int, sources: Sequence[bytes], *, spare: bool = False) -> None:
@@ -95,9 +95,11 @@ class Gaps:
     ) -> list[tuple[int, bytes]]:
         """What this server lacks, most endangered first. That takes every holder's list, unless there is little."""
         present = self.present(seat.holders)
-        missing = [item.index for item in await self._news(page, share) if not self._jobs.is_queued(item.index, share)]
-        if not missing or len(missing) + len(self._jobs.jobs) <= WORKERS:
-            return [(danger.rank(index, share, max(NEEDED_SHARES, len(present)), ()), index) for index in missing]
+        missing = [item.index for item in await self._news(page, share)]
+        unranked = sum(not self._jobs.is_ranked(index, share) for index in missing)
+        if not unranked or unranked + len(self._jobs.jobs) <= WORKERS:
+            guess = danger.rank(b"", share, max(NEEDED_SHARES, len(present)), ())
+            return [(danger.ROUTINE if self._jobs.is_ranked(index, share) else guess, index) for index in missing]
         listed: dict[bytes, dict[int, Item]] = {index: {} for index in missing}
 
         async def ask(slot: int) -> None:

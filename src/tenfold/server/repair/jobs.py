@@ -50,6 +50,8 @@ class Job:
     failures: int = 0
     running: bool = False
     queued: bool = False
+    listed: bool = False
+    """It was ranked from the holders' lists, and not by a guess."""
     again: bool = False
     """There has been news since this run began."""
     due_at: float = _FAR
@@ -75,26 +77,30 @@ class Jobs:
         self._express: dict[Job, asyncio.Task[None]] = {}
         self._closed = False
 
-    def is_queued(self, index: bytes, share: int) -> bool:
+    def is_ranked(self, index: bytes, share: int) -> bool:
         job = self.jobs.get((index, share))
-        return job is not None and job.queued
+        return job is not None and job.listed
 
     def queued_in(self, group: Group) -> int:
+        """How many listed jobs wait for a worker."""
         return sum(count for bucket, count in self._queued_by_bucket.items() if group.lo <= bucket < group.hi)
 
-    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0) -> Job | None:
+    def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0, listed: bool = False) -> Job | None:
         """None if too many are waiting. Files below a quorum have more room. Digests will show the rest again."""
         job = self.jobs.get((index, share))
         if not job:
             if len(self.jobs) >= MAX_JOBS * (1.5 if rank < SAVABLE else 1):
                 return None
             job = self.jobs[index, share] = Job(index, share, rank)
+        if listed and not job.listed:
+            self._mark_queued(job, False)
+            job.listed = True
+        job.rank, sooner = min(rank, job.rank), rank < job.rank
         if job.running:
             job.again = True
         elif after_s and not job.queued:
             self._rest(job, after_s)
-        elif not job.queued or rank < job.rank:
-            job.rank = min(rank, job.rank)
+        elif not job.queued or sooner:
             self._enqueue(job)
             self._dispatch()
         return job
@@ -152,7 +158,7 @@ class Jobs:
 
     def _mark_queued(self, job: Job, queued: bool) -> None:
         bucket = int.from_bytes(job.index[:2])
-        self._queued_by_bucket[bucket] += queued - job.queued
+        self._queued_by_bucket[bucket] += (queued - job.queued) * job.listed
         if not self._queued_by_bucket[bucket]:
             del self._queued_by_bucket[bucket]
         job.queued = queued
