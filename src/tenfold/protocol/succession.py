@@ -49,6 +49,10 @@ def plan(
     if any(seen.aim != NO_SLOT for key, seen in answers.items() if key in staying):
         return []
     unwanted = [slot for slot, key in enumerate(view.servers) if key not in wanted]
+    # A preferred server that returns takes its own slot back from a stand-in, since it has most of those shares.
+    preferred = [server.key for server in council[:TOTAL_SHARES]]
+    kept = [seen.kept for key, seen in newcomers.items() if key in preferred and seen.kept != NO_SLOT]
+    unwanted += [slot for slot in kept if view.servers[slot] not in preferred]
     return [Change(slot, key, urgent=False) for slot, key in _pair(unwanted, newcomers)[:1]]
 
 
