@@ -6,6 +6,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol import recovery
 from tenfold.protocol.messages import Fetch
 from tenfold.protocol.repair_messages import Supply
+from tenfold.server.repair.jobs import WORKERS
 from tests.history.convergence import eventually
 from tests.repair.scripts import KIB, MIB, Traffic, budget, check, head, offers, repair, restored
 from tests.simulation.world import simulated
@@ -140,13 +141,13 @@ async def test_files_with_the_fewest_shares_go_first_and_a_waiting_save_before_a
     await asyncio.sleep(1)
     while await rebuilt(endangered) < 20:
         await asyncio.sleep(0.1)
-        assert await rebuilt(safe) < 16, "only those that were begun before the holders' lists came"
+        assert await rebuilt(safe) < 2 * WORKERS, "only those that were begun before the holders' lists came"
     waited_for = next(file for file in reversed(safe) if file.cap.index == max(f.cap.index for f in safe))
     assert not await head(slow, waited_for)
     for server in others[:3]:
         server.kill()
     await waited_for.append(b"needs the seventh")
-    assert await rebuilt(safe) < 20
+    assert await rebuilt(safe) < 3 * WORKERS
     cut.lift()
 
 
@@ -160,12 +161,13 @@ async def test_stand_ins_bring_every_file_to_seven_shares_before_any_to_ten(worl
         file = await device.create(b"x" * 16 * KIB)
         files += [file] * (world.holders(file) == holders)
     for server in world.servers:
-        server.kill()
-        server.bandwidth_bytes_s = 100_000
-        if server not in holders[:4]:
+        if server not in holders:
+            server.kill()
+            server.bandwidth_bytes_s = 100_000
             server.start()
-
-    await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    for server in holders[:4]:
+        server.kill()
 
     async def counts():
         return [len(recovery.placed(await offers(world, file))) for file in files]

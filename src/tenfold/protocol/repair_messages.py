@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from tenfold.format.chunks import MAX_CHUNKS
+from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
 from tenfold.protocol.group_messages import Bucket
 from tenfold.protocol.message import Message
 from tenfold.protocol.placement import Group
@@ -58,6 +58,7 @@ class Shelter(Message):
 
     group: Group
     share: Slot
+    absent: Annotated[list[Slot], msgspec.Meta(max_length=TOTAL_SHARES)]
 
 
 class Supply(Message):

@@ -51,6 +51,7 @@ class _Partner:
     far_behind_at: float | None = None
     look: bool | None = None
     """Set while a difference waits to be looked into: whether it was the same twice."""
+    listed: bool = False
     asked_for: bool = False
     """It sent a digest that differs."""
     explained: dict[Buckets, int] = field(default_factory=dict)
@@ -180,11 +181,18 @@ class Comparer:
                 self._spawn(group, self._look_into_all(group))
 
     async def _look_into_all(self, group: Group) -> None:
-        """One at a time, since what the first partner shows is usually all there is. A long queue can wait."""
+        """One at a time, since what the first partner shows is usually all there is.
+
+        While the queue is long, only a partner that has more files than those already listed is worth a look.
+        """
         while waiting := [entry for entry in self._partners.get(group, {}).items() if entry[1].look is not None]:
             key, partner = min(waiting, key=lambda entry: entry[1].lacking)
             steady, partner.look = bool(partner.look), None
+            partners = self._partners[group].values()
             if self._jobs.queued_in(group) <= danger.FEW_FILES:
+                for other in partners:
+                    other.listed = False
+            if not any(other.listed and other.lacking <= partner.lacking for other in partners):
                 await self._look_into(group, key, partner, steady=steady)
 
     async def _look_into(self, group: Group, key: bytes, partner: _Partner, *, steady: bool) -> None:
@@ -202,7 +210,7 @@ class Comparer:
             if ripe:
                 await self._list(group, key, list(ripe))
                 partner.explained |= ripe
-                partner.far_behind_at = None
+                partner.far_behind_at, partner.listed = None, True
 
     async def _list(self, group: Group, key: bytes, spans: list[Buckets]) -> None:
         self.listings += 1

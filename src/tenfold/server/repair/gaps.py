@@ -44,17 +44,18 @@ class Gaps:
                 if not self._jobs.want(index, share, rank, listed=True):
                     raise Refusal(Reason.BUSY, "too many repairs are waiting")
 
-    async def copy(self, group: Group, share: int, sources: Sequence[bytes], *, spare: bool = False) -> None:
+    async def copy(self, group: Group, share: int, sources: Sequence[bytes], absent: Sequence[int] = ()) -> None:
         """Get one share of every file in a group that can be recovered, and return when they are all on disk.
 
         The list of the share's own holder is not enough, since that holder may be behind.
+        With `absent` slots, the copies are spares.
         """
-        present = self.present(sources)
+        present = {slot: key for slot, key in self.present(sources).items() if slot not in absent}
         listed = 0
         for slot in sorted(present, key=lambda slot: (slot - share) % TOTAL_SHARES):
             try:
                 async for page in stock.pages(self._peers, present[slot], [(group.lo, group.hi)]):
-                    await self._copy_page(page, share, len(present) if spare else TOTAL_SHARES, spare)
+                    await self._copy_page(page, share, absent)
             except Refusal as refusal:
                 if refusal.reason in (Reason.DISK_FULL, Reason.BUSY):
                     raise
@@ -66,13 +67,13 @@ class Gaps:
             raise Refusal(Reason.NOT_HELD, "no holder listed its files")
         await self._store.sync()
 
-    async def _copy_page(self, page: list[Item], share: int, live: int, spare: bool) -> None:
+    async def _copy_page(self, page: list[Item], share: int, absent: Sequence[int]) -> None:
         jobs: list[Job] = []
         for item in await self._news(page, share):
-            job = self._jobs.want(item.index, share, danger.rank(item.index, share, live, ()))
+            job = self._jobs.want(item.index, share, danger.rank(item.index, share, TOTAL_SHARES - len(absent), absent))
             if not job:
                 raise Refusal(Reason.BUSY, "too many repairs are waiting")
-            job.spare = spare
+            job.spare = bool(absent)
             jobs.append(job)
         for job in jobs:
             while job.failures < _COPY_TRIES and self._jobs.jobs.get((job.index, share)) is job:

@@ -56,7 +56,7 @@ class Shelters:
         if self._membership.leaving or (share != request.share and now - since < 2 * REPEAT_S):
             raise Refusal(Reason.BUSY, "this server keeps another share, or is leaving")
         self._kept[group] = request.share, now
-        self._spawn(group, self._copy(seat, request.share))
+        self._spawn(group, self._copy(seat, request))
         return Done()
 
     async def close(self) -> None:
@@ -73,14 +73,15 @@ class Shelters:
 
     async def _ask(self, seat: Seat, present: list[int]) -> None:
         stand_ins = seat.stand_ins
-        for share in (share for share in range(TOTAL_SHARES) if share not in present):
+        absent = [share for share in range(TOTAL_SHARES) if share not in present]
+        for share in absent:
             for key in list(stand_ins):
-                reply = await self._peers.call(key, Shelter(seat.group, share), LATE_S)
+                reply = await self._peers.call(key, Shelter(seat.group, share, absent), LATE_S)
                 if not reply or isinstance(reply, Done):
                     stand_ins.remove(key)
                 if isinstance(reply, Done):
                     break
 
-    async def _copy(self, seat: Seat, share: int) -> None:
+    async def _copy(self, seat: Seat, request: Shelter) -> None:
         with suppress(Refusal, StoreError):
-            await self._gaps.copy(seat.group, share, seat.holders, spare=True)
+            await self._gaps.copy(seat.group, request.share, seat.holders, request.absent)
