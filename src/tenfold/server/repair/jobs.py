@@ -134,7 +134,7 @@ class Jobs:
     def demote(self, job: Job) -> None:
         """Make way for jobs that a save does need. This one goes on as an ordinary one, now or later."""
         if job in self._express:
-            if len(self._workers) >= 2 * WORKERS:
+            if not self._has_room(job.rank):
                 raise Postponed
             self._workers[job] = self._express.pop(job)
 
@@ -198,10 +198,15 @@ class Jobs:
 
     def _dispatch(self) -> None:
         for rank, queue in enumerate(self._queues):
-            while queue and len(self._workers) < WORKERS and not self._closed:
+            while queue and self._has_room(rank):
                 job = queue.popleft()
                 if job.queued and job.rank == rank:
                     self._start(job, self._workers)
+
+    def _has_room(self, rank: int) -> bool:
+        """Running jobs of a later rank do not count, since the pace holds them back."""
+        busy = sum(job.rank <= rank for job in self._workers)
+        return busy < WORKERS and len(self._workers) < 4 * WORKERS and not self._closed
 
     def _start(self, job: Job, lane: dict[Job, asyncio.Task[None]]) -> None:
         self._mark_queued(job, False)
