@@ -44,9 +44,9 @@ class Write:
 class Contents:
     """A file of a fixed size."""
 
-    def __init__(self, size: int) -> None:
+    def __init__(self, size: int, first: Write | None = None) -> None:
         self.size = size
-        self._first = Write(0, size, -math.inf, -math.inf)
+        self._first = first or Write(0, size, -math.inf, -math.inf)
         self._by_block: defaultdict[int, list[Write]] = defaultdict(list)
 
     def first_version(self) -> Iterator[bytes]:
@@ -65,6 +65,11 @@ class Contents:
         for block in range(offset // _BLOCK, (end - 1) // _BLOCK + 1):
             low, high = max(offset, block * _BLOCK), min(end, (block + 1) * _BLOCK)
             writes = [self._first, *(w for w in self._by_block.get(block, ()) if w.began < ended)]
+            writes = [w for w in writes if w.offset < high and low < w.offset + w.length]
+            covered_at = max(
+                w.began for w in writes if w.saved < began and w.offset <= low and high <= w.offset + w.length
+            )
+            writes = [w for w in writes if w.saved >= covered_at]
             edges = {edge for w in writes for edge in (w.offset, w.offset + w.length) if low < edge < high}
             for start, stop in itertools.pairwise(sorted({low, high, *edges})):
                 over = [w for w in writes if w.offset <= start and stop <= w.offset + w.length]

@@ -151,11 +151,9 @@ class Devices:
         await asyncio.gather(*(grid.close() for grid in self.grids))
 
     def _judge(self, subject: Subject, content: bytes | None) -> None:
-        try:
-            self.tally.violations += map(str, subject.history.violations(self.mirror.read(subject.number)))
-            self.tally.count("files_checked")
-        except OverflowError:
-            self.tally.count("files_too_tangled_to_check")
+        self.tally.violations += map(str, subject.history.violations(self.mirror.read(subject.number)))
+        self.tally.count("files_checked")
+        self.tally.count("regions_checked_only_byte_by_byte", subject.history.tangled)
         if content is None:
             self.tally.count("files_unavailable_at_the_end")
             self.mirror.lose(subject.number)
@@ -198,7 +196,8 @@ class Devices:
             if call.outcome is Outcome.ABSENT:
                 self.tally.violations.append(f"file gone: {call}")
             return None
-        subject.history.add_read(call, answer)
+        call.data = answer
+        subject.history.reads.append(call)
         return answer
 
     def _note(self, series: list[str], due: float, wait_s: float) -> None:

@@ -22,7 +22,7 @@ SCENARIOS = {
     "overload": (
         *_START,
         Phase("double", 30, 2 * PEAK),
-        Phase("surge", 20, 10 * PEAK),
+        Phase("surge", 20, 7 * PEAK),
         Phase("recovering", 10),
         Phase("after", 20),
     ),

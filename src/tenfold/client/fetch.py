@@ -7,7 +7,7 @@ from functools import partial
 from typing import TypeVar
 
 from tenfold.client.peers import Peers
-from tenfold.client.round import LATE_S, Round
+from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round, is_shed
 from tenfold.client.waiting import Signal, together
 from tenfold.errors import UnavailableError
 from tenfold.format import tree, validate
@@ -35,6 +35,11 @@ _MAX_CACHED_NODES = 50_000
 
 class FetchError(UnavailableError):
     """Too few servers delivered this version. Another version may do."""
+
+
+class OverloadedError(FetchError):
+    def __init__(self) -> None:
+        super().__init__("the file's servers are overloaded; try again later")
 
 
 def cost(link: Link) -> float:
@@ -210,6 +215,7 @@ class Fetcher:
         searched = False
         bulk = count > SEGMENT_CHUNKS
         spare = 0 if self.thrifty or not self.sources else min(needed, spares(peers.link(self.sources[0][0]), count))
+        shed = 0
 
         def receive(source: Source, reply: Message | None) -> None:
             inbox.append((source, reply))
@@ -246,6 +252,9 @@ class Fetcher:
             while inbox and len(good) < needed:
                 source, reply = inbox.popleft()
                 asked[source] = False
+                shed += is_shed(reply)
+                if shed >= TOO_MANY_SHED:
+                    raise OverloadedError
                 try:
                     if reply is None:
                         raise Refusal(Reason.NOT_HELD)

@@ -10,7 +10,7 @@ from typing import TypeVar, cast
 from tenfold.client.announcer import Announcer
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import PIN_EVERY_S, FetchError
+from tenfold.client.fetch import PIN_EVERY_S, FetchError, OverloadedError
 from tenfold.client.finder import Finder
 from tenfold.client.replace import replace
 from tenfold.client.saver import Edit, Saver
@@ -250,6 +250,8 @@ class File:
     async def _before_retry(self, snapshot: Snapshot, patience: Patience, error: FetchError) -> None:
         if patience.spent():
             raise error
+        if isinstance(error, OverloadedError):
+            await self._peers.retries.wait_or_raise(error)
         self._finder.note_failure(snapshot)
         await patience.pause()
 

@@ -2,10 +2,10 @@
 
 from collections.abc import AsyncGenerator
 
-from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.fetch import Fetcher, FetchError, OverloadedError
 from tenfold.client.floors import Floors
 from tenfold.client.peers import Peers
-from tenfold.client.round import Round
+from tenfold.client.round import TOO_MANY_SHED, Round
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.survey import NO_HINT, Hint, Survey
 from tenfold.client.waiting import Patience
@@ -85,7 +85,9 @@ class Finder:
                 raise refusal
             if patience.spent():
                 raise unavailable(survey)
-            if not await self.peers.groups.refresh(self.index):
+            if survey.shed >= TOO_MANY_SHED:
+                await self.peers.retries.wait_or_raise(OverloadedError())
+            elif not await self.peers.groups.refresh(self.index):
                 await patience.pause()
 
     async def current(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> Snapshot:
@@ -104,6 +106,7 @@ class Finder:
             except UnavailableError:
                 if last == NO_VERSION:
                     raise
+                await self.peers.retries.wait()
                 continue
             header = await self._newest_settled(survey, snapshot.header)
             if header and header.version > last:
@@ -132,6 +135,8 @@ class Finder:
 
 
 def unavailable(survey: Survey) -> UnavailableError:
+    if survey.shed >= TOO_MANY_SHED:
+        return OverloadedError()
     if len(survey.counted) < READ_QUORUM:
         return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
     return FetchError("the file is unavailable: the servers that answered hold too few shares of its current version")

@@ -3,6 +3,7 @@
 import asyncio
 
 from tenfold.client.groups import Groups
+from tenfold.client.retries import Retries
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
@@ -23,6 +24,7 @@ class Peers:
         self.host = host
         self.identity = identity
         self.timeout_s = timeout_s
+        self.retries = Retries(host)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.sending = asyncio.Semaphore(MAX_REQUESTS // 2)

@@ -23,6 +23,13 @@ _LASTING_REFUSALS = {
 }
 
 
+TOO_MANY_SHED = TOTAL_SHARES - WRITE_QUORUM + 1
+
+
+def is_shed(reply: Message | None) -> bool:
+    return isinstance(reply, Refused) and reply.reason == Reason.OVERLOADED
+
+
 class Round:
     """Only witnesses that share one view of who the holders are count together, and each only in its own slot."""
 
@@ -37,6 +44,8 @@ class Round:
         """The largest set of witnesses that said yes under one view."""
         self.complete = False
         """Seven are counted."""
+        self.shed = 0
+        """How many servers refused because they are overloaded."""
         self.signal = Signal()
         self.started_at = peers.host.now()
         self._by_view: dict[int, dict[bytes, Standing]] = {}
@@ -54,6 +63,7 @@ class Round:
         reply = reply or self.peers.link(key).rejection
         if reply:
             self.replies[key] = reply
+            self.shed += is_shed(reply)
             agrees = self.agrees(key, reply)
             standing: Standing | None = getattr(reply, "standing", None)
             if standing:

@@ -15,7 +15,7 @@ from pathlib import Path
 from tenfold.client.announcer import Announcer
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import FetchError
+from tenfold.client.fetch import FetchError, OverloadedError
 from tenfold.client.finder import Finder, check_exists
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
@@ -180,6 +180,11 @@ class Saver:
                 patience.renew()
             except NotFoundError:
                 raise
+            except OverloadedError as error:
+                if patience.spent():
+                    raise
+                # An edit that may have taken effect is worth finding out about.
+                await (peers.retries.wait() if save.exposed else peers.retries.wait_or_raise(error))
             except UnavailableError:
                 if patience.spent():
                     raise
@@ -241,6 +246,8 @@ class Saver:
             raise Contended
         if len(save.exposed) == 1 and delivery.progressed_at > delivery.started_at:
             patience.renew()  # Time spent on a first, long upload was not spent on an outage.
+        if delivery.shed:
+            raise OverloadedError
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
 
     def _take_claimed(self) -> tuple[Snapshot | None, int] | None:

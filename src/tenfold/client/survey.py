@@ -4,7 +4,7 @@ from collections.abc import Callable, Container
 
 from tenfold.client.fetch import Fetcher, cost, spares
 from tenfold.client.peers import Peers
-from tenfold.client.round import LATE_S, Round
+from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import NO_VERSION, Header, Statement, Version
@@ -62,6 +62,9 @@ class Survey(Round):
         self._floor = floor
         if not await self.signal.until(self._ripe, LATE_S - self.elapsed_s()):
             self._choose(more=False)
+        if self.shed >= TOO_MANY_SHED:
+            self.choice = Choice(Verdict.UNAVAILABLE)
+            return None
         blocking = self.choice.header if self.choice.verdict is Verdict.WAIT else None
         # The usual obstacle is a version that is on its way to the holders. Asking again beats waiting for late ones.
         if blocking and not await self.signal.until(self._decided, self.elapsed_s()):
@@ -126,7 +129,7 @@ class Survey(Round):
         return self.choice.verdict is not Verdict.WAIT
 
     def _ripe(self) -> bool:
-        return self._decided() or self.choice.header is not None
+        return self.shed >= TOO_MANY_SHED or self._decided() or self.choice.header is not None
 
     async def _seek(self, header: Header, *, hurry: bool) -> bool:
         """Look beyond the answers for three shares: versions just stored or just superseded, and spare copies."""

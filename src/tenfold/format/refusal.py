@@ -23,6 +23,7 @@ class Reason(enum.StrEnum):
     OVER_QUOTA = "over-quota"
     DISK_FULL = "disk-full"
     BUSY = "busy"
+    OVERLOADED = "overloaded"
     FAILED = "failed"
 
 

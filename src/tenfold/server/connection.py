@@ -11,9 +11,11 @@ from tenfold.format import crypto
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.channel import Channel
+from tenfold.net.host import Host
 from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
 from tenfold.protocol.roster import Roster
+from tenfold.server.overload import Overload
 from tenfold.server.pool import Pool
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 
@@ -41,7 +43,9 @@ _FAREWELL_S = 1.0
 class Connections:
     """Every open connection, and the limits that they share."""
 
-    def __init__(self, key: bytes, roster: Callable[[], Roster]) -> None:
+    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster]) -> None:
+        self.now = host.now
+        self.overload = Overload(host)
         self.key = key
         self.roster = roster
         self.handlers: dict[type[Message], Handler] = {}
@@ -109,7 +113,7 @@ class Connection:
             self._requests += 1
             everyone.requests.take(self.admission.key)
             everyone.request_bytes.take(self.admission.key, len(body))
-            task = asyncio.create_task(self._serve(number, body))
+            task = asyncio.create_task(self._serve(number, body, everyone.now()))
             if self.admission.role == Role.MEMBER:
                 everyone.member_request_at = task.get_loop().time()
             everyone.tasks[task] = None
@@ -177,14 +181,17 @@ class Connection:
         roster.check_admitted(admission)
         return admission
 
-    async def _serve(self, number: int, body: bytes) -> None:
+    async def _serve(self, number: int, body: bytes, arrived_at: float) -> None:
         reply: Message
         try:
             request = messages.decode_request(body)
             handler = self._all.handlers.get(type(request))
             if not handler:
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
+            if self.admission.role == Role.MEMBER:
+                self._all.overload.admit(request)
             reply = await handler(self, request)
+            self._all.overload.answered(request, self, arrived_at)
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail)
         except DiskFullError as error:

@@ -33,7 +33,7 @@ class Server:
         self.peers = Peers(host, identity, roster, roster_raw)
         self.shares = Shares(self.peers, store)
         self.membership = Membership(self.peers, store, address, self.shares.update)
-        self.connections = Connections(identity.signer.key, lambda: self.membership.roster)
+        self.connections = Connections(host, identity.signer.key, lambda: self.membership.roster)
         self.reads = reads = Reads(self.shares, self.membership.standing)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing)
         self.quota = Quota(self.peers, store, lambda: self.membership.roster)

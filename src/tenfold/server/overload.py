@@ -1,0 +1,93 @@
+"""Refusing new work while requests queue, so that what is let in is still done promptly.
+
+An operation needs seven of a file's holders, so servers that refused at random would each do work that the others
+make useless. Instead every file has a place on a dial that turns with the time of day, and a server admits an arc of
+the dial. Holders therefore refuse the same files without talking, and every file's turn comes round. A wrong clock
+only wastes some work.
+"""
+
+import logging
+
+from tenfold.format.chunks import RECORD_BYTES, SEGMENT_CHUNKS
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import parse_statement
+from tenfold.net.host import Host
+from tenfold.protocol.messages import Fetch, GetHashes, Look, Message, Propose, Write
+
+log = logging.getLogger(__name__)
+
+LATE_S = 0.1
+PERIOD_S = 0.25
+CROWD = 24
+"""Fewer devices than this slow down as their answers do, and refusing them would gain nothing."""
+TURN_US = 4_000_000
+LEAST_ARC = 0.02
+WRITE_ARCS = 3
+"""A write usually ends a save that was let in earlier, and a holder that refused it would have to be repaired."""
+_SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
+
+
+class Overload:
+    def __init__(self, host: Host) -> None:
+        self.arc = 1.0
+        """The share of new operations that is let in."""
+        self._host = host
+        self._since = host.now()
+        self._prompt = 0
+        self._late = 0
+        self._late_s = 0.0
+        self._kept_waiting: set[object] = set()
+
+    def admit(self, request: Message) -> None:
+        """Raises a refusal for a member's request that would start new work outside the arc."""
+        if self.arc == 1.0:
+            return
+        self._steer(self._host.now())
+        arc = self.arc
+        match request:
+            case Look() | GetHashes():
+                index = request.index
+            case Fetch() if request.count <= _SMALL_CHUNKS:
+                index = request.index
+            case Propose():
+                index = parse_statement(request.claim).index
+            case Write() if arc * WRITE_ARCS < 1.0:
+                index, arc = parse_statement(request.header).index, arc * WRITE_ARCS
+            case _:
+                return
+        if (int.from_bytes(index[-4:]) + self._host.wall_us()) % TURN_US >= arc * TURN_US:
+            raise Refusal(Reason.OVERLOADED)
+
+    def answered(self, request: Message, peer: object, arrived_at: float) -> None:
+        """Only small requests that never wait their turn show how long the queue is."""
+        match request:
+            case Look() | GetHashes():
+                pass
+            case Fetch() if request.count <= _SMALL_CHUNKS:
+                pass
+            case Write() if request.runs and len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES:
+                pass
+            case _:
+                return
+        now = self._host.now()
+        if now - arrived_at < LATE_S:
+            self._prompt += 1
+        else:
+            self._late += 1
+            self._late_s += now - arrived_at
+            self._kept_waiting.add(peer)
+        self._steer(now)
+
+    def _steer(self, now: float) -> None:
+        periods = (now - self._since) / PERIOD_S
+        if periods < 1:
+            return
+        before = self.arc
+        if self._late > self._prompt and (before < 1.0 or len(self._kept_waiting) >= CROWD):
+            self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, LATE_S * self._late / self._late_s)))
+        else:
+            self.arc = min(1.0, before + periods * (0.02 if self._late else 0.06))
+        if (before == 1.0) != (self.arc == 1.0):
+            log.warning("overloaded; refusing some new work" if before == 1.0 else "no longer overloaded")
+        self._since, self._prompt, self._late, self._late_s = now, 0, 0, 0.0
+        self._kept_waiting.clear()
