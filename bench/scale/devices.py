@@ -132,7 +132,6 @@ class Devices:
         contents: dict[int, bytes | None] = {}
 
         async def read_back(subject: Subject) -> None:
-            self.tally.count(f"files_with_{await shares_of(grid, subject.cap):02}_shares")
             file = await grid.open(subject.cap)
             # An edit that was not confirmed may yet take effect, until a later one is saved.
             doubtful = any(write.outcome is not Outcome.DONE for write in subject.history.writes)
@@ -140,9 +139,11 @@ class Devices:
             content = await self._read(subject, file, "last", 0, subject.history.size)
             contents[subject.number] = content if settled else None
 
+        for shares in await together((shares_of(grid, subject.cap) for subject in self.subjects), _AT_ONCE):
+            self.tally.count(f"files_with_{shares:02}_shares")
         for at in range(0, len(self.subjects), 64):
             batch = self.subjects[at : at + 64]
-            await together(map(read_back, batch), 64)
+            await together(map(read_back, batch), 2 * _AT_ONCE)
             for subject in batch:
                 self._judge(subject, contents.pop(subject.number))
         await grid.close()

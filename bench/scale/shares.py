@@ -21,7 +21,9 @@ async def shares_of(grid: Grid, cap: Cap) -> int:
         survey = Survey(grid.peers, cap.index)
         survey.look()
         await survey.signal.until(lambda: not _awaits(survey), _ANSWER_S)  # noqa: B023
-        if grid.peers.groups.holders(cap.index).servers == survey.holders.servers:
+        if survey.shed:
+            await grid.peers.retries.wait()
+        elif grid.peers.groups.holders(cap.index).servers == survey.holders.servers:
             break
     shares = defaultdict(set)
     for answer in survey.answers.values():

@@ -23,6 +23,13 @@ class NotFoundError(UnavailableError):
     """The file was deleted, or its holders have never had it."""
 
 
+class OverloadedError(UnavailableError):
+    """The file's servers have more work than they can do, and turned this away."""
+
+    def __init__(self, message: str = "the file's servers are overloaded; try again later") -> None:
+        super().__init__(message)
+
+
 class RefusedError(TenfoldError):
     """The cap or the servers do not allow this. An edit that fails this way was not applied."""
 

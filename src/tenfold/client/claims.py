@@ -3,12 +3,11 @@
 import asyncio
 import math
 
-from tenfold.client.fetch import OverloadedError
 from tenfold.client.finder import Finder, absent_error
-from tenfold.client.round import LATE_S, TOO_MANY_SHED, is_shed
+from tenfold.client.round import LATE_S, TOO_MANY_SHED
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.survey import Hint, Survey
-from tenfold.errors import RefusedError, UnavailableError
+from tenfold.errors import OverloadedError, RefusedError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
@@ -83,10 +82,9 @@ class Claims:
         if not proposal.complete:
             if refusal := proposal.lasting_refusal():
                 raise refusal
-            if proposal.shed:
-                self._holding = tuple(key for key in self._holding if not is_shed(proposal.replies.get(key)))
-                if proposal.shed >= TOO_MANY_SHED or not proposal.disputed():
-                    raise OverloadedError
+            if proposal.shed >= (TOO_MANY_SHED if proposal.disputed() else 1):
+                self._holding = tuple(proposal.answers)
+                raise OverloadedError
             if proposal.disputed():
                 # Unless something higher has been granted, this claim is only queued, and keeps its place.
                 self._waiting_with = claim.sequence

@@ -9,7 +9,7 @@ from typing import TypeVar
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round, is_shed
 from tenfold.client.waiting import Signal, together
-from tenfold.errors import UnavailableError
+from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format import tree, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts
 from tenfold.format.refusal import Reason, Refusal
@@ -37,9 +37,8 @@ class FetchError(UnavailableError):
     """Too few servers delivered this version. Another version may do."""
 
 
-class OverloadedError(FetchError):
-    def __init__(self) -> None:
-        super().__init__("the file's servers are overloaded; try again later")
+class ShedFetchError(FetchError, OverloadedError):
+    pass
 
 
 def cost(link: Link) -> float:
@@ -254,7 +253,7 @@ class Fetcher:
                 asked[source] = False
                 shed += is_shed(reply)
                 if shed >= TOO_MANY_SHED:
-                    raise OverloadedError
+                    raise ShedFetchError
                 try:
                     if reply is None:
                         raise Refusal(Reason.NOT_HELD)

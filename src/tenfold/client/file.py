@@ -10,7 +10,7 @@ from typing import TypeVar, cast
 from tenfold.client.announcer import Announcer
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import PIN_EVERY_S, FetchError, OverloadedError
+from tenfold.client.fetch import PIN_EVERY_S, FetchError
 from tenfold.client.finder import Finder
 from tenfold.client.replace import replace
 from tenfold.client.saver import Edit, Saver
@@ -18,7 +18,7 @@ from tenfold.client.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.client.source import WINDOW_BYTES, Data, Progress, Source, check_size
 from tenfold.client.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
 from tenfold.client.waiting import Patience
-from tenfold.errors import BadInputError, ConflictError, TenfoldError
+from tenfold.errors import BadInputError, ConflictError, OverloadedError, TenfoldError
 from tenfold.format import tree
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
@@ -251,7 +251,7 @@ class File:
         if patience.spent():
             raise error
         if isinstance(error, OverloadedError):
-            await self._peers.retries.wait_or_raise(error)
+            await self._peers.retries.wait_or_raise()
         self._finder.note_failure(snapshot)
         await patience.pause()
 

@@ -2,14 +2,14 @@
 
 from collections.abc import AsyncGenerator
 
-from tenfold.client.fetch import Fetcher, FetchError, OverloadedError
+from tenfold.client.fetch import Fetcher, FetchError
 from tenfold.client.floors import Floors
 from tenfold.client.peers import Peers
 from tenfold.client.round import TOO_MANY_SHED, Round
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.survey import NO_HINT, Hint, Survey
 from tenfold.client.waiting import Patience
-from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.errors import NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol.messages import Report, Watch
@@ -71,6 +71,7 @@ class Finder:
 
     async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
         """The saved version or a newer one, even if it marks the file deleted."""
+        self.peers.retries.check_rested()
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
             survey = self.survey()
@@ -86,7 +87,7 @@ class Finder:
             if patience.spent():
                 raise unavailable(survey)
             if survey.shed >= TOO_MANY_SHED:
-                await self.peers.retries.wait_or_raise(OverloadedError())
+                await self.peers.retries.wait_or_raise()
             elif not await self.peers.groups.refresh(self.index):
                 await patience.pause()
 

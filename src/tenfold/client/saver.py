@@ -15,7 +15,7 @@ from pathlib import Path
 from tenfold.client.announcer import Announcer
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import FetchError, OverloadedError
+from tenfold.client.fetch import FetchError
 from tenfold.client.finder import Finder, check_exists
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
@@ -23,7 +23,14 @@ from tenfold.client.spool import Spool
 from tenfold.client.survey import NO_HINT, Hint
 from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
-from tenfold.errors import BadInputError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    BadInputError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TenfoldError,
+    UnavailableError,
+)
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
@@ -166,6 +173,7 @@ class Saver:
 
     async def _save(self, save: _Save) -> tuple[Results, Stat]:
         peers = self._peers
+        peers.retries.check_rested()
         patience = Patience(peers.host, peers.timeout_s)
         give_up_at = peers.host.now() + _CONTENTION_TIMEOUTS * peers.timeout_s
         while True:
@@ -180,11 +188,11 @@ class Saver:
                 patience.renew()
             except NotFoundError:
                 raise
-            except OverloadedError as error:
+            except OverloadedError:
                 if patience.spent():
                     raise
                 # An edit that may have taken effect is worth finding out about.
-                await (peers.retries.wait() if save.exposed else peers.retries.wait_or_raise(error))
+                await (peers.retries.wait() if save.exposed else peers.retries.wait_or_raise())
             except UnavailableError:
                 if patience.spent():
                     raise
@@ -246,8 +254,6 @@ class Saver:
             raise Contended
         if len(save.exposed) == 1 and delivery.progressed_at > delivery.started_at:
             patience.renew()  # Time spent on a first, long upload was not spent on an outage.
-        if delivery.shed:
-            raise OverloadedError
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
 
     def _take_claimed(self) -> tuple[Snapshot | None, int] | None:

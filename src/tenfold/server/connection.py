@@ -189,7 +189,7 @@ class Connection:
             if not handler:
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
             if self.admission.role == Role.MEMBER:
-                self._all.overload.admit(request)
+                self._all.overload.admit(request, self)
             reply = await handler(self, request)
             self._all.overload.answered(request, self, arrived_at)
         except Refusal as refusal:

@@ -4,6 +4,8 @@ An operation needs seven of a file's holders, so servers that refused at random 
 make useless. Instead every file has a place on a dial that turns with the time of day, and a server admits an arc of
 the dial. Holders therefore refuse the same files without talking, and every file's turn comes round. A wrong clock
 only wastes some work.
+
+Writes are never refused: a holder that missed one would have to be repaired, which costs more than the write.
 """
 
 import logging
@@ -22,8 +24,6 @@ CROWD = 24
 """Fewer devices than this slow down as their answers do, and refusing them would gain nothing."""
 TURN_US = 4_000_000
 LEAST_ARC = 0.02
-WRITE_ARCS = 3
-"""A write usually ends a save that was let in earlier, and a holder that refused it would have to be repaired."""
 _SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
 
 
@@ -36,14 +36,15 @@ class Overload:
         self._prompt = 0
         self._late = 0
         self._late_s = 0.0
-        self._kept_waiting: set[object] = set()
+        self._crowd: set[object] = set()
+        """Who has been kept waiting in this period, or has asked while some were being refused."""
 
-    def admit(self, request: Message) -> None:
+    def admit(self, request: Message, peer: object) -> None:
         """Raises a refusal for a member's request that would start new work outside the arc."""
         if self.arc == 1.0:
             return
+        self._crowd.add(peer)
         self._steer(self._host.now())
-        arc = self.arc
         match request:
             case Look() | GetHashes():
                 index = request.index
@@ -51,11 +52,9 @@ class Overload:
                 index = request.index
             case Propose():
                 index = parse_statement(request.claim).index
-            case Write() if arc * WRITE_ARCS < 1.0:
-                index, arc = parse_statement(request.header).index, arc * WRITE_ARCS
             case _:
                 return
-        if (int.from_bytes(index[-4:]) + self._host.wall_us()) % TURN_US >= arc * TURN_US:
+        if (int.from_bytes(index[-4:]) + self._host.wall_us()) % TURN_US >= self.arc * TURN_US:
             raise Refusal(Reason.OVERLOADED)
 
     def answered(self, request: Message, peer: object, arrived_at: float) -> None:
@@ -75,7 +74,7 @@ class Overload:
         else:
             self._late += 1
             self._late_s += now - arrived_at
-            self._kept_waiting.add(peer)
+            self._crowd.add(peer)
         self._steer(now)
 
     def _steer(self, now: float) -> None:
@@ -83,11 +82,11 @@ class Overload:
         if periods < 1:
             return
         before = self.arc
-        if self._late > self._prompt and (before < 1.0 or len(self._kept_waiting) >= CROWD):
+        if self._late > self._prompt and len(self._crowd) >= CROWD:
             self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, LATE_S * self._late / self._late_s)))
         else:
             self.arc = min(1.0, before + periods * (0.02 if self._late else 0.06))
         if (before == 1.0) != (self.arc == 1.0):
             log.warning("overloaded; refusing some new work" if before == 1.0 else "no longer overloaded")
         self._since, self._prompt, self._late, self._late_s = now, 0, 0, 0.0
-        self._kept_waiting.clear()
+        self._crowd.clear()

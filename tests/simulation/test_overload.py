@@ -1,0 +1,77 @@
+"""Past their capacity servers refuse new work quickly, finish what they let in, and recover."""
+
+import asyncio
+from collections import Counter
+
+from tenfold.errors import OverloadedError
+from tenfold.server.overload import CROWD
+from tests.simulation.world import outcome, simulated
+
+
+def slow_disks(world, latency_s):
+    for server in world.servers:
+        server.drive.latency_s = latency_s
+
+
+def arcs(world):
+    return [server.server.connections.overload.arc for server in world.servers]
+
+
+async def append_for(world, file, length_s, outcomes):
+    stop_s = world.clock() + length_s
+    while world.clock() < stop_s:
+        await file.read()
+        outcomes[type(await outcome(file.append(b"entry")))] += 1
+
+
+@simulated(servers=10)
+async def test_a_few_devices_are_never_refused_however_slow_the_servers_are(world):
+    files = [await world.device().create(b"first") for _ in range(4)]
+    slow_disks(world, 0.4)
+    outcomes = Counter()
+    await asyncio.gather(*(append_for(world, file, 10, outcomes) for file in files))
+    assert [kind.__name__ for kind in outcomes] == ["Stat"]
+    assert arcs(world) == [1.0] * 10
+    slow_disks(world, 0.001)
+
+
+@simulated(servers=10)
+async def test_a_crowd_is_refused_quickly_and_served_again_soon_after(world):
+    files = [await world.device().create(b"first") for _ in range(2 * CROWD)]
+    slow_disks(world, 0.15)
+    refused_after_s = []
+
+    async def use(file):
+        stop_s = world.clock() + 8
+        while (began_s := world.clock()) < stop_s:
+            results = await asyncio.gather(outcome(file.append(b"entry")), outcome(file.read()))
+            failures = [result for result in results if isinstance(result, Exception)]
+            assert all(isinstance(failure, OverloadedError) for failure in failures)
+            if failures:
+                refused_after_s.append(world.clock() - began_s)
+                await asyncio.sleep(0.3)
+
+    await asyncio.gather(*map(use, files))
+    assert len(refused_after_s) > len(files)
+    assert sorted(refused_after_s)[len(refused_after_s) // 2] < 0.5
+    slow_disks(world, 0.001)
+    await asyncio.sleep(5)
+    for file in files:
+        await file.append(b"afterwards")
+    assert arcs(world) == [1.0] * 10
+
+
+@simulated(servers=10)
+async def test_three_servers_that_refuse_everything_stop_nothing(world):
+    cap = (await world.device().create(bytes(range(256)) * 200)).cap
+    for server in world.servers[:3]:
+        overload = server.server.connections.overload
+        overload.arc, overload._steer = 0.0, lambda now: None
+    file = await world.device().open(cap)
+    began_s = world.clock()
+    for offset in range(0, 50_000, 9000):
+        await file.write(offset, b"edit")
+        assert await file.read(offset, 4) == b"edit"
+    assert world.clock() - began_s < 1
+    for server in world.servers[:3]:
+        del server.server.connections.overload._steer
