@@ -5,7 +5,8 @@ from collections import Counter
 
 from tenfold.errors import OverloadedError
 from tenfold.server.overload import CROWD
-from tests.simulation.world import outcome, simulated
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
 
 
 def slow_disks(world, latency_s):
