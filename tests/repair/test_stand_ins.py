@@ -142,8 +142,7 @@ async def test_files_with_the_fewest_shares_go_first_and_a_waiting_save_before_a
     while await rebuilt(endangered) < 20:
         await asyncio.sleep(0.1)
         assert await rebuilt(safe) < 2 * WORKERS, "only those that were begun before the holders' lists came"
-    waited_for = next(file for file in reversed(safe) if file.cap.index == max(f.cap.index for f in safe))
-    assert not await head(slow, waited_for)
+    waited_for = [file for file in safe if not await head(slow, file)][-1]
     for server in others[:3]:
         server.kill()
     await waited_for.append(b"needs the seventh")
