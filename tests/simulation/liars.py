@@ -1,4 +1,4 @@
-"""A server that runs the production code but edits what it says to members."""
+"""A server that runs the production code but edits what it says about files, to members and to servers that repair."""
 
 from collections import defaultdict
 
@@ -9,9 +9,10 @@ from tenfold.format.statements import Claim, Header
 from tenfold.protocol import messages
 from tenfold.protocol.messages import Commit, Hashes, Propose, Records, Refused, Report, Stored, Write
 from tests.simulation.machines import SimDevice
-from tests.simulation.taps import decode
+from tests.simulation.taps import decode, kind_of
 
 LIES = ("replay", "deny", "pretend", "disown", "stall", "garble")
+_REPAIRS = ("Look", "Supply", "GetHashes")
 
 
 class Liar:
@@ -42,7 +43,7 @@ class Liar:
             end.close()
 
     def __call__(self, end, number, body):
-        if number and end.remote is self._server and isinstance(end.local, SimDevice):
+        if number and end.remote is self._server and (isinstance(end.local, SimDevice) or kind_of(body) in _REPAIRS):
             return self._request(end, number, decode(end, body)) and body
         if end.local is self._server and (request := self._asked.pop((end, number), None)):
             reply = self._reply(request, decode(end, body))

@@ -8,12 +8,14 @@ from tenfold.format.chunks import CHUNK_BYTES
 from tests.history.convergence import CALM_S, eventually
 from tests.history.record import EDITS, Violation
 from tests.history.workload import Workload
+from tests.simulation.cramped import cramp
 from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
 from tests.simulation.world import World
 
 LONGEST_CALL_S = 600.0
+CRAMPED = 0.2
 
 
 def run_schedule(seed, only=None):
@@ -47,6 +49,8 @@ class Schedule:
     async def run(self):
         world, rng = self.world, self.random
         world.network.jitter_s = self.trip_s / 2
+        if cramped := rng.random() < CRAMPED:
+            cramp(world)
         await world.add_servers(self.server_count)
         devices = [world.device(timeout_s=rng.choice((3, 10))) for _ in range(rng.choice((1, 2, 2, 3, 3, 4)))]
         for machine in (*world.servers, *devices):
@@ -54,7 +58,10 @@ class Schedule:
             machine.skew_s = rng.choice((0, 0, 0, 0.01, 100, 1e8)) * rng.uniform(-1, 1)
         for server in world.servers:
             server.drive.latency_s = rng.choice((0.0002, self.trip_s))
-        files = [await devices[0].create(self.workload.data()) for _ in range(rng.choice((1, 1, 1, 2)))]
+        files = [
+            await devices[0].create(self.workload.data())
+            for _ in range(rng.choice((1, 2, 5) if cramped else (1, 1, 1, 2)))
+        ]
         world.note(f"{self.server_count} servers, held by {world.holders(files[0])}")
         liars = rng.sample(world.holders(files[0]), rng.choice((1, 3, 3))) if self.lying else []
         for server in liars:

@@ -74,6 +74,8 @@ class World:
         """Every version that any server has held, by id."""
         self.found = []
         self.notes = []
+        self.patches = contextlib.ExitStack()
+        """Closed when the run ends."""
         self.roster = self.roster_raw = None
         self._clock_s = 0.0
 
@@ -199,6 +201,7 @@ class World:
         gc.disable()  # A collection could run finalizers at a moment that the seed does not fix.
         try:
             with (
+                self.patches,
                 mock.patch.multiple(bindings, **_REMEMBERED),
                 mock.patch("tenfold.protocol.roster.bits_for", lambda count: min(bits_for(count), self.group_bits)),
                 mock.patch.multiple(logger, handlers=[handler], propagate=False),

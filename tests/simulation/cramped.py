@@ -1,0 +1,30 @@
+"""Small limits, so that small files and short runs reach the code for large uploads, evictions and cleaning."""
+
+from unittest import mock
+
+from tenfold.format.chunks import CHUNK_BYTES
+
+_RUN_CHUNKS = 2
+LIMITS = (
+    {
+        **{f"client.{module}.MAX_RUN_CHUNKS": _RUN_CHUNKS for module in ("draft", "upload", "snapshot", "source")},
+        **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in ("source", "file")},
+    },
+    {"client.snapshot._CACHED_CHUNKS": 1, "client.fetch._MAX_CACHED_NODES": 4, "client.fetch._NODES_PER_REQUEST": 2},
+    {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot", "client.upload", "server.shares")},
+    {"protocol.editors.ALWAYS_KEPT": 1, "protocol.editors.RECENT_US": 0},
+    {"store.files.CACHED_FILES": 1, "store.pages.CACHED_PAGES": 2},
+    {"store.files.RETIRED_S": 0.01},
+    {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},
+    {"store.upkeep.CHECKPOINT_S": 0.05, "store.upkeep.TICK_S": 0.05, "store.upkeep.IDLE_S": 0.1},
+    {"store.index.MAX_LEAF_ENTRIES": 2},
+)
+
+
+def cramp(world):
+    """Lower some of the limits for the rest of the world's run."""
+    for limits in LIMITS:
+        if world.random.random() < 0.6:
+            world.note(f"limits {limits}")
+            for name, value in limits.items():
+                world.patches.enter_context(mock.patch(f"tenfold.{name}", value))
