@@ -48,6 +48,7 @@ class Job:
     waited_at: float = -_FAR
     """When a member last waited for it."""
     failures: int = 0
+    failing_since: float = 0.0
     running: bool = False
     queued: bool = False
     listed: bool = False
@@ -243,6 +244,8 @@ class Jobs:
             job.outcome.set_result(failure)
             job.outcome = None
         job.failures = job.failures + 1 if failure else 0
+        if job.failures == 1:
+            job.failing_since = self._now()
         if job.pull and not 0 < job.failures <= _FAILURES_WITH_PARTS:
             job.pull.close()
             job.pull = None
@@ -252,5 +255,7 @@ class Jobs:
         rest_s = _LATE_BASE_S * 2 ** min(job.failures, 5)
         job.express_at = self._now() + rest_s
         if failure and not self._is_awaited(job):
-            rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), RETRY_S[1])
+            # Tries come thick while a member waits, so their number alone would overstate how long this has failed.
+            lasted_s = self._now() - job.failing_since
+            rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), 2 * RETRY_S[0] + lasted_s, RETRY_S[1])
         self._rest(job, rest_s)
