@@ -35,13 +35,17 @@ _OF_THE_GRID = {
     "miss_a_save": 1.5,
     "replace_holders": 2,
 }
+_MILD = ("kill", "kill_while_writing", "pause", "hang_disk", "fill_disk", "partition", "old_disk", "empty_disk", "rot")
 _KINDS = (Write, Write, Stored, Stored, Propose, Report, Announce, Commit, Records, Poll, Seen, Sums, Files)
 
 
 class Faults:
-    """With `liars` about, the promises hold only while the other servers respond, so those suffer no faults."""
+    """With `liars` about, the promises hold only while the other servers respond, so those suffer no faults.
 
-    def __init__(self, world, devices, files, liars, only=None):
+    `mild` faults touch only the same three servers, and besides that only kill devices and step clocks.
+    """
+
+    def __init__(self, world, devices, files, liars, only=None, *, mild=False):
         self.world = world
         self.random = rng = world.random
         self.devices = devices
@@ -52,6 +56,9 @@ class Faults:
         self._liars = liars
         # Leaving some kinds out of each schedule makes runs of the others likelier.
         kinds = _OF_DEVICES | ({"outvote": 2} if liars else _OF_THE_GRID)
+        if mild:
+            kinds = {kind: kinds[kind] for kind in (*_MILD, "kill_device", "step_clock") if kind in kinds}
+        self._mild = mild
         self._weights = {kind: weight for kind, weight in kinds.items() if rng.random() < 0.6} or kinds
         if only:
             self._weights = {only: 1}
@@ -74,7 +81,11 @@ class Faults:
             self._undo.append((name, undo))
 
     def _pick(self, what, among=None, counts=(1, 2, 3, 3, 3, 4, 4, 5, 6, 7)):
-        among = among or (self.holders if self.random.random() < 0.7 else self.world.servers)
+        among = (
+            among
+            or (self._mild and self._forgetful)
+            or (self.holders if self.random.random() < 0.7 else self.world.servers)
+        )
         chosen = self.random.sample(among, min(len(among), self.random.choice(counts)))
         self.world.note(f"{what} {chosen}")
         return chosen
@@ -173,7 +184,7 @@ class Faults:
     async def partition(self):
         world, one_way = self.world, self.random.random() < 0.3
         side = self._pick("cut off one way" if one_way else "cut off")
-        side += self._pick("with", self.devices, (0, 1))
+        side += self._pick("with", self.devices, (0,) if self._mild else (0, 1))
         sides = [side, [machine for machine in world.network.machines.values() if machine not in side]]
         self.random.shuffle(sides)
         world.network.partition(*sides, one_way=one_way)

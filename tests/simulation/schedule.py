@@ -6,7 +6,7 @@ import contextlib
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
 from tests.history.convergence import CALM_S, eventually
-from tests.history.record import EDITS, Violation
+from tests.history.record import EDITS, Outcome, Violation
 from tests.history.workload import Workload
 from tests.simulation.cramped import cramp
 from tests.simulation.faults import Faults
@@ -16,6 +16,7 @@ from tests.simulation.world import World
 
 LONGEST_CALL_S = 600.0
 CRAMPED = 0.2
+MILD = 0.15
 
 
 def run_schedule(seed, only=None):
@@ -34,6 +35,8 @@ class Schedule:
         self.lying = only == "outvote" if only else rng.random() < 0.12
         if only == "replace_holders":
             self.server_count = 16
+        self.mild = not only and rng.random() < MILD
+        """Seven holders stay well, so every call must succeed."""
         self.trip_s = rng.choice((0.001, 0.004, 0.04))
         large = rng.random() < 0.03
         self.workload = Workload(
@@ -49,10 +52,13 @@ class Schedule:
     async def run(self):
         world, rng = self.world, self.random
         world.network.jitter_s = self.trip_s / 2
-        if cramped := rng.random() < CRAMPED:
+        if cramped := not self.mild and rng.random() < CRAMPED:
             cramp(world)
         await world.add_servers(self.server_count)
-        devices = [world.device(timeout_s=rng.choice((3, 10))) for _ in range(rng.choice((1, 2, 2, 3, 3, 4)))]
+        devices = [
+            world.device(timeout_s=10 if self.mild else rng.choice((3, 10)))
+            for _ in range(rng.choice((1, 2, 2, 3, 3, 4)))
+        ]
         for machine in (*world.servers, *devices):
             machine.latency_s = self.trip_s * rng.choice((0.1, 0.25, 0.25, 0.25, 1)) * rng.uniform(0.5, 1.5)
             machine.skew_s = rng.choice((0, 0, 0, 0.01, 100, 1e8)) * rng.uniform(-1, 1)
@@ -68,7 +74,7 @@ class Schedule:
             lies, often = rng.sample(LIES, rng.randint(1, 4)), rng.choice((0.3, 1))
             world.note(f"{server} lies: {lies}, {often}")
             Liar(server, rng, lies, often)
-        if not liars:
+        if not (liars or self.mild):
             world.network.loss = rng.choice((0, 0, 0.01, 0.1))
             world.network.resets = rng.choice((0, 0, 0, 0.01))
         if rng.random() < 0.15:
@@ -76,7 +82,7 @@ class Schedule:
             watching = file.watch(seen := [])
             watching.add_done_callback(lambda done: done.exception())
             self._watchers.append((watching, seen))
-        faults = Faults(world, devices, files, liars, self.only)
+        faults = Faults(world, devices, files, liars, self.only, mild=self.mild)
         for _ in range(rng.randint(2, 5)):
             await self._round(devices, faults)
         world.note("calm")
@@ -85,6 +91,9 @@ class Schedule:
             raise StuckError("a call never returned")
         for task in self._busy.values():
             task.result()
+        for call in world.history.calls if self.mild else ():
+            if call.outcome in (Outcome.FAILED, Outcome.UNKNOWN) and call.error and "Cancelled" not in call.error:
+                world.found.append(Violation("failed although seven servers were well", str(call)))
         await world.converge()
         await self._check_watchers()
 
