@@ -77,6 +77,10 @@ a test in `tests/cluster/`.
 | A reader or holder could spoil an upload | Uploads were named by the header's session | They are named by the sender too |
 | An edit of exactly 256 scattered chunks could never be saved | The client's and the server's limits differed by one | The client sends it in parts, or the limit allows it |
 | Four connections took a server from 30 MiB to 1.5 GiB | Limits counted requests' bytes, and an 80-byte request has a 377 KB reply | Large reads wait for room |
-| 2,951 of 5,000 files created at once failed | A full link failed requests | Saves wait for room |
+| 2,951 of 5,000 files created at once failed | A full link failed requests | Saves wait for room, and a new file's retries need no claim |
 | A pipe in non-blocking mode was saved cut short | "Nothing yet" was read as the end | The client waits |
 | A refused upload kept a disk full for two minutes | Its parts were kept for a retry | They are dropped at once |
+
+One of these is not wholly mended. With ten servers and the client squeezed onto two cores that other work also used, 4,096
+simultaneous creates still ended in "unavailable" errors. Letting a save wait longer while its servers were still answering
+earlier requests did not cure that, and was left out.

@@ -224,7 +224,9 @@ class Saver:
             if base:
                 self._finder.note_failure(base)
             raise
+        sealed_at = self._peers.host.now()
         async with self._peers.sending:
+            patience.excuse(self._peers.host.now() - sealed_at)
             header = self._sign(draft, sequence, upload.root)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
@@ -234,6 +236,8 @@ class Saver:
             more = not draft.slots and self._claims.keeps_turn(save.edits[0].queued_at)
             saved = await upload.send(delivery, save.edits[0].progress, more=more)
         if not saved:
+            if claimed and not base and not delivery.highest:
+                self._claimed = None, sequence + 1  # The key is still new, and servers ration claims on unknown files.
             self._explain_failure(save, delivery, patience, started_at)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)

@@ -56,6 +56,10 @@ class Patience:
         self._pause_s = _FIRST_PAUSE_S
         self._failures = 0
 
+    def excuse(self, waited_s: float) -> None:
+        """Time spent behind this device's other operations was not spent on an outage."""
+        self._deadline += waited_s
+
     def spent(self) -> bool:
         """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
         self._failures += 1
