@@ -37,12 +37,12 @@ def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
     return sorted(chosen, key=lambda pack: pack.live / pack.size)
 
 
-async def clean(parts: Parts, chosen: list[Pack]) -> bool:
-    """False if some had to be left for lack of room."""
-    packs, all_fitted = parts.packs, True
+async def clean(parts: Parts, chosen: list[Pack], *, idle: bool) -> bool:
+    """False if some had to be left for lack of room. What only idleness made worthwhile ends with the next save."""
+    packs, all_fitted, saves = parts.packs, True, parts.saves
     for pack in chosen:
         packs.seal(pack)
-    while chosen:
+    while chosen and not (idle and parts.saves != saves):
         # Moving a record also rewrites the pages above it.
         room = (parts.volume.disk.free_bytes() + parts.volume.ballast_bytes - 2 * parts.dirty_bytes) // 3
         batch = [chosen.pop(0)]

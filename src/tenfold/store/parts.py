@@ -53,6 +53,7 @@ class Parts:
         self.files = Files(self.packs, self.index, self.tables, manifest.number)
         self.checkpoints = volume.watermark(manifest.number)
         self.wanted_checkpoint = 0
+        self.needed_checkpoint = 0
         """The last checkpoint that a change needs because it is not in the log."""
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
@@ -98,7 +99,7 @@ class Parts:
         if self.dirty_since is None:
             self.dirty_since = self.now()
         if not loggable:
-            self.wanted_checkpoint = self.files.next_checkpoint
+            self.wanted_checkpoint = self.needed_checkpoint = self.files.next_checkpoint
         return log.append(entry, size) if loggable else 0
 
     def save(self, file: File, state: FileState, delta: Delta | None) -> None:

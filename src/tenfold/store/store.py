@@ -105,7 +105,7 @@ class Store:
     async def sync(self) -> None:
         """The same for every file and meta value."""
         self._volume.check()
-        await self._reach(self._parts.log.newest, self._parts.wanted_checkpoint)
+        await self._reach(self._parts.log.newest, self._parts.needed_checkpoint)
 
     async def _reach(self, frame: int, checkpoint: int) -> None:
         await self._parts.reach_frame(frame)

@@ -105,21 +105,20 @@ class Upkeep:
         if saves:
             self._last_save, self._tidy = now, False
         idle = now - self._last_save >= IDLE_S and not parts.files.dirty
-        if not (self._cleaner or self._tidy or parts.volume.closing) and (
-            idle or self._cleaned_at_saves != parts.saves
-        ):
+        due = idle or self._cleaned_at_saves != parts.saves
+        if due and not (self._cleaner or self._tidy or parts.volume.closing):
             self._tidy, self._cleaned_at_saves = idle, parts.saves
             if idle and parts.log.needs_checkpoint_to_trim:
                 parts.wanted_checkpoint = parts.files.next_checkpoint
             if chosen := cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s):
-                self._cleaner = parts.volume.spawn(self._clean(chosen))
+                self._cleaner = parts.volume.spawn(self._clean(chosen, idle))
             await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
         if idle:
             parts.log.trim()
         await self._remove_dead_packs()
 
-    async def _clean(self, chosen: list[Pack]) -> None:
-        self._cramped = not await cleaner.clean(self._parts, chosen)
+    async def _clean(self, chosen: list[Pack], idle: bool) -> None:
+        self._cramped = not await cleaner.clean(self._parts, chosen, idle=idle)
         self._cleaner = None
 
     async def close(self) -> None:

@@ -35,7 +35,7 @@ class Volume:
         self.blocking = True
         """While the store is being opened, every coroutine runs to its end without suspending."""
         self.closing = False
-        self.full = False
+        self._full_at = -math.inf
         self.failure: StoreError | None = None
         self.ballast_bytes = disk.size(BALLAST) if BALLAST in disk.names() else 0
         self.owed_steps = 0
@@ -178,20 +178,26 @@ class Volume:
         """Run blocking writes that must not fail, again and again if there is no room."""
         while True:
             try:
-                await self.try_write(work)
-                self.full = False
-                return
+                return await self.try_write(work)
             except DiskFullError as error:
                 if self.ballast_bytes:
                     self.ballast_bytes = 0
                     await self.try_write(self._drop_ballast)
-                    continue
-                if self.blocking or self.closing:
+                elif self.blocking or self.closing:
                     raise self.fail(StoreError(str(error))) from error
-                if not self.full:
-                    logger.warning("%s; waiting for room", error)
-                self.full = True
-            await asyncio.sleep(RETRY_S)
+                else:
+                    await self._wait_for_room(error)
+
+    async def _wait_for_room(self, error: DiskFullError) -> None:
+        if self.loop.time() > self._full_at + 2 * RETRY_S:
+            logger.warning("%s; waiting for room", error)
+        self._full_at = self.loop.time()
+        await asyncio.sleep(RETRY_S)
+
+    @property
+    def full(self) -> bool:
+        """Whether some write is waiting for room."""
+        return self._full_at > -math.inf and self.loop.time() < self._full_at + 2 * RETRY_S
 
     def _write_ballast(self, start: int, stop: int) -> None:
         for offset in range(start, stop, MIN_BALLAST_BYTES):
