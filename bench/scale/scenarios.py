@@ -39,11 +39,16 @@ SCENARIOS = {
         Phase("first_30_s", 30, fault="vanish"),
         Phase("storm", 150),
         Phase("return", 60, fault="come_back"),
-        Phase("repair", 780),
+        Phase("repair", 720),
+        Phase("repaired", 60),
     ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
-    # For faults that come from outside, such as a partition or a power cut, between 50 and 80 s.
-    "outside": (*_START, Phase("fault", 30), Phase("recovering", 30), Phase("after", 30)),
+    # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.
+    "outside": (
+        *_START[:2],
+        Phase("calm", 20),
+        *(Phase(f"{name}_{number}", 20) for number in (1, 2, 3) for name in ("fault", "recovering", "after")),
+    ),
 }
 
 
