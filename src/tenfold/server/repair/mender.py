@@ -68,10 +68,7 @@ class Mender:
         try:
             if job.verify:
                 await self._verify(job)
-            if job.damaged:
-                await self._refill(job)
-            else:
-                await self._catch_up(job)
+            await (self._refill_or_move_on(job) if job.damaged else self._catch_up(job))
         except FetchError as error:
             raise Refusal(Reason.NOT_HELD, str(error)) from None
         except DiskFullError as error:
@@ -94,7 +91,19 @@ class Mender:
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         else:
             self._shares.check_header(state, header)
+            await self._pull_or_fall_back(job, inquiry, header, state)
+
+    async def _pull_or_fall_back(self, job: Job, inquiry: Inquiry, header: Header, state: FileState) -> None:
+        """Three servers may list a version whose shares have rotted. That must not cost the one below it a share."""
+        try:
             await self._pull(job, inquiry, header, held(state, job.share))
+        except FetchError:
+            state = await self._store.load(job.index)
+            older = self._target(inquiry, below=header) if job.failures else None
+            if older and older.version >= max(state.high, state.floor()) and not state.find(older.id, job.share):
+                self._shares.check_header(state, older)
+                await self._pull(job, inquiry, older, held(state, job.share))
+            raise
 
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""
@@ -122,9 +131,10 @@ class Mender:
     def _others(self, keys: Sequence[bytes]) -> list[bytes]:
         return [key for key in keys if key != self._key and not self._membership.is_absent(key)]
 
-    def _target(self, inquiry: Inquiry) -> Header | None:
+    def _target(self, inquiry: Inquiry, below: Header | None = None) -> Header | None:
         heard = inquiry.heard
         usable = (header for header in recovery.candidates(heard) if not self._store.get_meta(_BAD + header.id))
+        usable = (header for header in usable if not below or header.version < below.version)
         return next((header for header in usable if recovery.is_recoverable(heard, header)), None)
 
     async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
@@ -217,13 +227,27 @@ class Mender:
             job.damaged += tuple(damaged)
             await asyncio.sleep(0)
 
+    async def _refill_or_move_on(self, job: Job) -> None:
+        """The other servers may have dropped the damaged version. Its successor is refilled once it is here."""
+        try:
+            await self._refill(job)
+        except FetchError:
+            await self._catch_up(job)
+            raise
+
     async def _refill(self, job: Job) -> None:
         """Newest first. Versions share most of their records, and each needs its own refill."""
         suspected, job.damaged, job.again = job.damaged, (), True
         try:
             copies = [copy for copy in (await self._store.load(job.index)).copies if copy.share == job.share]
+            failures = []
             for copy in reversed(copies):
-                await self._refill_version(job, copy.header, tree.merge(suspected))
+                try:
+                    await self._refill_version(job, copy.header, tree.merge(suspected))
+                except FetchError as failure:
+                    failures.append(failure)
+            if failures:
+                raise failures.pop()
         except BaseException:
             job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
             raise
