@@ -12,13 +12,20 @@ CALM_S = 40.0
 """How long each step may take: the time that a repair is allowed."""
 
 
-def places_of_newest(states):
-    """The newest recoverable version, and each (server, share number) that has it."""
+def places_of_newest(states, rotten=()):
+    """The newest recoverable version, and each (server, share number) that has it.
+
+    A (server, version) in `rotten` is no help in recovering. It still counts as held, because scrubbing takes days.
+    """
     places = defaultdict(list)
     for server, state in states.items():
         for copy in state.copies:
             places[copy.header.version].append((server, copy.share))
-    recoverable = [version for version in places if len({share for _, share in places[version]}) >= NEEDED_SHARES]
+    recoverable = [
+        version
+        for version in places
+        if len({share for at, share in places[version] if (at, version) not in rotten}) >= NEEDED_SHARES
+    ]
     return max(((version, places[version]) for version in recoverable), default=(None, []))
 
 
@@ -31,7 +38,7 @@ async def eventually(attempt, limit_s=CALM_S):
     return complaint
 
 
-async def converge(file, look):
+async def converge(file, look, rotten=()):
     """Violations of: reads work, ten shares return without a save, a save works, and ten servers then hold it.
 
     `await look(index)` gives the state of the file on each server that is up.
@@ -51,7 +58,7 @@ async def converge(file, look):
     def ten_shares(on_servers):
         async def attempt():
             states = await look(file.cap.index)
-            version, places = places_of_newest(states)
+            version, places = places_of_newest(states, rotten)
             if len({share for _, share in places}) == TOTAL_SHARES and len({at for at, _ in places}) >= on_servers:
                 return None
             held = {

@@ -57,24 +57,24 @@ def shows(read, content):
     return read.digest is None or read.digest == digest_of(content[read.offset : stop])
 
 
-def extensions(content, waiting, usable):
-    """Every (content, edits still waiting) that some of the usable edits lead to, the empty choice first."""
-    states = [(content, waiting)]
+def extensions(content, waiting, usable, guesses, certain=()):
+    """Every (content, edits still waiting) that usable edits lead to: any of the `certain`, and `guesses` others."""
+    states = [(content, waiting, guesses)]
     seen = set(states)
-    for content, waiting in states:
+    for content, waiting, guesses in states:
         yield content, waiting
         for edit in waiting:
-            if not usable(edit):
+            if not (usable(edit) and (guesses or edit in certain)):
                 continue
             passed = [other for other in waiting if precedes(other, edit)]
             if any(other.outcome is Outcome.DONE for other in passed):
                 continue
-            state = apply(content, edit), waiting.difference(passed, [edit])
+            state = apply(content, edit), waiting.difference(passed, [edit]), guesses - (edit not in certain)
             if state[0] is not IMPOSSIBLE and state not in seen:
                 seen.add(state)
                 states.append(state)
         if len(states) > MAX_STATES:
-            raise OverflowError(f"{len(waiting)} edits at once are too many to check")
+            raise OverflowError("too many edits at once to check")
 
 
 class Checkpoint:
@@ -115,10 +115,12 @@ def check_lineage(calls):
                 oldest = newest = bisect.bisect_right(versions, call.version) - 1
             checkpoints[oldest].first_chance.append(call)
             checkpoints[newest].last_chance.add(call)
-    yield from _search(created.data, edits, checkpoints)
+    # Most histories are explained with few guesses, which is quick. Only a search without that limit can refuse one.
+    if all(any(_search(created.data, edits, checkpoints, guesses)) for guesses in (1, 2, 3, 4)):
+        yield from _search(created.data, edits, checkpoints, math.inf)
 
 
-def _search(content, edits, checkpoints):
+def _search(content, edits, checkpoints, guesses):
     states = {(content, frozenset(), frozenset())}
     begun = 0
     starts = [edit.start_s for edit in edits]
@@ -128,7 +130,7 @@ def _search(content, edits, checkpoints):
         states = {
             (after, left, unexplained.union(point.first_chance))
             for content, waiting, unexplained in states
-            for after, left in extensions(content, waiting.union(new), _may_be_in(point))
+            for after, left in extensions(content, waiting.union(new), _may_be_in(point), guesses, point.edits)
             if left.isdisjoint(point.edits) and point.fits(after)
         }
         if not states:
@@ -138,7 +140,9 @@ def _search(content, edits, checkpoints):
             return
         unexplained_reads, survivors = set(), set()
         for content, waiting, reads in states:
-            reads = frozenset(read for read in reads if not _explains(read, point, content, waiting, edits, begun))
+            reads = frozenset(
+                read for read in reads if not _explains(read, point, content, waiting, edits, begun, guesses)
+            )
             if reads.isdisjoint(point.last_chance):
                 survivors.add((content, waiting, reads))
             unexplained_reads |= reads & point.last_chance
@@ -153,7 +157,7 @@ def _may_be_in(point):
     return lambda edit: edit.outcome not in NOT_APPLIED and edit.start_s < point.confirmed_s
 
 
-def _explains(read, point, content, waiting, edits, begun):
+def _explains(read, point, content, waiting, edits, begun, guesses):
     if read.version == point.version:
         return shows(read, content)
     later = itertools.takewhile(lambda edit: edit.start_s < read.end_s, (edits[at] for at in range(begun, len(edits))))
@@ -161,4 +165,4 @@ def _explains(read, point, content, waiting, edits, begun):
     def visible(edit):
         return edit.start_s < read.end_s and not (edit.outcome in NOT_APPLIED and edit.end_s < read.start_s)
 
-    return any(shows(read, after) for after, _ in extensions(content, waiting.union(later), visible))
+    return any(shows(read, after) for after, _ in extensions(content, waiting.union(later), visible, guesses))

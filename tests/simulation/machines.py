@@ -6,8 +6,10 @@ import random
 
 from tenfold.client.grid import Grid
 from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
+from tenfold.format import validate
+from tenfold.format.refusal import Refusal
 from tenfold.server.server import Server
-from tenfold.store.errors import ForgottenError, StoreError
+from tenfold.store.errors import DamagedError, ForgottenError, StoreError
 from tenfold.store.store import Store
 from tests.history.recorder import RecordedFile, Recorder, holding_of
 from tests.simulation.disk import CAPACITY_BYTES, Drive, SimDisk
@@ -75,6 +77,20 @@ class SimServer(Machine):
 
     async def state(self, index):
         return await self.run(self.server.store.load(index))
+
+    async def is_intact(self, copy):
+        """Whether a share validates as the store has it. One that has just been dropped is not held against it."""
+        header = copy.header
+        try:
+            header.verify(header.index)
+            if header.chunks and self.server:
+                records = await self.run(self.server.store.read(header.index, header.id, copy.share, 0, header.chunks))
+                validate.check_records(header, copy.share, 0, records, b"")
+        except KeyError:
+            pass
+        except (Refusal, DamagedError, StoreError):
+            return False
+        return True
 
     async def _serve(self, host):
         while True:

@@ -24,10 +24,8 @@ from unittest import mock
 from msgspec.structs import replace
 from nacl import bindings
 
-from tenfold.format import validate
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.format.refusal import Refusal
 from tenfold.protocol.placement import bits_for, free_spot
 from tenfold.protocol.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.view import View
@@ -173,23 +171,23 @@ class World:
     async def converge(self):
         """Demand what `history.convergence` does of every file, and that what the servers then hold is valid."""
         judge = self.device()
-        for cap in self.caps:
-            self.found += await converge(await judge.open(cap), self.states)
-            for server, state in (await self.states(cap.index)).items():
-                if not server.rotted:
-                    await server.run(self._validate(server, state))
+        rotten = set()
 
-    async def _validate(self, server, state):
-        for copy in state.copies:
-            header = copy.header
-            with contextlib.suppress(KeyError):
-                records = await server.server.store.read(header.index, header.id, copy.share, 0, header.chunks)
-                try:
-                    header.verify(header.index)
-                    if records:
-                        validate.check_records(header, copy.share, 0, records, b"")
-                except Refusal as refusal:
-                    self.found.append(Violation("invalid share stored", f"on {server}: {refusal}"))
+        async def look(index):
+            states = await self.states(index)
+            rotten.clear()
+            for server, state in states.items():
+                for copy in state.copies if server.rotted else ():
+                    if not await server.is_intact(copy):
+                        rotten.add((server, copy.header.version))
+            return states
+
+        for cap in self.caps:
+            self.found += await converge(await judge.open(cap), look, rotten)
+            for server, state in (await self.states(cap.index)).items():
+                for copy in () if server.rotted else state.copies:
+                    if not await server.is_intact(copy):
+                        self.found.append(Violation("invalid share stored", f"on {server}"))
 
     # ---- Running ----
 

@@ -1,0 +1,62 @@
+"""Repair that fails at one thing must go on with the rest. Each script ends in the demand for ten shares."""
+
+import asyncio
+
+from tenfold.protocol.messages import Fetch, Refused
+from tenfold.protocol.repair_messages import Supply
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import simulated
+
+
+@simulated()
+async def test_a_short_failure_while_saves_wait_does_not_put_repair_off_for_long(world):
+    """A waiting save makes the server retry many times a second. Those tries must not count toward its back-off."""
+    file = await world.device().create(b"_")
+    full = world.holders(file)[0]
+    await asyncio.sleep(5)
+    full.drive.fill()
+    for _ in range(10):
+        await file.append(b"x" * 50_000)
+        await asyncio.sleep(0.5)
+    await asyncio.sleep(15)
+    assert (await full.state(file.cap.index)).head.size < 500_000
+
+
+@simulated()
+async def test_rot_in_a_version_that_the_others_have_dropped_does_not_stop_catching_up(world):
+    file = await world.device().create(b"old" * 4096)
+    await asyncio.sleep(10)
+    hand = Hand(world, file)
+    server = hand.holders[0]
+    old = (await hand.look(server)).head
+    world.isolate(server, hand.device)
+    await file.append(b"new")
+    await asyncio.sleep(5)
+    file.device.kill(power=True)
+    await asyncio.sleep(15)
+    fetch = Fetch(old.index, old.id, 0, 0, 1)
+    server.rot((await hand.ask(server, fetch)).records[:64])
+    assert isinstance(await hand.ask(server, fetch), Refused)
+    world.network.heal()
+    await asyncio.sleep(40)
+    state = await server.state(old.index)
+    assert state.head.size == old.size + 3 and await server.is_intact(state.copies[-1])
+
+
+@simulated()
+async def test_an_unsaved_version_with_rotten_shares_does_not_keep_the_saved_one_from_being_rebuilt(world):
+    file = await world.device().create(b"saved")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    saved, emptied = (await hand.look(hand.holders[0])).head, hand.holders[9]
+    no_repair = world.hold(Supply)
+    unsaved = hand.sign(saved, b"maybe")
+    for server in hand.holders[:3]:
+        await hand.send(unsaved, server)
+    await asyncio.sleep(10)
+    hand.holders[0].rot(unsaved.write(0).runs[0][1][:64])
+    emptied.wipe()
+    emptied.start()
+    no_repair.release()
+    await asyncio.sleep(40)
+    assert (await emptied.state(saved.index)).head == saved
