@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.messages import Fetch, Refused
+from tenfold.protocol.messages import Fetch, Records, Refused, Write
 from tenfold.protocol.repair_messages import Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
@@ -60,3 +60,20 @@ async def test_an_unsaved_version_with_rotten_shares_does_not_keep_the_saved_one
     no_repair.release()
     await asyncio.sleep(40)
     assert (await emptied.state(saved.index)).head == saved
+
+
+@simulated(seeds=range(2))
+async def test_a_pull_that_ends_below_the_floor_is_followed_by_another(world):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(5)
+    server = world.holders(file)[0]
+    slow = world.hold(Records, targets=[server])
+    server.wipe()
+    server.start()
+    await world.until(lambda: slow.caught)
+    world.hold(Write, targets=[server], sources=[file.device])
+    await file.append(b"new")
+    await asyncio.sleep(12)
+    slow.release()
+    await asyncio.sleep(20)
+    assert (await server.state(file.cap.index)).head.size == 6

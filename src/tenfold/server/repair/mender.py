@@ -179,9 +179,11 @@ class Mender:
             self.on_spare(self._membership.seat(job.index).group, job.share)
         await pull.commit()
         # Whoever had news during the pull will see the file change, and ask again if this was not enough.
+        # A version below the floor changes no digest, so for that nobody would.
         job.again = False
         self.rebuilt += 1
-        await self._learn_floor(job, inquiry)
+        state = await self._learn_floor(job, inquiry)
+        job.again |= header.version < state.floor()
 
     def _rank(self, job: Job, pull: Pull, witnesses: list[bytes]) -> int:
         if self._peers.host.now() - job.waited_at > _PRESSING_S:
