@@ -96,10 +96,12 @@ class _Inspection:
 
         async def prove(key: bytes) -> list[tuple[bytes, int]]:
             reply = await self.peers.call(key, Pin(header.index, header.id), LATE_S)
-            shares = dict.fromkeys(reply.shares) if isinstance(reply, Pinned) else ()
+            # A copy that has been given up stays readable for a while, and must not be counted.
+            held = dict.fromkeys(share for _, share in self.inquiry.answers[key].copies)
+            shares = [share for share in held if isinstance(reply, Pinned) and share in reply.shares]
             return [(key, share) for share in shares if await self._proves(key, header, share)]
 
-        keys = [key for key, answer in self.inquiry.answers.items() if answer.known]
+        keys = [key for key, answer in self.inquiry.answers.items() if answer.copies]
         return [offer for offers in await together(map(prove, keys), len(keys) or 1) for offer in offers]
 
     async def _proves(self, key: bytes, header: Header, share: int) -> bool:

@@ -1,0 +1,164 @@
+#!/usr/bin/env python3
+"""What repair fetches and how long it takes, on a local grid. Prints JSON.
+
+  rebuild    one server restarts on an empty disk; with --saves, a device edits another file meanwhile
+  return     one server misses some 4 KiB edits to each file, and restarts
+  stand-in   four of a file's ten holders are killed, and a device keeps trying to save to it
+
+Bytes are all that the server's TCP connections received from its start until it had caught up, TLS and joining
+included. `start_bytes` is the same for a restart with nothing to fetch.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import io
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from figures import summary
+from localgrid import LocalGrid, fresh_grid
+
+import tenfold
+from tenfold.client.inquiry import Inquiry
+from tenfold.client.waiting import together
+from tenfold.folders.units import parse_size
+from tenfold.protocol.status_messages import GetStatus, Status
+
+
+class Noise(io.RawIOBase):
+    def __init__(self, size: int) -> None:
+        self._left = size
+
+    def readable(self) -> bool:
+        return True
+
+    def read(self, size: int = -1) -> bytes:
+        size = self._left if size < 0 else min(size, self._left)
+        self._left -= size
+        return os.urandom(size)
+
+
+def received_bytes(pid: int) -> int:
+    listing = subprocess.run(["ss", "-HOtnpi"], capture_output=True, text=True, check=True).stdout
+    lines = (line for line in listing.splitlines() if f"pid={pid}," in line)
+    return sum(int(count) for line in lines for count in re.findall(r"bytes_received:(\d+)", line))
+
+
+async def status(client: tenfold.Grid, server: dict[str, str]) -> Status | None:
+    reply = await client.peers.call(bytes.fromhex(server["id"]), GetStatus(), 10)
+    return reply if isinstance(reply, Status) else None
+
+
+async def restart(grid: LocalGrid, client: tenfold.Grid, files: int, *, wipe: bool = False) -> tuple[float, int]:
+    """Start the stopped server 0, and wait until it has fetched that many files."""
+    if wipe:
+        shutil.rmtree(grid.servers[0]["dir"])
+        os.mkdir(grid.servers[0]["dir"])
+    await asyncio.to_thread(grid.command, "start", 0)
+    started, server = time.monotonic(), grid.servers[0]
+    while not ((now := await status(client, server)) and now.ready and now.repairs_done >= files):
+        await asyncio.sleep(0.25)
+    if not files:
+        await asyncio.sleep(5)
+    return time.monotonic() - started, received_bytes(server["pid"])
+
+
+async def stop(grid: LocalGrid) -> None:
+    await asyncio.sleep(8)
+    grid.signal([0], signal.SIGKILL)
+    await asyncio.sleep(0.5)
+
+
+async def save_until(file: tenfold.File, done: asyncio.Future[object], rate: float) -> dict[str, float | None]:
+    waits, due = [], time.monotonic()
+    while not done.done():
+        await asyncio.sleep((due := due + 1 / rate) - time.monotonic())
+        await file.write(4096 * random.randrange(256), os.urandom(4096))
+        waits.append(time.monotonic() - due)
+    return summary(waits)
+
+
+async def catch_up(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
+    files = await together(client.create(Noise(options.size)) for _ in range(options.files))
+    busy = await client.create(os.urandom(1 << 20)) if options.saves else None
+    await stop(grid)
+    figures: dict[str, object] = {"start_bytes": (await restart(grid, client, 0))[1]}
+    if busy:
+        calm = asyncio.ensure_future(asyncio.sleep(10))
+        figures["saves_calm"] = await save_until(busy, calm, options.saves)
+    await stop(grid)
+    changed = options.size
+    if options.scenario == "return":
+        changed = 4096 * options.edits
+        for file in files:
+            for chunk in random.sample(range(options.size // 4096), options.edits):
+                await file.write(4096 * chunk, os.urandom(4096))
+        await asyncio.sleep(4)
+    catching_up = asyncio.ensure_future(restart(grid, client, len(files), wipe=options.scenario == "rebuild"))
+    if busy:
+        figures["saves_during"] = await save_until(busy, catching_up, options.saves)
+    seconds, received = await catching_up
+    return figures | {"seconds": round(seconds, 1), "bytes": received, "changed_bytes": changed * len(files)}
+
+
+async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
+    file = await client.create(Noise(options.size))
+
+    async def shares() -> int:
+        inquiry = Inquiry(client.peers, file.cap.index)
+        await inquiry.take(inquiry.holders.servers)
+        header = inquiry.newest_recoverable()
+        return len(inquiry.sources(header)) if header else 0
+
+    while await shares() < 10:
+        await asyncio.sleep(1)
+    lost = [key.hex() for key in client.peers.groups.holders(file.cap.index).servers[:4]]
+    grid.signal([server["index"] for server in grid.servers if server["id"] in lost], signal.SIGKILL)
+    started, saved_s = time.monotonic(), None
+    while not saved_s:
+        with contextlib.suppress(tenfold.UnavailableError, tenfold.OutcomeUnknownError):
+            await file.write(0, os.urandom(4096))
+            saved_s = time.monotonic() - started
+    while await shares() < 10:
+        await asyncio.sleep(0.5)
+    ten_s = time.monotonic() - started
+    statuses = [await status(client, server) for server in grid.servers]
+    fetched = max(one.repair_bytes for one in statuses if one)
+    return {"first_save_s": round(saved_s, 1), "ten_shares_s": round(ten_s, 1), "most_fetched_bytes": fetched}
+
+
+async def measure(grid: LocalGrid, options: argparse.Namespace) -> dict[str, object]:
+    async with tenfold.connect(grid.home) as client:
+        return await (stand_in if options.scenario == "stand-in" else catch_up)(grid, client, options)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", choices=["rebuild", "return", "stand-in"])
+    parser.add_argument("--size", type=parse_size, default=8 << 20)
+    parser.add_argument("--files", type=int, default=1)
+    parser.add_argument("--edits", type=int, default=1)
+    parser.add_argument("--saves", type=float, default=0, help="a second")
+    parser.add_argument("--bandwidth", help="every server's limit for repair, such as '20 Mbit/s'")
+    parser.add_argument("--scratch", type=Path, help="where the grid goes")
+    options = parser.parse_args()
+    with fresh_grid(40 if options.scenario == "stand-in" else 10, options.scratch) as grid:
+        if options.bandwidth:
+            grid.command("down")
+            for settings in grid.folder.glob("servers/*/server.conf"):
+                settings.write_text(f"{settings.read_text()}\nbandwidth = {options.bandwidth}\n")
+            grid.command("up", "--servers", len(grid.servers))
+        figures = asyncio.run(measure(grid, options))
+    print(json.dumps({name: value for name, value in vars(options).items() if name != "scratch"} | figures))
+
+
+if __name__ == "__main__":
+    main()
