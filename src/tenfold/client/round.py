@@ -8,7 +8,7 @@ from tenfold.errors import RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.protocol.messages import Message, Refused
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import Standing
 
 LATE_S = 3.0
@@ -83,9 +83,22 @@ class Round:
     @property
     def hopeless(self) -> bool:
         """Also when seven have answered but the view rose meanwhile: asking again beats waiting for the rest."""
-        return len(self.counted) + len(self.pending) < WRITE_QUORUM or (
-            len(self.replies) >= WRITE_QUORUM > len(self.counted)
-            and self.peers.groups.holders(self.index).stamp != self.holders.stamp
+        return (
+            len(self.counted) + len(self.pending) < WRITE_QUORUM
+            or self.misaddressed
+            or (
+                len(self.replies) >= WRITE_QUORUM > len(self.counted)
+                and self.peers.groups.holders(self.index).stamp != self.holders.stamp
+            )
+        )
+
+    @property
+    def misaddressed(self) -> bool:
+        """Some of those asked have been replaced, most likely because they no longer answer."""
+        return (
+            not self.complete
+            and len(self.replies) >= READ_QUORUM
+            and self.peers.groups.holders(self.index).servers != self.holders.servers
         )
 
     def expects_more(self) -> bool:

@@ -62,6 +62,11 @@ class Survey(Round):
         self._floor = floor
         if not await self.signal.until(self._ripe, LATE_S - self.elapsed_s()):
             self._choose(more=False)
+        if self.misaddressed and self.choice.verdict is Verdict.WAIT:
+            await self.linger()
+            if not self._decided() and not self.complete:
+                self.choice = Choice(Verdict.UNAVAILABLE)
+                return None
         if self.shed >= TOO_MANY_SHED:
             self.choice = Choice(Verdict.UNAVAILABLE)
             return None
@@ -129,7 +134,7 @@ class Survey(Round):
         return self.choice.verdict is not Verdict.WAIT
 
     def _ripe(self) -> bool:
-        return self.shed >= TOO_MANY_SHED or self._decided() or self.choice.header is not None
+        return self.shed >= TOO_MANY_SHED or self._decided() or self.choice.header is not None or self.misaddressed
 
     async def _seek(self, header: Header, *, hurry: bool) -> bool:
         """Look beyond the answers for three shares: versions just stored or just superseded, and spare copies."""

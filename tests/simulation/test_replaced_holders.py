@@ -1,0 +1,23 @@
+"""A device that has not heard of a replacement learns of it from the survivors, without waiting for the absent."""
+
+import asyncio
+
+import pytest
+
+from tenfold.client.round import LATE_S
+from tests.simulation.world import simulated
+
+
+@pytest.mark.parametrize("first_use", ["read", "cold save", "warm save"])
+@simulated(servers=16)
+async def test_a_stale_device_does_not_wait_for_replaced_holders(world, first_use):
+    warm = await world.device().create(b"old")
+    await warm.append(b"er")
+    await asyncio.sleep(10)
+    for server in world.holders(warm)[:4]:
+        server.pause()
+    await asyncio.sleep(60)
+    file = warm if first_use == "warm save" else await world.device().open(warm.cap)
+    began_s = world.clock()
+    await (file.read() if first_use == "read" else file.append(b"new"))
+    assert world.clock() - began_s < LATE_S / 3
