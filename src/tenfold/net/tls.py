@@ -1,71 +1,30 @@
-"""Frames over TLS 1.3. A frame is its body's length and a request number, each four bytes, and then the body.
-
-TLS runs on memory buffers here because asyncio's own TLS layer keeps 256 KiB for each idle connection.
-"""
+"""Frames over TLS 1.3. A frame is its body's length and a request number, each four bytes, and then the body."""
 
 import asyncio
+import contextlib
 import functools
-import os
 import socket
-import ssl
-import struct
-import threading
 from collections.abc import Callable
-from typing import cast
 
-from tenfold.net.certificate import certificate, pem_bundle
+from tenfold.net import _tls
+from tenfold.net.certificate import certificate
 from tenfold.net.channel import Channel, Receiver
 from tenfold.protocol.messages import MAX_FRAME_BYTES
 from tenfold.protocol.roster import Identity, ServerEntry
 
-_PREFIX = struct.Struct(">II")
-_RECORD_BYTES = 16384
-# OpenSSL's memory buffers never shrink, so large frames pass through them in slices.
-_SLICE_BYTES = 4 * _RECORD_BYTES
-_BACKLOG = 1024
-_UNSENT_HIGH_BYTES = 1 << 20
 MAX_UNFINISHED_BYTES = 256 << 20
+_SMALL_BYTES = 16384
+_UNSENT_HIGH_BYTES = 1 << 20
+_BACKLOG = 1024
+_ACCEPTS_PER_TURN = 32
+_ACCEPT_PAUSE_S = 0.1
 
-
-class _Scratch(threading.local):
-    """One receive buffer serves every connection of an event loop."""
-
-    def __init__(self) -> None:
-        self.buffer = memoryview(bytearray(256 << 10))
-
-
-_scratch = _Scratch()
+_client_context = functools.cache(_tls.context)
 
 
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
-
-
-def _context(protocol: int) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.set_ecdh_curve("X25519")
-    return context
-
-
-@functools.cache
-def _client_context() -> ssl.SSLContext:
-    context = _context(ssl.PROTOCOL_TLS_CLIENT)
-    # No certificate authority is involved: TlsChannel compares the certificate with the roster's key.
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_NONE
-    return context
-
-
-def _server_context(identity: Identity) -> ssl.SSLContext:
-    context = _context(ssl.PROTOCOL_TLS_SERVER)
-    context.num_tickets = 0
-    # The ssl module loads keys only from a path; this one never touches a disk.
-    with open(os.memfd_create("key"), "wb", buffering=0) as memory:
-        memory.write(pem_bundle(identity.signer))
-        context.load_cert_chain(f"/proc/self/fd/{memory.fileno()}")
-    return context
 
 
 class _Unfinished:
@@ -76,198 +35,192 @@ class _Unfinished:
         self._total = 0
 
     def begin(self, channel: "TlsChannel", length: int) -> None:
-        if channel not in self._lengths:
-            self._lengths[channel] = length
-            self._total += length
-            while self._total > MAX_UNFINISHED_BYTES:
-                oldest = next(iter(self._lengths))
-                self.end(oldest)
-                oldest.close()
+        self._lengths[channel] = length
+        self._total += length
+        while self._total > MAX_UNFINISHED_BYTES:
+            next(iter(self._lengths)).close()
 
     def end(self, channel: "TlsChannel") -> None:
         self._total -= self._lengths.pop(channel, 0)
 
 
-class TlsChannel(asyncio.BufferedProtocol):
-    """`server_key` is the key that the other end must prove, or None on a server."""
+class TlsChannel:
+    """Only a server's channels have `unfinished`."""
 
-    def __init__(
-        self, context: ssl.SSLContext, server_key: bytes | None, unfinished: _Unfinished | None = None
-    ) -> None:
-        self._unfinished = unfinished
-        self.receiver: Receiver | None = None
+    def __init__(self, receiver: Receiver | None, unfinished: _Unfinished | None = None) -> None:
+        self.receiver = receiver
         self.connecting: asyncio.Task[None] | None = None
-        self._server_key = server_key
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_key is None)
-        self._transport: asyncio.Transport | None = None
-        self._held: list[bytes] | None = []
-        self._received = bytearray()
+        self._unfinished = unfinished
+        self._loop = asyncio.get_running_loop()
+        self._socket: socket.socket | None = None
+        self._stream: _tls.Stream | None = None
+        self._held: list[tuple[int, bytes]] = []
         self._max_bytes = MAX_FRAME_BYTES
-        self._closed = False
+        self._awaited_bytes = 0
+        self._reading = self._writing = False
+
+    def start(self, connected: socket.socket, context: object, server_certificate: bytes = b"") -> None:
+        self._socket = connected
+        try:
+            connected.setblocking(False)
+            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        except OSError:
+            self.close()
+            return
+        self._stream = _tls.Stream(context, connected.fileno(), server_certificate)
+        self._stream.max_bytes = self._max_bytes
+        self._watch(reading=True, writing=False)
+        self._receive()
 
     def send(self, number: int, body: bytes) -> None:
-        if self._closed:
-            return
-        frame = _PREFIX.pack(len(body), number) + body
-        if self._held is None:
-            self._write(frame)
-        else:
-            self._held.append(frame)
+        stream = self._stream
+        if stream and stream.ready:
+            try:
+                if stream.send(number, body) or self._writing:
+                    self._pace(stream)
+            except ConnectionError:
+                self.close()
+        elif self.receiver:
+            self._held.append((number, body))
 
     def close(self) -> None:
-        self._closed = True
-        if self._transport:
-            self._transport.abort()
-        elif self.connecting:
+        receiver, self.receiver = self.receiver, None
+        if not receiver:
+            return
+        if self._stream:
+            self._watch(reading=False, writing=False)
+            self._stream.socket = -1
+        if self._socket:
+            self._socket.close()
+        if self.connecting:
             self.connecting.cancel()
+        if self._unfinished:
+            self._unfinished.end(self)
+        self._stream, self._held = None, []
+        self._loop.call_soon(receiver.on_close)
 
     def unsent_bytes(self) -> int:
-        if self._held is not None:
-            return sum(map(len, self._held))
-        return self._transport.get_write_buffer_size() if self._transport and not self._closed else 0
+        if self._held:
+            return sum(len(body) for _, body in self._held)
+        return self._stream.unsent_bytes if self._stream else 0
 
     def limit_frames(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
+        if self._stream:
+            self._stream.max_bytes = max_bytes
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(_UNSENT_HIGH_BYTES)
-        if self._closed:
+    def _receive(self) -> None:
+        stream, receiver = self._stream, self.receiver
+        if not (stream and receiver):
+            return
+        try:
+            stream.receive(receiver.on_frame)
+        except BaseException as error:
             self.close()
-        else:
-            self._shake_hands()
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._closed = True
-        self._received = bytearray()
-        if self._unfinished:
+            if isinstance(error, ConnectionError):
+                return
+            raise
+        if self._held and stream.ready:
+            held, self._held = self._held, []
+            for frame in held:
+                self.send(*frame)
+        if self._unfinished and stream.awaited_bytes != self._awaited_bytes and self._stream:
+            self._awaited_bytes = stream.awaited_bytes
             self._unfinished.end(self)
-        receiver, self.receiver = self.receiver, None
-        if receiver:
-            receiver.on_close()
-
-    def pause_writing(self) -> None:
-        # A client that does not read its replies gets no more requests served. A client always reads.
-        if self._server_key is None and self._transport:
-            self._transport.pause_reading()
-
-    def resume_writing(self) -> None:
-        if self._server_key is None and self._transport and not self._closed:
-            self._transport.resume_reading()
-
-    def get_buffer(self, sizehint: int) -> memoryview:
-        return _scratch.buffer
-
-    def buffer_updated(self, nbytes: int) -> None:
-        buffer = _scratch.buffer
-        for at in range(0, nbytes, _SLICE_BYTES):
-            self._incoming.write(buffer[at : min(nbytes, at + _SLICE_BYTES)])
-            if self._held is not None:
-                self._shake_hands()
-            if self._held is None:
-                self._decrypt()
-            if self._closed:
-                return
-        self._deliver()
-
-    def _shake_hands(self) -> None:
-        try:
-            self._tls.do_handshake()
-        except ssl.SSLWantReadError:
-            self._flush()
-            return
-        except ssl.SSLError:
-            self.close()
-            return
-        if self._server_key and self._tls.getpeercert(binary_form=True) != certificate(self._server_key):
-            self.close()
-            return
-        held, self._held = self._held, None
-        if held:
-            self._write(b"".join(held))
-        else:
-            self._flush()
-
-    def _write(self, data: bytes) -> None:
-        transport, encrypt, encrypted = self._transport, self._tls.write, self._outgoing.read
-        if not transport or transport.is_closing():
-            return
-        try:
-            if len(data) <= _SLICE_BYTES:
-                encrypt(data)
-                transport.write(encrypted())
-                return
-            view, slices = memoryview(data), []
-            for at in range(0, len(data), _SLICE_BYTES):
-                encrypt(view[at : at + _SLICE_BYTES])
-                slices.append(encrypted())
-            transport.writelines(slices)
-        except ssl.SSLError:
-            self.close()
+            if self._awaited_bytes > _SMALL_BYTES:
+                self._unfinished.begin(self, self._awaited_bytes)
 
     def _flush(self) -> None:
-        if self._transport and not self._transport.is_closing():
-            self._transport.write(self._outgoing.read())
-
-    def _decrypt(self) -> None:
-        try:
-            while self._incoming.pending:
-                plain = self._tls.read(_RECORD_BYTES)
-                if not plain:
-                    self.close()
-                    return
-                self._received += plain
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError:
-            self.close()
-
-    def _deliver(self) -> None:
-        received = self._received
-        while len(received) >= _PREFIX.size and self.receiver and not self._closed:
-            length, number = _PREFIX.unpack_from(received)
-            stop = _PREFIX.size + length
-            if length > self._max_bytes:
+        if stream := self._stream:
+            try:
+                stream.flush()
+                self._pace(stream)
+            except ConnectionError:
                 self.close()
-            elif len(received) < stop:
-                if self._unfinished and length > _RECORD_BYTES:
-                    self._unfinished.begin(self, length)
-                return
-            else:
-                if self._unfinished and length > _RECORD_BYTES:
-                    self._unfinished.end(self)
-                body = bytes(memoryview(received)[_PREFIX.size : stop])
-                del received[:stop]
-                self.receiver.on_frame(number, body)
+
+    def _pace(self, stream: _tls.Stream) -> None:
+        # A client that does not read its replies gets no more requests served. A client always reads.
+        reading = not self._unfinished or stream.unsent_bytes <= _UNSENT_HIGH_BYTES
+        self._watch(reading=reading, writing=stream.unsent_bytes > 0)
+
+    def _watch(self, *, reading: bool, writing: bool) -> None:
+        loop, descriptor = self._loop, self._stream.socket if self._stream else -1
+        if reading != self._reading:
+            loop.add_reader(descriptor, self._receive) if reading else loop.remove_reader(descriptor)
+        if writing != self._writing:
+            loop.add_writer(descriptor, self._flush) if writing else loop.remove_writer(descriptor)
+        self._reading, self._writing = reading, writing
+
+
+async def _resolve(address: str) -> list[tuple[socket.AddressFamily, tuple[object, ...]]]:
+    """A numeric address needs no thread."""
+    place = split_address(address)
+    try:
+        found = socket.getaddrinfo(*place, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        found = await asyncio.get_running_loop().getaddrinfo(*place, type=socket.SOCK_STREAM)
+    return [(family, where) for family, _, _, _, where in found]
+
+
+async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
+    for family, where in await _resolve(server.address):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
+            attempt = undo.enter_context(socket.socket(family))
+            attempt.setblocking(False)
+            await asyncio.get_running_loop().sock_connect(attempt, where)
+            undo.pop_all()
+            channel.connecting = None
+            channel.start(attempt, _client_context(), certificate(server.key))
+            return
+    channel.close()
 
 
 def dial(server: ServerEntry, receiver: Receiver) -> Channel:
-    channel = TlsChannel(_client_context(), server.key)
-    channel.receiver = receiver
-    loop = asyncio.get_running_loop()
-
-    async def connect() -> None:
-        await loop.create_connection(lambda: channel, *split_address(server.address))
-
-    def connected(task: asyncio.Task[None]) -> None:
+    def ended(task: asyncio.Task[None]) -> None:
         if task.cancelled() or task.exception():
-            channel.connection_lost(None)
+            channel.close()
 
-    channel.connecting = loop.create_task(connect())
-    channel.connecting.add_done_callback(connected)
+    channel = TlsChannel(receiver)
+    channel.connecting = asyncio.create_task(_connect(channel, server))
+    channel.connecting.add_done_callback(ended)
     return channel
 
 
-async def listen(address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> asyncio.Server:
-    context = _server_context(identity)
-    unfinished = _Unfinished()
+class Acceptor:
+    def __init__(self, listening: socket.socket, identity: Identity, accept: Callable[[Channel], Receiver]) -> None:
+        self._socket = listening
+        self._context = _tls.context(certificate(identity.signer.key), identity.signer.seed)
+        self._accept = accept
+        self._unfinished = _Unfinished()
+        self._loop = asyncio.get_running_loop()
+        listening.setblocking(False)
+        self._resume()
 
-    def new_channel() -> TlsChannel:
-        channel = TlsChannel(context, None, unfinished)
-        channel.receiver = accept(channel)
-        return channel
+    def close(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
 
-    host, port = split_address(address)
-    loop = asyncio.get_running_loop()
-    return await loop.create_server(new_channel, host, port, family=socket.AF_UNSPEC, backlog=_BACKLOG)
+    def _resume(self) -> None:
+        if self._socket.fileno() >= 0:
+            self._loop.add_reader(self._socket.fileno(), self._take)
+
+    def _take(self) -> None:
+        for _ in range(_ACCEPTS_PER_TURN):
+            try:
+                connected, _ = self._socket.accept()
+            except (BlockingIOError, ConnectionError):
+                return
+            except OSError:  # Out of descriptors or memory. Callers wait in the backlog.
+                self._loop.remove_reader(self._socket.fileno())
+                self._loop.call_later(_ACCEPT_PAUSE_S, self._resume)
+                return
+            channel = TlsChannel(None, self._unfinished)
+            channel.receiver = self._accept(channel)
+            channel.start(connected, self._context)
+
+
+async def listen(address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Acceptor:
+    family, where = min(await _resolve(address))
+    both = family == socket.AF_INET6 and socket.has_dualstack_ipv6()
+    return Acceptor(socket.create_server(where, family=family, backlog=_BACKLOG, dualstack_ipv6=both), identity, accept)
