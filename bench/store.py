@@ -125,14 +125,6 @@ async def closed_loop(store: Store, saves: Any, writers: int) -> None:
     await asyncio.gather(*(writer() for _ in range(writers)))
 
 
-def open_store(args: argparse.Namespace) -> Store:
-    if args.engine == "rocksdb":
-        from store_rocksdb import RocksStore
-
-        return RocksStore(args.dir)
-    return Store.open(FolderDisk(args.dir))
-
-
 def device_counts(folder: Path) -> list[int]:
     """Reads, writes and bytes written so far."""
     device = folder.stat().st_dev
@@ -290,7 +282,7 @@ async def full(store: Store, args: argparse.Namespace) -> Figures:
         LOCKS.clear()
     await store.close()
     drop_cache(args.dir)
-    command = [sys.executable, __file__, "start", f"--dir={args.dir}", f"--engine={args.engine}"]
+    command = [sys.executable, __file__, "start", f"--dir={args.dir}"]
     child = subprocess.run([*command, f"--shares={args.shares}"], stdout=subprocess.PIPE, check=True)
     return {"folder_mb": folder_mb(args.dir)} | json.loads(child.stdout)
 
@@ -302,7 +294,7 @@ async def start(args: argparse.Namespace) -> Figures:
         return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize() >> 20
 
     before_mib, started, file = memory_mib(), time.monotonic(), File(0, 1)
-    store = open_store(args)
+    store = Store.open(FolderDisk(args.dir))
     file.state = await store.load(file.edit(1)[0])
     await file.read(store, 0, 1)
     figures = {"first_read_s": round(time.monotonic() - started, 3), "added_mib": memory_mib() - before_mib}
@@ -331,7 +323,7 @@ async def run(args: argparse.Namespace) -> None:
     parent = args.dir
     for name in args.scenarios or SCENARIOS:
         args.dir = Path(tempfile.mkdtemp(prefix="tenfold-store-", dir=parent))
-        store = open_store(args)
+        store = Store.open(FolderDisk(args.dir))
         try:
             print(json.dumps({name: await SCENARIOS[name](store, args)}), flush=True)
         finally:
@@ -343,7 +335,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="*", help=f"default: {' '.join(SCENARIOS)}")
     parser.add_argument("--dir", type=Path, help="where to put scratch data (up to 4 GB)")
-    parser.add_argument("--engine", choices=("log", "rocksdb"), default="log")
     parser.add_argument("--rate", type=float, default=400, help="steady: saves a second")
     parser.add_argument("--seconds", type=float, default=60, help="steady: for how long")
     parser.add_argument("--pause", type=float, default=5, help="steady: seconds between the upload and the saves")
