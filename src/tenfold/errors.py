@@ -34,6 +34,8 @@ class RefusedError(TenfoldError):
     """The cap or the servers do not allow this. An edit that fails this way was not applied."""
 
     exit_code = 4
+    reason = ""
+    """The servers' word for it, such as "over-quota", if it was they who refused."""
 
 
 class ConflictError(RefusedError):

@@ -56,6 +56,11 @@ class File:
         """The newest version that was read or saved through this object. It may be out of date."""
         return self._finder.latest.stat if self._finder.latest else None
 
+    @property
+    def latest(self) -> Snapshot | None:
+        """That version itself. Hold it in `pinned` to go on reading it."""
+        return self._finder.latest
+
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         """Bytes of one version: the last one saved before the call, or a newer one."""
         check_place(offset, length)
@@ -66,7 +71,7 @@ class File:
             try:
                 if min(snapshot.size - offset, snapshot.size if length is None else length) <= WINDOW_BYTES:
                     return await snapshot.read(offset, length)
-                with self._pinned(snapshot):
+                with self.pinned(snapshot):
                     return await snapshot.read(offset, length)
             except FetchError as error:
                 await self._before_retry(snapshot, patience, error)
@@ -83,7 +88,7 @@ class File:
         while True:
             try:
                 left = None if length is None else length - done
-                with self._pinned(snapshot, brief=min(snapshot.size, left or snapshot.size) <= WINDOW_BYTES):
+                with self.pinned(snapshot, brief=min(snapshot.size, left or snapshot.size) <= WINDOW_BYTES):
                     async with contextlib.aclosing(snapshot.stream(offset + done, left)) as parts:
                         async for part in parts:
                             done += len(part)
@@ -103,7 +108,7 @@ class File:
         """The current version, which stays readable until the block ends."""
         self.cap.read_cap()
         snapshot = await self._finder.current(self._first_need())
-        with self._pinned(snapshot, brief=True):
+        with self.pinned(snapshot, brief=True):
             yield snapshot
 
     async def look(self, function: Callable[[Snapshot], Awaitable[T]]) -> T:
@@ -133,7 +138,7 @@ class File:
                     if start < offset > snapshot.size:
                         raise TenfoldError("the file has been cut shorter than what was already read")
                     try:
-                        with self._pinned(snapshot, brief=True):
+                        with self.pinned(snapshot, brief=True):
                             async with contextlib.aclosing(snapshot.stream(offset)) as parts:
                                 async for part in parts:
                                     offset += len(part)
@@ -199,6 +204,15 @@ class File:
         result, _ = await self._saver.save(Edit(function, self._first_need()))
         return cast(T, result)
 
+    async def commit(self, function: Callable[[Draft], Awaitable[object]]) -> Stat:
+        """As `edit`, but in a version of its own, which it returns."""
+        return await self._change(Edit(function, alone=True), None)
+
+    async def replace_in(self, draft: Draft, data: Data) -> None:
+        """What `replace` does, for the function given to `commit`."""
+        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+            await replace(draft, source, self._finder.read_key, None)
+
     async def create(self, data: Data, progress: Progress | None, *, new_key: bool) -> None:
         """Give the file its first version, unless it has one."""
         if new_key:
@@ -256,7 +270,7 @@ class File:
         await patience.pause()
 
     @contextlib.contextmanager
-    def _pinned(self, snapshot: Snapshot, *, brief: bool = False) -> Iterator[None]:
+    def pinned(self, snapshot: Snapshot, *, brief: bool = False) -> Iterator[None]:
         """Servers keep a superseded version for a few seconds anyway, so a `brief` use starts without a pin."""
         loop = asyncio.get_running_loop()
         timer: asyncio.TimerHandle

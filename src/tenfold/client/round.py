@@ -117,4 +117,7 @@ class Round:
         if len(refusals) <= TOTAL_SHARES - WRITE_QUORUM:
             return None
         reasons = [refusal.reason for refusal in refusals]
-        return RefusedError(_LASTING_REFUSALS[Reason(max(reasons, key=reasons.count))])
+        reason = Reason(max(reasons, key=reasons.count))
+        error = RefusedError(_LASTING_REFUSALS[reason])
+        error.reason = reason
+        return error

@@ -1,0 +1,27 @@
+"""What a program is told, as an errno, and what the person who mounted is told, as a line."""
+
+import errno
+import logging
+import os
+
+from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError
+from tenfold.format.refusal import Reason
+
+log = logging.getLogger("tenfold.mount")
+
+FAILURES = (TenfoldError, OSError)
+_REFUSALS: dict[str, int] = {Reason.OVER_QUOTA: errno.EDQUOT, Reason.DISK_FULL: errno.ENOSPC}
+
+
+def os_error(code: int) -> OSError:
+    return OSError(code, os.strerror(code))
+
+
+def errno_of(error: Exception) -> int:
+    if isinstance(error, OSError):
+        return error.errno or errno.EIO
+    if isinstance(error, ConflictError | NotFoundError):
+        return errno.ESTALE
+    if isinstance(error, RefusedError):
+        return _REFUSALS.get(error.reason, errno.EACCES)
+    return errno.EIO

@@ -1,0 +1,296 @@
+"""Opening, saving and closing files.
+
+An open always gets the newest version. If the kernel's node shows another, the open answers ESTALE. The kernel then
+looks the name up again, is given a new node, and repeats the open, all unseen by the program. Those who have the old
+node open keep their version.
+"""
+
+import asyncio
+import contextlib
+import errno
+import itertools
+import os
+from collections.abc import AsyncIterator, Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+from tenfold.client.directory import removing
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.file import File
+from tenfold.client.snapshot import Snapshot
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
+from tenfold.frontends.mount.lease import Lease, lease_file
+from tenfold.frontends.mount.nodes import Node, Nodes
+from tenfold.frontends.mount.ranges import Ranges
+from tenfold.frontends.mount.readahead import ReadAhead
+from tenfold.frontends.mount.view import View
+
+IDLE_SAVE_S = 5.0
+APPEND_SAVE_S = 1.0
+_RETRY_S = 10.0
+"""How long the kernel is given to repeat an open."""
+
+
+@dataclass(eq=False)
+class OpenFile:
+    """What all of this device's handles on a file share, whichever version they see."""
+
+    file: File
+    users: int = 0
+    handles: list["Handle"] = field(default_factory=list)
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held to change or save a view."""
+    unlinked: Entry | None = None
+    """The file has lost its only name, and is deleted when it is closed."""
+    ranges: Ranges = field(default_factory=Ranges)
+    lease: Lease | None = None
+    lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    timer: asyncio.TimerHandle | None = None
+
+
+@dataclass(eq=False, slots=True)
+class Handle:
+    id: int
+    node: Node
+    view: View
+    shared: OpenFile
+    writes: bool
+    ahead: ReadAhead
+    warned_ns: int = 0
+    """The time of the newest change that the program knows not to be saved."""
+
+
+class Files:
+    def __init__(self, nodes: Nodes) -> None:
+        self.handles: dict[int, Handle] = {}
+        self.leased: set[OpenFile] = set()
+        self.unreported_losses = 0
+        self._nodes = nodes
+        self._grid = nodes.grid
+        self._open: dict[bytes, OpenFile] = {}
+        self._ids = itertools.count(1)
+        self._retries: dict[int, tuple[Node, float]] = {}
+        """The threads whose open was sent back, each with the node that it will come back for."""
+        self._background: set[asyncio.Task[None]] = set()
+
+    # ---- Opening ----
+
+    async def open(self, node: Node, flags: int, caller: int | None) -> Handle:
+        """Without a `caller` to send back, the handle may be on a new node."""
+        if flags & (os.O_ACCMODE | os.O_TRUNC) and not node.writable:
+            raise os_error(errno.EROFS)
+        repeated = caller is not None and self._comes_back(caller, node)
+        if not (repeated or node.removed or caller is None):
+            named = node.parent and await self._nodes.find(node.parent, node.entry.name, fresh=True)
+            if named is not node:
+                raise self._send_back(caller, node)
+        async with self._using(node) as shared, shared.turn:
+            if not (node.view and (repeated or node.removed)):
+                # A repeated open takes the version whose size the kernel has just been told.
+                told = shared.file.latest if repeated and shared.file.last_seen == node.stat else None
+                snapshot = told if told and not told.header.deleted else await self._current(shared)
+                if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
+                    node.view = node.view or View(self._grid, shared.file, snapshot)
+                else:
+                    node = await self._succeed(node, shared, snapshot)
+                    if caller is not None:
+                        raise self._send_back(caller, node)
+                    node.view = View(self._grid, shared.file, await self._current(shared))
+            return self._add_handle(node, shared, flags)
+
+    async def open_new(self, node: Node, flags: int) -> Handle:
+        async with self._using(node) as shared:
+            node.view = View(self._grid, shared.file, shared.file.latest or await self._current(shared))
+            return self._add_handle(node, shared, flags)
+
+    def _add_handle(self, node: Node, shared: OpenFile, flags: int) -> Handle:
+        view = node.view
+        if not view:
+            raise os_error(errno.ESTALE)
+        handle = Handle(
+            next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)), ReadAhead(view.base)
+        )
+        self.handles[handle.id] = handle
+        shared.handles.append(handle)
+        shared.users += 1
+        return handle
+
+    async def _current(self, shared: OpenFile) -> Snapshot:
+        async with shared.file.snapshot() as snapshot:
+            return snapshot
+
+    async def _succeed(self, old: Node, shared: OpenFile, snapshot: Snapshot) -> Node:
+        """The node that takes over the name. What was written to the old one is saved first, if it still can be."""
+        if not old.parent:
+            raise os_error(errno.ESTALE)
+        if old.view and old.view.changed_ns:
+            with contextlib.suppress(*FAILURES):
+                await self._save(old, old.view, shared)
+        old.detach()
+        node = self._nodes.attach(old.parent, old.entry)
+        node.note(snapshot.stat)
+        self._nodes.note_own_save(node)
+        return node
+
+    def _send_back(self, caller: int | None, node: Node) -> OSError:
+        now = self._nodes.now()
+        self._retries = {thread: retry for thread, retry in self._retries.items() if now - retry[1] < _RETRY_S}
+        self._retries[caller or 0] = node, now
+        return os_error(errno.ESTALE)
+
+    def _comes_back(self, caller: int, node: Node) -> bool:
+        """The kernel repeats an open only once, so the second must succeed however busy the other devices are."""
+        first, sent_at = self._retries.pop(caller, (None, 0.0))
+        same_name = first and (first.parent, first.entry.name) == (node.parent, node.entry.name)
+        return bool(same_name and self._nodes.now() - sent_at < _RETRY_S)
+
+    # ---- Changing and saving ----
+
+    async def change(self, handle: Handle, offset: int | None, data: memoryview | None) -> None:
+        """Writes at an offset, appends without one, and truncates without data."""
+        shared, view = handle.shared, handle.view
+        async with shared.turn:
+            first = not view.changed_ns
+            view.truncate(offset or 0) if data is None else view.write(offset, data)
+            if first or not shared.timer:
+                self._save_later(shared, APPEND_SAVE_S)
+
+    async def save(self, handle: Handle) -> None:
+        async with handle.shared.turn:
+            try:
+                await self._save(handle.node, handle.view, handle.shared)
+            except FAILURES:
+                handle.warned_ns = handle.view.changed_ns
+                raise
+
+    async def save_node(self, node: Node) -> None:
+        if node.view and (node.view.changed_ns or node.view.failure):
+            async with self._using(node) as shared, shared.turn:
+                if node.view:
+                    await self._save(node, node.view, shared)
+
+    @contextlib.asynccontextmanager
+    async def guarded(self, *folders: Node | None) -> AsyncIterator[None]:
+        """A program that has lost a lock must not touch the files beside the locked one, such as its journal."""
+        beside = (shared for shared in self.leased if any(handle.node.parent in folders for handle in shared.handles))
+        leases = [shared.lease for shared in beside if shared.lease]
+        for lease in leases:
+            await lease.confirm()
+        yield
+        for lease in leases:
+            if lease.held:
+                await lease.confirm()
+
+    async def _save(self, node: Node, view: View, shared: OpenFile) -> None:
+        view.check()
+        if not view.changed_ns or shared.unlinked:
+            return
+        try:
+            async with self.guarded(node.parent):
+                await view.save()
+        except FAILURES as error:
+            if errno_of(error) == errno.ESTALE:
+                view.failure = error
+            log.warning("cannot save %r: %s", self._name(node), error)
+            raise os_error(errno_of(error)) from None
+        node.note(view.saved)
+        node.incomplete = False
+
+    def _save_later(self, shared: OpenFile, delay_s: float) -> None:
+        if shared.timer:
+            shared.timer.cancel()
+        shared.timer = asyncio.get_running_loop().call_later(delay_s, lambda: self.spawn(self._save_idle(shared)))
+
+    async def _save_idle(self, shared: OpenFile) -> None:
+        """Programs that never sync still get their changes saved. A failure is kept for their next sync or close."""
+        async with shared.turn:
+            shared.timer = None
+            for node, view in {handle.node: handle.view for handle in shared.handles}.items():
+                idle_s = (self._grid.peers.host.wall_us() * 1000 - view.changed_ns) / 1e9
+                if view.appends_only or abs(idle_s) >= IDLE_SAVE_S:
+                    with contextlib.suppress(*FAILURES):
+                        await self._save(node, view, shared)
+                if view.changed_ns and not (view.failure or shared.unlinked):
+                    self._save_later(shared, APPEND_SAVE_S)
+
+    # ---- Closing ----
+
+    async def close(self, handle: Handle) -> None:
+        """Nobody hears the answer to this. Only a mapping, or a failed save, leaves anything to do."""
+        node, view, shared = handle.node, handle.view, handle.shared
+        async with shared.turn:
+            others = [other for other in shared.handles if other.view is view and other is not handle]
+            if handle.writes and view.changed_ns and not any(other.writes for other in others) and not shared.unlinked:
+                await self._last_save(handle)
+            del self.handles[handle.id]
+            shared.handles.remove(handle)
+            if not others:
+                view.close()
+                clean = view.saved == view.base.stat and not view.changed_ns
+                node.view, node.cached_version = None, view.saved.version if clean else ""
+                node.note(view.saved)
+        await self._leave(shared)
+
+    async def _last_save(self, handle: Handle) -> None:
+        node, view = handle.node, handle.view
+        if handle.warned_ns != view.changed_ns:
+            with contextlib.suppress(*FAILURES):
+                await self._save(node, view, handle.shared)
+                return
+            self.unreported_losses += 1
+            log.error("changes to %r are lost, and the program that made them could not be told", self._name(node))
+        view.failure = view.failure or os_error(errno.EIO)
+        node.incomplete = True
+
+    async def free(self, entry: Entry | None) -> None:
+        """Deletes the file of an entry that was removed, as soon as it is not open."""
+        if not (entry and entry.cap and entry.sole_name and entry.kind is Kind.FILE):
+            return
+        if shared := self._open.get(entry.cap.index):
+            shared.unlinked = entry
+            return
+        self.spawn(self._delete_lease(entry))
+        try:
+            await removing.delete_file(self._grid, entry)
+        except TenfoldError as error:
+            log.warning("%r is removed, but its space could not be freed: %s", entry.name, error)
+
+    async def _delete_lease(self, entry: Entry) -> None:
+        with contextlib.suppress(TenfoldError):
+            if entry.cap and await (file := lease_file(self._grid, entry.cap.write_cap())).stat():
+                await file.delete()
+
+    @contextlib.asynccontextmanager
+    async def _using(self, node: Node) -> AsyncIterator[OpenFile]:
+        key = node.cap.index
+        shared = self._open.get(key) or self._open.setdefault(key, OpenFile(self._grid.file(node.cap)))
+        if node.writable:
+            shared.file = self._grid.file(node.cap)
+        shared.users += 1
+        try:
+            yield shared
+        except NotFoundError:
+            raise os_error(errno.ESTALE) from None
+        finally:
+            await self._leave(shared)
+
+    async def _leave(self, shared: OpenFile) -> None:
+        shared.users -= 1
+        if not shared.users:
+            del self._open[shared.file.cap.index]
+            if shared.timer:
+                shared.timer.cancel()
+            await self.free(shared.unlinked)
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._background.add(task)
+        task.add_done_callback(self._background.discard)
+
+    async def finish(self) -> None:
+        while self._background:
+            await asyncio.wait(self._background)
+
+    def _name(self, node: Node) -> str:
+        return "/".join(self._nodes.full_path(node.parent, node.entry.name).names) if node.parent else ""

@@ -1,0 +1,130 @@
+"""Which device may hold locks on a file.
+
+A small file beside it, whose key follows from the file's own, holds the token of that device. The holder saves it again
+every few seconds. Another takes over once it has itself watched one version for the whole term, so no two clocks are
+ever compared.
+"""
+
+import asyncio
+import contextlib
+
+from tenfold.client.draft import Draft
+from tenfold.client.file import File
+from tenfold.client.grid import Grid
+from tenfold.client.snapshot import Stat
+from tenfold.errors import ConflictError, NotFoundError, TenfoldError
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import tagged_hash
+
+TERM_S = 15.0
+_TRUSTED_S = 8.0
+"""For this long after a renewal began, the holder starts changes without asking again."""
+_RENEW_S = 3.0
+_FORMAT = b"TFL\x01"
+
+
+def lease_file(grid: Grid, cap: WriteCap) -> File:
+    return grid.file(WriteCap(tagged_hash("lease", cap.body)))
+
+
+class _Taken(Exception):
+    def __init__(self, stat: Stat) -> None:
+        self.stat = stat
+
+
+class Lease:
+    def __init__(self, grid: Grid, guarded: File) -> None:
+        self.lost = False
+        self._grid = grid
+        self._host = grid.peers.host
+        self._guarded = guarded
+        self._file = lease_file(grid, guarded.cap.write_cap())
+        self._token = _FORMAT + self._host.random.randbytes(16)
+        self._renewing: asyncio.Task[None] | None = None
+        self._renewed_at = 0.0
+        self._rival: tuple[Stat, float] | None = None
+        """Another device's version, and since when it has been watched."""
+
+    @property
+    def held(self) -> bool:
+        return self._renewing is not None
+
+    @property
+    def seems_abandoned(self) -> bool:
+        """A guess from the other device's clock, good only for deciding whether waiting is worthwhile."""
+        return bool(self._rival and self._host.wall_us() / 1e6 - self._rival[0].modified_ns / 1e9 > _TRUSTED_S)
+
+    async def take(self) -> bool:
+        """Tries once."""
+        started_at = self._host.now()
+        expired = self._rival[0] if self._rival and started_at - self._rival[1] > TERM_S else None
+
+        async def take(draft: Draft) -> bool:
+            rival = await draft.read(0, len(self._token)) not in (b"", self._token)
+            if rival and draft.base != expired:
+                raise _Taken(draft.base)
+            await draft.write(0, self._token)
+            return rival
+
+        try:
+            # A read does not interrupt the holder's run of saves.
+            if self._rival and not expired and await self._file.stat() == self._rival[0]:
+                return False
+            try:
+                took_over = await self._file.edit(take)
+            except NotFoundError:
+                await self._grid.create(cap=self._file.cap.write_cap())
+                took_over = await self._file.edit(take)
+        except _Taken as taken:
+            if not self._rival or self._rival[0] != taken.stat:
+                self._rival = taken.stat, self._host.now()
+            return False
+        if took_over:
+            await self._guarded.edit(_fence)
+        self.lost, self._rival, self._renewed_at = False, None, started_at
+        self._renewing = asyncio.create_task(self._keep())
+        return True
+
+    async def confirm(self) -> None:
+        """Raises unless this device has had the lease without a break."""
+        if not self.lost and self._host.now() - self._renewed_at > _TRUSTED_S:
+            await self._renew()
+        if self.lost:
+            raise ConflictError("a lock was lost while this device was away, and another device has used the file")
+
+    async def give_back(self) -> None:
+        """If that fails, the others wait for the term."""
+
+        async def give_back(draft: Draft) -> None:
+            if await draft.read(0, len(self._token)) == self._token:
+                await draft.truncate(0)
+
+        if self._renewing:
+            self._renewing.cancel()
+            self._renewing = None
+            with contextlib.suppress(TenfoldError):
+                await self._file.edit(give_back)
+
+    async def _keep(self) -> None:
+        while not self.lost:
+            await asyncio.sleep(_RENEW_S)
+            with contextlib.suppress(TenfoldError):
+                await self._renew()
+
+    async def _renew(self) -> None:
+        async def renew(draft: Draft) -> None:
+            if await draft.read(0, len(self._token)) != self._token:
+                raise _Taken(draft.base)
+            await draft.write(0, self._token)
+
+        started_at = self._host.now()
+        try:
+            await self._file.edit(renew)
+            self._renewed_at = max(self._renewed_at, started_at)
+        except (_Taken, NotFoundError):
+            self.lost = True
+
+
+async def _fence(draft: Draft) -> None:
+    """Seals the first chunk afresh, so that a save which the last holder still has on its way is refused."""
+    await draft.write(0, await draft.read(0, 1))

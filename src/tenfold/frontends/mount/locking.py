@@ -1,0 +1,136 @@
+"""Locks that hold between devices.
+
+Among one device's programs they are the usual ones. Between devices, any lock needs the file's lease, so even two
+shared locks exclude each other: programs such as SQLite share memory as well as files, and that cannot cross.
+Taking a lock brings the file up to date, and everything in its folder is saved before the lease goes back.
+"""
+
+import asyncio
+import contextlib
+import errno
+from fcntl import F_UNLCK
+
+from tenfold.frontends.mount.channel import Channel
+from tenfold.frontends.mount.errors import FAILURES, os_error
+from tenfold.frontends.mount.files import Files, Handle, OpenFile
+from tenfold.frontends.mount.lease import TERM_S, Lease
+from tenfold.frontends.mount.nodes import Node, Nodes
+from tenfold.frontends.mount.ranges import Lock
+
+_LINGER_S = 0.05
+"""A program that unlocks often locks again at once."""
+_BRIEF_WAIT_S = 0.3
+"""Even a lock that must not block waits this long, for a lease that is already on its way back."""
+_MAX_POLL_S = 0.25
+
+
+class Locking:
+    def __init__(self, nodes: Nodes, files: Files, channel: Channel) -> None:
+        self._nodes = nodes
+        self._files = files
+        self._channel = channel
+        self._lingering: dict[OpenFile, asyncio.TimerHandle] = {}
+        self._changed = asyncio.Event()
+
+    async def set(self, handle: Handle, lock: Lock, *, wait: bool) -> None:
+        shared = handle.shared
+        if lock.kind == F_UNLCK:
+            self.unlock(handle, lock)
+            return
+        started_at = self._nodes.now()
+        while True:
+            while shared.ranges.in_the_way(lock):
+                if not wait:
+                    raise os_error(errno.EAGAIN)
+                await self._changed.wait()
+            # An interrupted wait must not cut a save short.
+            if await asyncio.shield(self._prepare(handle)):
+                if not shared.ranges.in_the_way(lock) and (not shared.lease or shared.lease.held):
+                    shared.ranges.set(lock)
+                    self._note_change(handle)
+                    return
+                continue
+            waited_s = self._nodes.now() - started_at
+            abandoned = shared.lease and shared.lease.seems_abandoned
+            if not wait and waited_s > _BRIEF_WAIT_S + TERM_S * bool(abandoned):
+                raise os_error(errno.EAGAIN)
+            await asyncio.sleep(min(_MAX_POLL_S, 0.02 + waited_s / 8))
+
+    def unlock(self, handle: Handle, lock: Lock) -> None:
+        if handle.shared.ranges.locks:
+            handle.shared.ranges.set(lock)
+            self._note_change(handle)
+
+    async def close(self, handle: Handle) -> None:
+        shared = handle.shared
+        if shared.ranges.locks:
+            shared.ranges.drop_handle(handle.id)
+            self._note_change(handle)
+        if shared.lease and not shared.ranges.locks:
+            await self._give_back(shared, handle.node.parent)
+
+    async def _prepare(self, handle: Handle) -> bool:
+        """Gets the lease, if another device could be using the file, and shows the handle what it left."""
+        shared, node = handle.shared, handle.node
+        async with shared.lease_turn:
+            handle.view.check()
+            if not shared.lease and node.writable and not shared.unlinked:
+                shared.lease = Lease(self._nodes.grid, handle.view.file)
+            lease = shared.lease
+            first = not lease.held if lease else not shared.ranges.locks and not shared.unlinked
+            if lease and first and not await lease.take():
+                return False
+            try:
+                if lease:
+                    self._files.leased.add(shared)
+                    await lease.confirm()
+                if first and node.parent:
+                    node.parent.doubt_children()
+                await self._catch_up(handle, ask=first)
+            finally:
+                self._note_change(handle)
+            return True
+
+    async def _catch_up(self, handle: Handle, *, ask: bool) -> None:
+        shared, view = handle.shared, handle.view
+        for other in list(shared.handles):
+            if other.view is not view and not other.view.failure:
+                with contextlib.suppress(*FAILURES):
+                    await self._files.save_node(other.node)
+        if ask:
+            await view.file.stat()
+        if not (newest := view.file.latest) or view.shows(newest) or (not ask and not shared.lease):
+            return
+        await self._channel.invalidate(handle.node.id)  # This brings in what was written to a mapping.
+        await self._files.save(handle)
+        async with shared.turn:
+            if view.changed_ns:
+                raise os_error(errno.ESTALE)
+            view.move_to(view.file.latest or newest)
+        await self._channel.invalidate(handle.node.id)
+
+    def _note_change(self, handle: Handle) -> None:
+        self._changed.set()
+        self._changed.clear()
+        shared, folder = handle.shared, handle.node.parent
+        if timer := self._lingering.pop(shared, None):
+            timer.cancel()
+        if shared.lease and shared.lease.held and not shared.ranges.locks:
+            self._lingering[shared] = asyncio.get_running_loop().call_later(
+                _LINGER_S, lambda: self._files.spawn(self._give_back(shared, folder))
+            )
+
+    async def _give_back(self, shared: OpenFile, folder: Node | None) -> None:
+        async with shared.lease_turn:
+            if timer := self._lingering.pop(shared, None):
+                timer.cancel()
+            if shared.ranges.locks or not (shared.lease and shared.lease.held):
+                return
+            for handle in [handle for handle in self._files.handles.values() if handle.node.parent is folder]:
+                try:
+                    await self._files.save_node(handle.node)
+                except FAILURES as error:
+                    handle.view.failure = handle.view.failure or error  # Later, it could undo another device's work.
+            if not shared.ranges.locks:
+                self._files.leased.discard(shared)
+                await shared.lease.give_back()

@@ -1,0 +1,157 @@
+"""The files and directories that the kernel knows by number, and what was last heard of them."""
+
+import asyncio
+import errno
+import hashlib
+import itertools
+from dataclasses import dataclass, field
+
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.table import Table
+from tenfold.client.grid import Grid
+from tenfold.client.snapshot import Stat
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.frontends.mount.errors import os_error
+from tenfold.frontends.mount.kernel import ROOT_ID
+from tenfold.frontends.mount.view import View
+
+FRESH_S = 1
+"""How long a name that exists, and its size and times, are believed without asking the grid."""
+NOTHING = Stat(0, 0, "")
+_NEVER = float("-inf")
+
+
+@dataclass(eq=False, slots=True)
+class Node:
+    """The kernel keeps one page cache for each node, so versions that are open side by side get a node each."""
+
+    id: int
+    entry: Entry
+    parent: "Node | None"
+    stat: Stat = NOTHING
+    view: View | None = None
+    """While the file is open."""
+    children: dict[str, "Node"] = field(default_factory=dict)
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held while a directory's entries are looked up or changed, so that no old answer overwrites a new one."""
+    lookups: int = 0
+    named_at: float = _NEVER
+    measured_at: float = _NEVER
+    cached_version: str = ""
+    """The version whose pages the kernel may still have."""
+    removed: bool = False
+    incomplete: bool = False
+    """What was last written to it could not be saved."""
+
+    @property
+    def cap(self) -> Cap:
+        if self.entry.cap is None:
+            raise os_error(errno.EINVAL)
+        return self.entry.cap
+
+    @property
+    def writable(self) -> bool:
+        return isinstance(self.entry.cap, WriteCap)
+
+    @property
+    def attached(self) -> bool:
+        return bool(self.parent and self.parent.children.get(self.entry.name) is self)
+
+    def note(self, stat: Stat | None) -> None:
+        if stat and stat.sequence >= self.stat.sequence:
+            self.stat = stat
+
+    def detach(self) -> None:
+        """Its name will lead to a new node."""
+        if self.parent and self.attached:
+            del self.parent.children[self.entry.name]
+
+    def doubt_children(self) -> None:
+        for child in self.children.values():
+            child.named_at = child.measured_at = _NEVER
+
+
+def same_thing(one: Entry, other: Entry) -> bool:
+    return (one.cap, one.target) == (other.cap, other.target)
+
+
+def inode_number(entry: Entry) -> int:
+    """The same on every device and in every mount."""
+    identity = entry.cap.index if entry.cap else hashlib.sha256(f"{entry.name}/{entry.target}".encode()).digest()
+    return int.from_bytes(identity[:8]) >> 1 or 1
+
+
+class Nodes:
+    def __init__(self, grid: Grid, cap: Cap) -> None:
+        self.grid = grid
+        self.now = grid.peers.host.now
+        self.root = Node(ROOT_ID, Entry.for_cap("", cap), None)
+        self._known = {ROOT_ID: self.root}
+        self._ids = itertools.count(ROOT_ID + 1)
+
+    def __getitem__(self, node_id: int) -> Node:
+        return self._known[node_id]
+
+    def tell_kernel(self, node: Node) -> None:
+        node.lookups += 1
+        self._known[node.id] = node
+
+    def forget(self, node_id: int, lookups: int) -> None:
+        node = self._known[node_id]
+        node.lookups -= lookups
+        if node.lookups <= 0 and node is not self.root:
+            del self._known[node_id]
+            if not node.view:
+                node.detach()
+
+    def table(self, directory: Node) -> Table:
+        return Table(self.grid.file(directory.cap))
+
+    def path(self, parent: Node, name: str) -> GridPath:
+        return GridPath(self.grid, parent.cap, (name,))
+
+    def full_path(self, parent: Node, name: str) -> GridPath:
+        names = [name]
+        while parent.parent:
+            names.append(parent.entry.name)
+            parent = parent.parent
+        return GridPath(self.grid, parent.cap, tuple(reversed(names)))
+
+    def attach(self, parent: Node, entry: Entry) -> Node:
+        """The node for an entry that the grid has just shown."""
+        node = parent.children.get(entry.name)
+        if not node or not same_thing(node.entry, entry):
+            node = parent.children[entry.name] = Node(next(self._ids), entry, parent)
+        node.entry, node.named_at = entry, self.now()
+        return node
+
+    async def find(self, parent: Node, name: str, *, fresh: bool = False) -> Node | None:
+        """That a name does not exist is never taken from memory."""
+        node = parent.children.get(name)
+        if node and not fresh and self.now() - node.named_at < FRESH_S:
+            return node
+        async with parent.turn:
+            return await self.ask(parent, name)
+
+    async def ask(self, parent: Node, name: str) -> Node | None:
+        """For a caller who has the directory's turn."""
+        if entry := await self.table(parent).get(name):
+            return self.attach(parent, entry)
+        parent.children.pop(name, None)
+        return None
+
+    async def measure(self, node: Node) -> None:
+        """Brings the size and time of a file that is not open up to date."""
+        if node.entry.kind is Kind.SYMLINK or node.view or node.removed or self.now() - node.measured_at < FRESH_S:
+            return
+        try:
+            node.note(await self.grid.file(node.cap).stat())
+        except NotFoundError:  # A name whose file is gone must still be there to list and remove.
+            node.stat = NOTHING
+        node.measured_at = self.now()
+
+    def note_own_save(self, node: Node) -> None:
+        node.note(self.grid.file(node.cap).last_seen)
+        node.measured_at = self.now()

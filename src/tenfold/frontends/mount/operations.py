@@ -1,0 +1,257 @@
+"""Each of the kernel's requests: unpacked, handed on, and answered."""
+
+import errno
+import itertools
+import os
+import stat
+from fcntl import F_UNLCK
+from functools import partial
+
+from tenfold.client.directory.entry import MODE_BITS, Entry, Kind
+from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
+from tenfold.frontends.mount import kernel
+from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
+from tenfold.frontends.mount.errors import os_error
+from tenfold.frontends.mount.files import Files, Handle
+from tenfold.frontends.mount.kernel import Feature, Op
+from tenfold.frontends.mount.locking import Locking
+from tenfold.frontends.mount.names import Names
+from tenfold.frontends.mount.nodes import FRESH_S, Node, Nodes, inode_number
+from tenfold.frontends.mount.ranges import Lock
+from tenfold.frontends.mount.readahead import ReadAhead
+
+_TYPES = {Kind.FILE: stat.S_IFREG, Kind.DIRECTORY: stat.S_IFDIR, Kind.SYMLINK: stat.S_IFLNK}
+_BILLION = 10**9
+
+
+def _texts(body: bytes, start: int = 0) -> list[str]:
+    return body[start:-1].decode(errors="surrogateescape").split("\0")
+
+
+def _name(body: bytes, start: int = 0) -> str:
+    return clean_name(_texts(body, start)[0])
+
+
+def _cached_s(node: Node) -> int:
+    """A file's name and size may have to be doubted at any moment, so only this process remembers them."""
+    return FRESH_S if node.entry.kind is Kind.DIRECTORY else 0
+
+
+class Operations:
+    def __init__(self, nodes: Nodes, channel: Channel) -> None:
+        self.files = Files(nodes)
+        self._nodes = nodes
+        self._channel = channel
+        self._names = Names(nodes, self.files)
+        self._locking = Locking(nodes, self.files, channel)
+        self._listings: dict[int, list[Entry]] = {}
+        self._listing_ids = itertools.count(1)
+        self._owner = os.getuid(), os.getgid()
+
+    def handlers(self) -> dict[int, Handler]:
+        named: dict[int, Handler] = {op: getattr(self, op.name.lower()) for op in Op if hasattr(self, op.name.lower())}
+        return named | {Op.RMDIR: self.unlink, Op.SETLKW: partial(self.setlk, wait=True)}
+
+    # ---- Names and attributes ----
+
+    async def lookup(self, request: Request) -> Reply:
+        if not (node := await self._nodes.find(self._nodes[request.node], _name(request.body))):
+            raise os_error(errno.ENOENT)
+        await self._nodes.measure(node)
+        return self._entry(node)
+
+    async def getattr(self, request: Request) -> Reply:
+        node = self._nodes[request.node]
+        await self._nodes.measure(node)
+        return kernel.ATTRIBUTES_OUT.pack(_cached_s(node)) + self._attributes(node)
+
+    async def setattr(self, request: Request) -> Reply:
+        given, handle_id, size, seconds, nanoseconds, mode, user, group = kernel.SETATTR_IN.unpack(request.body)
+        node = self._nodes[request.node]
+        if (given & kernel.SET_UID and user != self._owner[0]) or (given & kernel.SET_GID and group != self._owner[1]):
+            raise os_error(errno.EPERM)
+        if given & kernel.SET_SIZE and given & kernel.SET_HANDLE:
+            await self.files.change(self.files.handles[handle_id], size, None)
+        elif given & kernel.SET_SIZE:
+            handle = await self.files.open(node, os.O_WRONLY, request.caller)
+            try:
+                await self.files.change(handle, size, None)
+                await self.files.save(handle)
+            finally:
+                await self.close(handle)
+        timed = given & kernel.SET_MTIME and not given & kernel.SET_SIZE
+        mtime_ns = seconds * _BILLION + nanoseconds if timed else None
+        await self._names.set_attributes(node, mode & MODE_BITS if given & kernel.SET_MODE else None, mtime_ns)
+        return await self.getattr(request)
+
+    async def readlink(self, request: Request) -> Reply:
+        return self._nodes[request.node].entry.target.encode()
+
+    async def symlink(self, request: Request) -> Reply:
+        name, target = _texts(request.body)
+        return self._entry(await self._names.symlink(self._nodes[request.node], clean_name(name), target))
+
+    async def mknod(self, request: Request) -> Reply:
+        (mode,) = kernel.MKNOD_IN.unpack_from(request.body)
+        if not stat.S_ISREG(mode):
+            raise os_error(errno.EPERM)
+        name = _name(request.body, kernel.MKNOD_IN.size)
+        return self._entry(await self._names.create(self._nodes[request.node], name, mode & MODE_BITS))
+
+    async def mkdir(self, request: Request) -> Reply:
+        (mode,) = kernel.MKDIR_IN.unpack_from(request.body)
+        name = _name(request.body, kernel.MKDIR_IN.size)
+        return self._entry(await self._names.mkdir(self._nodes[request.node], name, mode & MODE_BITS))
+
+    async def link(self, request: Request) -> Reply:
+        """A file with two names could never be freed. Programs take this answer to mean that they should rename."""
+        raise os_error(errno.EPERM)
+
+    async def unlink(self, request: Request) -> None:
+        await self._names.remove(self._nodes[request.node], _name(request.body))
+
+    async def rename(self, request: Request) -> None:
+        (parent,) = kernel.NUMBER.unpack_from(request.body)
+        await self._rename(request, parent, kernel.NUMBER.size, replace=True)
+
+    async def rename2(self, request: Request) -> None:
+        parent, flags = kernel.RENAME2_IN.unpack_from(request.body)
+        if flags & ~kernel.RENAME_NOREPLACE:
+            raise os_error(errno.EINVAL)
+        await self._rename(request, parent, kernel.RENAME2_IN.size, replace=not flags)
+
+    async def statfs(self, request: Request) -> Reply:
+        blocks = self._nodes.grid.peers.identity.admission.quota_bytes // kernel.PAGE_BYTES
+        sizes = kernel.PAGE_BYTES, MAX_NAME_BYTES, kernel.PAGE_BYTES
+        return kernel.STATFS_OUT.pack(blocks, blocks, blocks, 0, 0, *sizes)
+
+    # ---- Listings ----
+
+    async def opendir(self, request: Request) -> Reply:
+        self._listings[number := next(self._listing_ids)] = []
+        return kernel.OPEN_OUT.pack(number, 0)
+
+    async def readdir(self, request: Request) -> Reply:
+        number, offset, length, _, _ = kernel.TRANSFER_IN.unpack(request.body)
+        if not (offset and self._listings[number]):
+            node = self._nodes[request.node]
+            dots = [node.entry.but(name="."), (node.parent or node).entry.but(name="..")]
+            self._listings[number] = dots + await self._nodes.table(node).entries()
+        listing, reply = self._listings[number], bytearray()
+        for at in range(offset, len(listing)):
+            name = listing[at].name.encode()
+            record = kernel.DIRENT.pack(inode_number(listing[at]), at + 1, len(name), _TYPES[listing[at].kind] >> 12)
+            record += name + bytes(-len(name) % 8)
+            if len(reply) + len(record) > length:
+                break
+            reply += record
+        return bytes(reply)
+
+    async def releasedir(self, request: Request) -> None:
+        del self._listings[kernel.NUMBER.unpack_from(request.body)[0]]
+
+    # ---- Open files ----
+
+    async def open(self, request: Request) -> Reply:
+        (flags,) = kernel.WORD.unpack_from(request.body)
+        return await self._opened(await self.files.open(self._nodes[request.node], flags, request.caller), flags)
+
+    async def create(self, request: Request) -> Reply:
+        flags, mode = kernel.CREATE_IN.unpack_from(request.body)
+        place = self._nodes[request.node], _name(request.body, kernel.CREATE_IN.size), mode & MODE_BITS
+        if flags & os.O_EXCL:
+            node, new = await self._names.create(*place), True
+        else:
+            node, new = await self._names.find_or_create(*place)
+        handle = await (self.files.open_new(node, flags) if new else self.files.open(node, flags, None))
+        opened = await self._opened(handle, flags)
+        return self._entry(handle.node) + opened
+
+    async def read(self, request: Request) -> Reply:
+        number, offset, length, _, _ = kernel.TRANSFER_IN.unpack(request.body)
+        handle = self.files.handles[number]
+        if handle.ahead.snapshot is not handle.view.base:
+            handle.ahead = ReadAhead(handle.view.base)
+        return await handle.view.read(offset, length, handle.ahead)
+
+    async def write(self, request: Request) -> Reply:
+        number, offset, length, how, flags = kernel.TRANSFER_IN.unpack_from(request.body)
+        handle = self.files.handles[number]
+        appends = flags & os.O_APPEND and not how & kernel.WRITE_FROM_CACHE
+        if appends and offset != handle.view.size and not self._bypasses_cache(flags):
+            raise os_error(errno.ESTALE)  # The kernel has already put the bytes in the wrong page.
+        await self.files.change(
+            handle, None if appends else offset, memoryview(request.body)[kernel.TRANSFER_IN.size :]
+        )
+        if appends and flags & os.O_DSYNC and self._bypasses_cache(flags):
+            await self.files.save(handle)
+        return kernel.WRITE_OUT.pack(length)
+
+    async def fsync(self, request: Request) -> None:
+        await self.files.save(self._handle(request))
+
+    async def flush(self, request: Request) -> None:
+        """A descriptor is being closed, and `close` returns this answer."""
+        number, owner = kernel.FLUSH_IN.unpack(request.body)
+        handle = self.files.handles[number]
+        try:
+            if handle.writes:
+                await self.files.save(handle)
+        finally:
+            self._locking.unlock(handle, Lock(number, owner))
+
+    async def release(self, request: Request) -> None:
+        await self.close(self._handle(request))
+
+    async def close(self, handle: Handle) -> None:
+        await self._locking.close(handle)
+        await self.files.close(handle)
+
+    async def getlk(self, request: Request) -> Reply:
+        lock = self._handle(request).shared.ranges.in_the_way(Lock(*kernel.LOCK_IN.unpack(request.body)))
+        return kernel.LOCK_OUT.pack(*(lock.first, lock.last, lock.kind, lock.process) if lock else (0, 0, F_UNLCK, 0))
+
+    async def setlk(self, request: Request, *, wait: bool = False) -> None:
+        await self._locking.set(self._handle(request), Lock(*kernel.LOCK_IN.unpack(request.body)), wait=wait)
+
+    # ---- Internals ----
+
+    def _handle(self, request: Request) -> Handle:
+        return self.files.handles[kernel.NUMBER.unpack_from(request.body)[0]]
+
+    def _bypasses_cache(self, flags: int) -> bool:
+        """The page cache would cut an append in two at a page's edge, and another device's could land in between."""
+        return bool(flags & os.O_APPEND and self._channel.features & Feature.DIRECT_IO_ALLOW_MMAP.value)
+
+    async def _opened(self, handle: Handle, flags: int) -> bytes:
+        node = handle.node
+        if flags & os.O_TRUNC:
+            try:
+                await self.files.change(handle, 0, None)
+            except OSError:
+                await self.close(handle)
+                raise
+        keeps = node.cached_version == handle.view.saved.version
+        node.cached_version = handle.view.saved.version
+        how = kernel.OPEN_DIRECT_IO * self._bypasses_cache(flags) | kernel.OPEN_KEEP_CACHE * keeps
+        return kernel.OPEN_OUT.pack(handle.id, how)
+
+    async def _rename(self, request: Request, parent: int, start: int, *, replace: bool) -> None:
+        name, new_name = map(clean_name, _texts(request.body, start))
+        await self._names.rename(self._nodes[request.node], name, self._nodes[parent], new_name, replace=replace)
+
+    def _entry(self, node: Node) -> bytes:
+        self._nodes.tell_kernel(node)
+        return kernel.ENTRY_OUT.pack(node.id, _cached_s(node), _cached_s(node)) + self._attributes(node)
+
+    def _attributes(self, node: Node) -> bytes:
+        entry, view = node.entry, node.view
+        version = view.saved if view else node.stat
+        size = view.size if view else version.size or len(entry.target.encode())
+        unsaved_ns = view.changed_ns if view else 0
+        modified_s, modified_ns = divmod(unsaved_ns or entry.modified_ns(version), _BILLION)
+        changed_s, changed_ns = divmod(unsaved_ns or version.modified_ns or entry.mtime_ns, _BILLION)
+        mode = _TYPES[entry.kind] | entry.mode & ~(0 if node.writable or not entry.cap else 0o222)
+        times = modified_s, modified_s, changed_s, modified_ns, modified_ns, changed_ns
+        rest = mode, not node.removed, *self._owner, kernel.PAGE_BYTES
+        return kernel.ATTRIBUTES.pack(inode_number(entry), size, -(-size // 512), *times, *rest)

@@ -1,0 +1,158 @@
+"""What the programs that have a file open see: one version, and their own changes on top of it.
+
+Changes are saved only onto the content that they were made on, so another device's save makes this one's fail instead
+of mixing with it. Appends depend on nothing, and go to the end of whatever is there.
+"""
+
+import errno
+from contextlib import ExitStack
+
+from tenfold.client.draft import Draft
+from tenfold.client.fetch import FetchError
+from tenfold.client.file import File
+from tenfold.client.grid import Grid
+from tenfold.client.snapshot import Snapshot, Stat
+from tenfold.client.waiting import Patience
+from tenfold.errors import ConflictError, NotFoundError, UnavailableError
+from tenfold.format.chunks import MAX_FILE_BYTES
+from tenfold.format.statements import Header
+from tenfold.frontends.mount.changes import Changes
+from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
+from tenfold.frontends.mount.readahead import ReadAhead
+
+
+def same_content(one: Header, other: Header) -> bool:
+    return (one.root, one.size) == (other.root, other.size)
+
+
+def _only_own_saves(base: Header, newer: Header) -> bool:
+    """A save that had to be confirmed by a second one may return a version that has other devices' edits too."""
+    return max([newer.forgotten, *newer.editors.values()]) <= base.sequence
+
+
+class View:
+    """Callers take turns, except to read."""
+
+    def __init__(self, grid: Grid, file: File, base: Snapshot) -> None:
+        self.file = file
+        self.failure: Exception | None = None
+        """Why the unsaved changes are lost. From then on the view can only be read."""
+        self._grid = grid
+        self._pin = ExitStack()
+        self._changes = Changes(0, None)
+        self.move_to(base)
+
+    def move_to(self, base: Snapshot) -> None:
+        self.close()
+        self.base = base
+        self.saved: Stat = base.stat
+        """The base, or a later version that has these programs' saves in it."""
+        self.changed_ns = 0
+        """When the newest unsaved change was made, or 0 if there is none."""
+        self.appends_only = True
+        self._saved_size = base.size
+        self._changes = Changes(base.size, self._grid.folder)
+        self._pin.enter_context(self.file.pinned(base, brief=True))
+
+    def close(self) -> None:
+        self._pin.close()
+        self._changes.close()
+
+    @property
+    def size(self) -> int:
+        return self._changes.size
+
+    def shows(self, snapshot: Snapshot) -> bool:
+        """Whether this is that version, but for changes that are not saved yet."""
+        return not self.failure and same_content(self.base.header, snapshot.header)
+
+    async def read(self, offset: int, length: int, ahead: ReadAhead) -> bytes | memoryview:
+        """`ahead` must be of the base."""
+        stop = min(offset + length, self.size)
+        if stop <= offset:
+            return b""
+        kept = min(stop, self._changes.kept)
+        own = [(start, self._changes.read(start, end)) for start, end in self._changes.ranges(offset, stop)]
+        if own and len(own[0][1]) == stop - offset:
+            return own[0][1]
+        old = await self._fetch(ahead, offset, kept) if kept > offset else b""
+        if not own and kept == stop:
+            return old
+        data = bytearray(stop - offset)
+        for start, part in ((offset, old), *own):
+            data[start - offset : start - offset + len(part)] = part
+        return memoryview(data)
+
+    def write(self, offset: int | None, data: memoryview) -> None:
+        """An offset of None appends."""
+        at = self.size if offset is None else offset
+        self._check_change(at + len(data))
+        self._changes.write(at, data)
+        self._note_change(appended=offset is None)
+
+    def truncate(self, size: int) -> None:
+        self._check_change(size)
+        if size != self.size:
+            self._changes.truncate(size)
+            self._note_change(appended=False)
+
+    async def save(self) -> None:
+        """Only a save that certainly did not happen, and for want of servers, can be tried again."""
+        self.check()
+        if not self.changed_ns:
+            return
+        try:
+            self.saved = await self._send()
+        except FAILURES as error:
+            if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
+                self.failure = error
+            raise
+        newer = self.file.latest
+        if newer and newer.stat == self.saved and _only_own_saves(self.base.header, newer.header):
+            self.move_to(newer)
+        else:
+            # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
+            self.changed_ns, self.appends_only, self._saved_size = 0, True, self.size
+
+    def check(self) -> None:
+        if self.failure:
+            raise os_error(errno_of(self.failure))
+
+    def _check_change(self, size: int) -> None:
+        self.check()
+        if size > MAX_FILE_BYTES:
+            raise os_error(errno.EFBIG)
+
+    def _note_change(self, *, appended: bool) -> None:
+        self.changed_ns = self._grid.peers.host.wall_us() * 1000
+        self.appends_only &= appended
+
+    async def _send(self) -> Stat:
+        changes = self._changes
+
+        async def append(draft: Draft) -> None:
+            if draft.size + changes.size - self._saved_size > MAX_FILE_BYTES:
+                raise os_error(errno.EFBIG)
+            await changes.write_to(draft, self._saved_size, draft.size - self._saved_size)
+
+        async def change(draft: Draft) -> None:
+            if not (draft.snapshot and self.shows(draft.snapshot)):
+                raise ConflictError("another device has changed the file since it was opened here")
+            if self.base.size and not changes.kept and (content := changes.whole_content()):
+                await self.file.replace_in(draft, content)
+                return
+            await draft.truncate(changes.kept)
+            await changes.write_to(draft)
+            await draft.truncate(changes.size)
+
+        return await self.file.commit(append if self.appends_only else change)
+
+    async def _fetch(self, ahead: ReadAhead, start: int, stop: int) -> bytes | memoryview:
+        patience = Patience(self._grid.peers.host, self._grid.peers.timeout_s)
+        while True:
+            try:
+                return await ahead.read(start, stop)
+            except FetchError:
+                if patience.spent():
+                    raise
+                await patience.pause()

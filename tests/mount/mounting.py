@@ -1,0 +1,57 @@
+"""`tenfold mount` as a process that a test can stop, pause or kill."""
+
+import os
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.live_grid import TENFOLD
+
+needs_fuse = pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this machine has no /dev/fuse")
+
+
+def is_mounted(path):
+    return f" {path} " in Path("/proc/self/mounts").read_text().replace("\\040", " ")
+
+
+class Mount:
+    def __init__(self, home, place, path):
+        self.path = path
+        self._log = tempfile.TemporaryFile()  # noqa: SIM115
+        path.mkdir(exist_ok=True)
+        command = ["setpriv", "--pdeathsig", "KILL", *TENFOLD, "mount", str(place), path, "--home", home]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self._log)
+        assert self.process.stdout.readline().startswith(b"Mounted on"), self.log
+
+    def __truediv__(self, name):
+        return self.path / name
+
+    @property
+    def log(self):
+        return os.pread(self._log.fileno(), 1 << 20, 0).decode()
+
+    @property
+    def peak_memory_bytes(self):
+        return int(Path(f"/proc/{self.process.pid}/status").read_text().partition("VmHWM:")[2].split()[0]) << 10
+
+    def stop(self, number=signal.SIGTERM):
+        """Returns the exit code."""
+        self.process.send_signal(signal.SIGCONT)
+        self.process.send_signal(number)
+        try:
+            self.process.communicate(timeout=120)
+        finally:
+            self.process.kill()
+        return self.process.returncode
+
+
+def sh(script, cwd, code=0):
+    """Runs real programs. Returns what they print."""
+    who = {f"GIT_{role}_{field}": "a@example.org" for role in ("AUTHOR", "COMMITTER") for field in ("NAME", "EMAIL")}
+    command = ["bash", "-euo", "pipefail", "-c", f'cd "$0"; {script}', cwd]
+    done = subprocess.run(command, env=os.environ | who, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert code in (None, done.returncode), done.stdout + done.stderr
+    return (done.stdout + done.stderr).strip()

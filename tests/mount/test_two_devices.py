@@ -1,0 +1,234 @@
+"""Two mounts of one directory: each sees whole versions, and what cannot be saved fails loudly."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import sqlite3
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+from tests.live_grid import wait_for
+from tests.mount.mounting import needs_fuse, sh
+
+pytestmark = needs_fuse
+
+STALE = os.strerror(errno.ESTALE)
+
+
+def at_once(function, *arguments):
+    with ThreadPoolExecutor(len(arguments)) as pool:
+        return list(pool.map(function, arguments))
+
+
+def test_an_open_sees_whatever_was_closed_before_it(here, there):
+    assert not (there / "file").exists()
+    for number in range(1, 10):
+        data = b"%d" % number * (number * 7919 % 20_000)
+        (here / ("file" if number % 3 else "new")).write_bytes(data)
+        if not number % 3:
+            os.rename(here / "new", here / "file")
+        assert (there / "file").read_bytes() == data
+    (here / "file").unlink()
+    with pytest.raises(FileNotFoundError):
+        (there / "file").read_bytes()
+
+
+@pytest.mark.parametrize("script", ["cp new file", "mv new file", "rm file"])
+def test_a_reader_keeps_its_version_beside_those_who_open_later(here, there, root, script):
+    old, new = b"o" * 3_000_000, b"n" * 4_000_000
+    (root / "file").create(old)
+    (root / "new").create(new)
+    with open(here / "file", "rb", buffering=0) as reader, mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as memory:
+        assert reader.read(10) == old[:10]
+        sh(f"{script}; sleep 7", there.path)  # Longer than servers keep a version that nobody has pinned.
+        if script != "rm file":
+            assert (here / "file").read_bytes() == new
+        assert memory[2_000_000:] == old[2_000_000:]
+        assert reader.readall() == old[10:]
+
+
+def test_opens_succeed_and_read_whole_versions_while_another_device_keeps_saving(here, root):
+    file, done = (root / "file").create(bytes(300_000)), []
+
+    def write():
+        for number in range(1, 60):
+            file.replace(bytes([number]) * (300_000 - number % 7 * 5000))
+        done.append(True)
+
+    def read():
+        while not done:
+            data = (here / "file").read_bytes()
+            assert data == data[:1] * (300_000 - data[0] % 7 * 5000)
+
+    at_once(lambda job: job(), write, read, read, read)
+
+
+@pytest.mark.parametrize("mapped", [False, True])
+def test_a_change_to_an_overtaken_version_fails_and_changes_nothing(here, there, root, mapped):
+    stored = (root / "file").create(b"........")
+    descriptor = os.open(here / "file", os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as memory:
+        assert memory[:] == b"........"
+        sh("printf B | dd of=file conv=notrunc status=none", there.path)
+        memory.__setitem__(7, ord("A")) if mapped else os.pwrite(descriptor, b"A", 7)
+        with pytest.raises(OSError, match=STALE):
+            os.fsync(descriptor)
+    for again in (os.fsync, lambda descriptor: os.write(descriptor, b"A"), os.close):
+        with pytest.raises(OSError, match=STALE):
+            again(descriptor)
+    assert stored.read() == (here / "file").read_bytes() == b"B......."
+    assert "cannot save 'file': another device has changed" in here.log
+    sh("printf A | dd of=file conv=notrunc status=none seek=7 bs=1", here.path)
+    assert stored.read() == b"B......A"
+
+
+def test_a_change_to_a_file_that_was_replaced_by_renaming_fails(here, there, root):
+    (root / "file").create(b"old")
+    with pytest.raises(OSError, match=STALE), open(here / "file", "r+b") as file:
+        sh("sed -i s/old/new/ file", there.path)
+        file.write(b"X")
+    assert (here / "file").read_bytes() == b"new"
+
+
+def test_counters_without_locks_lose_no_confirmed_increment(here, there, root):
+    stored = (root / "count").create(b"0")
+
+    def count(mount):
+        confirmed = 0
+        for _ in range(60):
+            try:
+                with open(mount / "count", "r+b", buffering=0) as file:
+                    os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0)
+                confirmed += 1
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+        return confirmed
+
+    assert sum(at_once(count, here, there)) == int(stored.read()) > 0
+
+
+def test_appends_from_both_all_land_whole_and_in_order(here, there, root):
+    def append(mount):
+        mark = b"h" if mount is here else b"t"
+        with open(mount / "log", "ab", buffering=0) as log:
+            for number in range(60):
+                log.write(b"%s %d %s\n" % (mark, number, mark * 3000))
+                if number % 3:
+                    os.fsync(log.fileno())
+
+    at_once(append, here, there)
+    lines = (root / "log").open().read().splitlines()
+    assert len(lines) == 120
+    for mark in (b"h", b"t"):
+        assert [line for line in lines if line[:1] == mark] == [b"%s %d %s" % (mark, n, mark * 3000) for n in range(60)]
+
+
+def test_only_one_creates_a_name_exclusively(here, there):
+    def create(mount):
+        made = set()
+        for number in range(30):
+            try:
+                (mount / str(number)).open("x").close()
+                made.add(number)
+            except FileExistsError:
+                pass
+        return made
+
+    mine, theirs = at_once(create, here, there)
+    assert mine ^ theirs == set(range(30))
+
+
+def test_a_lock_holds_between_devices_and_brings_the_file_up_to_date(here, there, root):
+    stored = (root / "count").create(b"0")
+
+    def count(mount):
+        with open(mount / "count", "r+b", buffering=0) as file:
+            for _ in range(20):
+                fcntl.flock(file, fcntl.LOCK_EX)
+                os.pwrite(file.fileno(), b"%d" % (int(os.pread(file.fileno(), 9, 0)) + 1), 0)
+                fcntl.flock(file, fcntl.LOCK_UN)
+                subprocess.run(["sleep", "0.06"])
+
+    at_once(count, here, there, here, there)
+    assert stored.read() == b"80"
+
+
+def connect(mount, timeout_s=200):
+    return closing(sqlite3.connect(mount / "db", timeout=timeout_s, isolation_level=None))
+
+
+def make_database(mount, journal="DELETE"):
+    rows = "INSERT INTO t SELECT value, 0, randomblob(2000) FROM generate_series(1, 200)"
+    sh(f"sqlite3 db 'PRAGMA journal_mode={journal}; CREATE TABLE t(id PRIMARY KEY, n, filler); {rows}'", mount.path)
+
+
+def summary(mount):
+    return sh("sqlite3 -cmd '.timeout 200000' db 'PRAGMA integrity_check; SELECT sum(n) FROM t'", mount.path)
+
+
+@pytest.mark.parametrize(
+    ("journal", "sync", "connections"), [("DELETE", "FULL", 2), ("PERSIST", "OFF", 2), ("WAL", "NORMAL", 6)]
+)
+def test_sqlite_on_both_keeps_every_commit(here, there, journal, sync, connections):
+    make_database(here, journal)
+
+    def work(mount):
+        for _ in range(connections):
+            with connect(mount) as database:
+                database.executescript(f"PRAGMA journal_mode={journal}; PRAGMA synchronous={sync}")
+                for number in range(12 // connections):
+                    database.execute("UPDATE t SET n = n + 1, filler = randomblob(2000) WHERE id % 20 = ?", [number])
+                    subprocess.run(["sleep", "0.1"])
+
+    at_once(work, here, there)
+    assert summary(here) == summary(there) == "ok\n240"
+
+
+def begin_large_update(database):
+    """So large that the journal is hot and the database is half written."""
+    database.executescript("PRAGMA cache_size=5; BEGIN; UPDATE t SET n = n + 1, filler = randomblob(2000)")
+
+
+def test_a_live_journal_is_not_rolled_back_by_the_other_device(here, there, root):
+    make_database(here)
+    with connect(here) as database:
+        begin_large_update(database)
+        assert (root / "db-journal").open().read(0, 4) == bytes.fromhex("d9d505f9")
+        assert "database is locked" in sh("sqlite3 db 'SELECT count(*) FROM t'", there.path, code=5)
+        database.execute("COMMIT")
+    assert summary(there) == "ok\n200"
+
+
+def test_the_journal_of_a_dead_device_is_rolled_back(here, there, root):
+    make_database(here)
+    with connect(here) as database:
+        before = (root / "db").open().stat()
+        begin_large_update(database)
+        wait_for(lambda: (root / "db").open().stat() != before)
+        here.stop(signal.SIGKILL)
+    assert summary(there) == "ok\n0"
+
+
+@pytest.mark.parametrize(("journal", "begun"), [("DELETE", "half written"), ("DELETE", "only read"), ("WAL", "idle")])
+def test_a_device_that_slept_through_its_lock_harms_nothing(here, there, journal, begun):
+    make_database(here, journal)
+    with connect(here) as database:
+        if begun == "half written":
+            begin_large_update(database)
+        else:
+            database.executescript("BEGIN; SELECT * FROM t" if begun == "only read" else "SELECT * FROM t")
+        here.process.send_signal(signal.SIGSTOP)
+        try:
+            with connect(there) as other:  # A child process would wait to close its copy of the paused descriptor.
+                other.execute("UPDATE t SET n = n + 5")
+        finally:
+            here.process.send_signal(signal.SIGCONT)
+        with pytest.raises(sqlite3.OperationalError):
+            database.execute("UPDATE t SET n = n + 1 WHERE id < 100")
+            database.commit()
+    assert summary(there) == summary(here) == "ok\n1000"
