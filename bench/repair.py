@@ -4,6 +4,7 @@
   rebuild    one server restarts on an empty disk; with --saves, a device edits another file meanwhile
   return     one server misses some 4 KiB edits to each file, and restarts
   stand-in   four of a file's ten holders are killed, and a device keeps trying to save to it
+  storm      the servers in --lost are killed; prints the files by number of shares, for real_size.py to match
 
 Bytes are all that the server's TCP connections received from its start until it had caught up, TLS and joining
 included. `start_bytes` is the same for a restart with nothing to fetch.
@@ -21,6 +22,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from figures import summary
@@ -30,6 +32,7 @@ import tenfold
 from tenfold.client.inquiry import Inquiry
 from tenfold.client.waiting import together
 from tenfold.folders.units import parse_size
+from tenfold.protocol import recovery
 from tenfold.protocol.status_messages import GetStatus, Status
 
 
@@ -109,16 +112,16 @@ async def catch_up(grid: LocalGrid, client: tenfold.Grid, options: argparse.Name
     return figures | {"seconds": round(seconds, 1), "bytes": received, "changed_bytes": changed * len(files)}
 
 
+async def shares_of(client: tenfold.Grid, file: tenfold.File) -> int:
+    inquiry = Inquiry(client.peers, file.cap.index)
+    await inquiry.take([*inquiry.holders.servers, *client.peers.groups.stand_ins(file.cap.index)])
+    header = inquiry.newest_recoverable()
+    return len(recovery.placed(inquiry.sources(header))) if header else 0
+
+
 async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
     file = await client.create(Noise(options.size))
-
-    async def shares() -> int:
-        inquiry = Inquiry(client.peers, file.cap.index)
-        await inquiry.take(inquiry.holders.servers)
-        header = inquiry.newest_recoverable()
-        return len(inquiry.sources(header)) if header else 0
-
-    while await shares() < 10:
+    while await shares_of(client, file) < 10:
         await asyncio.sleep(1)
     lost = [key.hex() for key in client.peers.groups.holders(file.cap.index).servers[:4]]
     grid.signal([server["index"] for server in grid.servers if server["id"] in lost], signal.SIGKILL)
@@ -127,7 +130,7 @@ async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Name
         with contextlib.suppress(tenfold.UnavailableError, tenfold.OutcomeUnknownError):
             await file.write(0, os.urandom(4096))
             saved_s = time.monotonic() - started
-    while await shares() < 10:
+    while await shares_of(client, file) < 10:
         await asyncio.sleep(0.5)
     ten_s = time.monotonic() - started
     statuses = [await status(client, server) for server in grid.servers]
@@ -135,22 +138,37 @@ async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Name
     return {"first_save_s": round(saved_s, 1), "ten_shares_s": round(ten_s, 1), "most_fetched_bytes": fetched}
 
 
+async def storm(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
+    files = await together(client.create(Noise(options.size)) for _ in range(options.files))
+    await asyncio.sleep(10)
+    grid.signal(options.lost, signal.SIGKILL)
+    started, timeline = time.monotonic(), {}
+    for at_s in range(5, options.seconds, options.seconds // 10):
+        await asyncio.sleep(started + at_s - time.monotonic())
+        counts = Counter(await together(shares_of(client, file) for file in files))
+        timeline[at_s] = dict(sorted(counts.items()))
+    statuses = [await status(client, server) for server in grid.servers]
+    return {"files_by_shares": timeline, "fetched_bytes": sum(one.repair_bytes for one in statuses if one)}
+
+
 async def measure(grid: LocalGrid, options: argparse.Namespace) -> dict[str, object]:
     async with tenfold.connect(grid.home) as client:
-        return await (stand_in if options.scenario == "stand-in" else catch_up)(grid, client, options)
+        return await {"stand-in": stand_in, "storm": storm}.get(options.scenario, catch_up)(grid, client, options)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", choices=["rebuild", "return", "stand-in"])
+    parser.add_argument("scenario", choices=["rebuild", "return", "stand-in", "storm"])
     parser.add_argument("--size", type=parse_size, default=8 << 20)
     parser.add_argument("--files", type=int, default=1)
     parser.add_argument("--edits", type=int, default=1)
     parser.add_argument("--saves", type=float, default=0, help="a second")
+    parser.add_argument("--lost", type=int, nargs="+", default=[], help="servers' numbers")
+    parser.add_argument("--seconds", type=int, default=200)
     parser.add_argument("--bandwidth", help="every server's limit for repair, such as '20 Mbit/s'")
     parser.add_argument("--scratch", type=Path, help="where the grid goes")
     options = parser.parse_args()
-    with fresh_grid(40 if options.scenario == "stand-in" else 10, options.scratch) as grid:
+    with fresh_grid(40 if options.scenario in ("stand-in", "storm") else 10, options.scratch) as grid:
         if options.bandwidth:
             grid.command("down")
             for settings in grid.folder.glob("servers/*/server.conf"):

@@ -24,6 +24,7 @@ STALL_S = 25.0
 """A repair gives up after this long without progress."""
 _MEND_TIMEOUT_S = 15.0
 _PAUSE_S = 0.3
+_SLOWEST_BYTES_S = 500_000
 
 
 class Holding(msgspec.Struct, frozen=True):
@@ -151,7 +152,10 @@ async def repair(peers: Peers, index: bytes) -> Health:
             return health
         ask = partial(peers.call, timeout_s=_MEND_TIMEOUT_S)
         replies: list[Message | None] = [Mending()]
+        deadline = now() + STALL_S + (inspection.header.size if inspection.header else 0) / _SLOWEST_BYTES_S
         while any(isinstance(reply, Mending) for reply in replies):
+            if now() > deadline:
+                raise UnavailableError(f"{health.summary()}; the repair is slow, and the servers go on with it")
             replies = await together((ask(key, Mend(index, share)) for key, share in tasks), len(tasks))
         if health.shares > best:
             progressed_at, best = now(), health.shares

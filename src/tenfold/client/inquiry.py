@@ -3,8 +3,10 @@
 from collections.abc import Callable, Iterable
 
 from tenfold.client.fetch import Fetcher
-from tenfold.client.round import LATE_S
+from tenfold.client.round import LATE_S, is_shed
 from tenfold.client.survey import Survey
+from tenfold.client.waiting import Patience
+from tenfold.errors import OverloadedError
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.protocol import messages, recovery
 from tenfold.protocol.messages import Look, Report
@@ -18,6 +20,17 @@ class Inquiry(Survey):
 
     async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
         """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
+        await self._take(servers, enough)
+        patience = Patience(self.peers.host, self.peers.timeout_s)
+        while shed := [key for key, reply in self.replies.items() if is_shed(reply)]:
+            if patience.spent():
+                raise OverloadedError
+            await patience.pause()
+            for key in shed:
+                del self.replies[key]
+            await self._take(shed, enough)
+
+    async def _take(self, servers: Iterable[bytes], enough: Callable[[], object]) -> None:
         started_at = self.peers.host.now()
         request = messages.encode(Look(self.holders.stamp, self.index))
         for key in dict.fromkeys(servers):

@@ -4,7 +4,9 @@ from functools import partial
 
 from tenfold.client.fetch import INLINE_CHUNKS, PIN_EVERY_S
 from tenfold.client.peers import Peers
-from tenfold.client.waiting import together
+from tenfold.client.round import is_shed
+from tenfold.client.waiting import Patience, together
+from tenfold.errors import OverloadedError
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
@@ -28,7 +30,12 @@ async def proves(
         if peers.host.now() - pinned_at > PIN_EVERY_S:
             pinned_at = peers.host.now()
             peers.link(key).send(Pin(header.index, header.id), lambda _: None)
-        reply = await peers.call(key, Fetch(header.index, header.id, share, first, count), _TIMEOUTS * peers.timeout_s)
+        request = Fetch(header.index, header.id, share, first, count)
+        patience = Patience(peers.host, _TIMEOUTS * peers.timeout_s)
+        while is_shed(reply := await peers.call(key, request, _TIMEOUTS * peers.timeout_s)):
+            if patience.spent():
+                raise OverloadedError
+            await patience.pause()
         if not isinstance(reply, Records) or len(reply.records) != count * RECORD_BYTES:
             raise Refusal(Reason.NOT_HELD)
         check = partial(validate.check_records, header, share, first, reply.records, reply.proof)

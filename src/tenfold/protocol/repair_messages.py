@@ -62,14 +62,14 @@ class Shelter(Message):
 
 
 class Supply(Message):
-    """A server's Fetch. It keeps to the sender's bandwidth limit and, unless `pressing`, waits for members' traffic."""
+    """A server's Fetch. It waits its turn by `danger.rank`, within the bandwidth limit and after members' traffic."""
 
     index: Key
     version: Key
     share: Slot
     first: Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNKS)]
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_SUPPLY_CHUNKS)]
-    pressing: bool
+    rank: Number
 
 
 class Mend(Message):

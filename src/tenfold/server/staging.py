@@ -29,7 +29,7 @@ class Staging:
     The first `memory_chunks` stay in memory, so that a small change costs one entry in the log and no more.
     """
 
-    def __init__(self, shares: Shares, header: Header, share: int, memory_chunks: int = 0) -> None:
+    def __init__(self, shares: Shares, header: Header, share: int) -> None:
         self.header = header
         self.share = share
         self.parts: dict[int, StagedPart] = {}
@@ -38,7 +38,7 @@ class Staging:
         """The parts known to belong to `header`."""
         self.staged_chunks = 0
         self._shares = shares
-        self._memory_chunks = memory_chunks
+        self.memory_chunks = 0
         self._closed = False
 
     def aim(self, header: Header) -> None:
@@ -52,8 +52,8 @@ class Staging:
         leaves, proved = await self._shares.peers.host.offload(check) if large else check()
         count = len(leaves) // HASH_BYTES
         nodes = {node: proved[node] for node in tree.cover(first, count)}
-        if count <= self._memory_chunks:
-            self._memory_chunks -= count
+        if count <= self.memory_chunks:
+            self.memory_chunks -= count
             part = StagedPart(count, nodes, Run(first, records, leaves))
         else:
             part = StagedPart(count, nodes, await self._shares.store.stage(first, records, leaves))

@@ -16,6 +16,7 @@ from tenfold.protocol.state import FileState
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import Local, Setback
 from tenfold.server.membership.seat import Seat
+from tenfold.store.store import Store
 
 TIMEOUT_S = 15.0
 LATE_S = 2.0
@@ -31,12 +32,20 @@ def _encode(total: int) -> bytes:
     return (total % (1 << 128)).to_bytes(16).lstrip(b"\0")
 
 
+def range_digests(store: Store, edges: Sequence[int]) -> list[int]:
+    """Wide ranges have stored totals. Narrow ones are quicker to add up together, since most may be empty."""
+    if edges[-1] - edges[0] >= MAX_RANGES**2:
+        return [store.totals(lo, hi).digest for lo, hi in pairwise(edges)]
+    sums = [0] * (len(edges) - 1)
+    for bucket, digest in store.digests(edges[0], edges[-1]).items():
+        sums[bisect_right(edges, bucket) - 1] += digest
+    return sums
+
+
 async def sum_ranges(local: Local, request: SumRanges) -> Sums:
     if any(lo >= hi for lo, hi in pairwise(request.edges)):
         raise Refusal(Reason.MALFORMED, "the edges must rise")
-    sums = [0] * (len(request.edges) - 1)
-    for bucket, digest in local.store.digests(request.edges[0], request.edges[-1]).items():
-        sums[bisect_right(request.edges, bucket) - 1] += digest
+    sums = range_digests(local.store, request.edges)
     return Sums(local.boot, [_encode(total) if total else b"" for total in sums])
 
 

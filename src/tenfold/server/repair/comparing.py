@@ -20,6 +20,7 @@ from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
 from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import Membership, Seat
+from tenfold.server.membership.adopting import range_digests
 from tenfold.server.repair import stock
 from tenfold.server.repair.gaps import Gaps
 from tenfold.server.repair.jobs import Jobs
@@ -231,10 +232,8 @@ class Comparer:
         reply = await self._peers.call(key, SumRanges(edges), stock.TIMEOUT_S)
         if not isinstance(reply, Sums) or len(reply.sums) != len(edges) - 1:
             raise Refusal(Reason.NOT_HELD)
-        amounts = (
-            (span, (int.from_bytes(theirs[:16]) - self._store.totals(*span).digest) % _MODULUS)
-            for span, theirs in zip(pairwise(edges), reply.sums, strict=True)
-        )
+        sums = zip(pairwise(edges), reply.sums, range_digests(self._store, edges), strict=True)
+        amounts = ((span, (int.from_bytes(theirs[:16]) - own) % _MODULUS) for span, theirs, own in sums)
         return {span: amount for span, amount in amounts if amount}
 
 

@@ -76,12 +76,14 @@ class Gaps:
             job.spare = bool(absent)
             jobs.append(job)
         for job in jobs:
-            while job.failures < _COPY_TRIES and self._jobs.jobs.get((job.index, share)) is job:
+            tries = job.failures
+            while tries < _COPY_TRIES and self._jobs.jobs.get((job.index, share)) is job:
                 failure = await self._jobs.outcome(job)
                 if not failure:
                     break
                 if failure.reason == Reason.DISK_FULL:
                     raise Refusal(failure.reason, failure.detail)
+                tries = 0 if failure.reason == Reason.BUSY else job.failures
 
     async def _news(self, page: list[Item], share: int) -> list[Item]:
         news = []

@@ -65,8 +65,16 @@ class Pull:
 
     async def fetch(self, fetcher: Fetcher) -> None:
         intake = Intake(fetcher, self._share, self._pace, self.rank)
+        assert self.staging
+        small = not self.staging.parts and sum(count for _, count in self.wanted) <= MAX_SUPPLY_CHUNKS
+        self.staging.memory_chunks = MAX_SUPPLY_CHUNKS if small else 0
         portions = (self._take(intake, first, count) for first, count in self._portions(intake))
-        await together(portions, _PORTIONS_AT_ONCE)
+        try:
+            await together(portions, _PORTIONS_AT_ONCE)
+        except BaseException:
+            if small:  # Its parts are in memory, where those of many waiting jobs would add up.
+                self.close()
+            raise
 
     async def commit(self) -> None:
         assert self.staging
@@ -91,7 +99,7 @@ class Pull:
     def _restage(self, fetcher: Fetcher) -> Staging:
         fetcher.hedge_s, fetcher.thrifty = LATE_S / 4, True
         self._aimed_at = self._shares.peers.host.now()
-        self.staging = self.staging or Staging(self._shares, fetcher.header, self._share, MAX_SUPPLY_CHUNKS)
+        self.staging = self.staging or Staging(self._shares, fetcher.header, self._share)
         self.staging.aim(fetcher.header)
         return self.staging
 

@@ -7,9 +7,9 @@ from functools import partial
 from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, Source, cost
 from tenfold.client.round import LATE_S
 from tenfold.format import chunks, validate
-from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.danger import ROUTINE, WAITED_FOR
+from tenfold.protocol.danger import WAITED_FOR
 from tenfold.protocol.messages import Records, Refused
 from tenfold.protocol.repair_messages import MAX_SUPPLY_CHUNKS, Supply
 from tenfold.server.repair.pace import Pace
@@ -19,7 +19,8 @@ _QUEUE_S = 2.0
 """How long a request waits for the supplier's pace before it is told to try elsewhere."""
 _REPLY_S = 20.0
 _PRESSING_REPLY_S = LATE_S
-_BUSY_TRIES = 30
+_BUSY_TRIES = 300
+_BUSY_PAUSE_S = 0.1
 
 
 class DamagedSourceError(FetchError):
@@ -29,7 +30,7 @@ class DamagedSourceError(FetchError):
 async def supply(shares: Shares, pace: Pace, request: Supply) -> Records:
     header = await shares.readable(request.index, request.version, request.share)
     try:
-        async with pace.transfer(request.count * RECORD_BYTES, WAITED_FOR if request.pressing else ROUTINE, _QUEUE_S):
+        async with pace.transfer(request.count * RECORD_BYTES, request.rank, _QUEUE_S):
             records, proof = await shares.records(header, request.share, request.first, request.count)
     except TimeoutError:
         raise Refusal(Reason.BUSY, "this server is at its limit for repair traffic") from None
@@ -45,7 +46,6 @@ class Intake:
 
     def __init__(self, fetcher: Fetcher, share: int, pace: Pace, rank: Callable[[], int]) -> None:
         self.fetcher = fetcher
-        self.fetched_bytes = 0
         self._peers = fetcher.peers
         self._share = share
         self._pace = pace
@@ -61,7 +61,10 @@ class Intake:
         good: dict[int, Records] = {}
         failed: dict[Source, str] = {}
         searched = False
-        for _ in range(_BUSY_TRIES):
+        for attempt in range(_BUSY_TRIES):
+            if attempt > TOTAL_SHARES:
+                self.fetcher.keep_pinned()
+                await asyncio.sleep(_BUSY_PAUSE_S)
             if sources := self._choose(good, failed):
                 size = len(sources) * count * RECORD_BYTES
                 async with self._pace.transfer(size, self._rank()):
@@ -75,6 +78,8 @@ class Intake:
             else:
                 searched = True
                 await self.fetcher.find_sources(beyond=list(failed))
+        else:
+            raise Refusal(Reason.BUSY, "the servers that have it are busy with files in more danger")
         error = DamagedSourceError if Reason.DAMAGED in failed.values() else FetchError
         raise error(f"only {len(good)} of the {NEEDED_SHARES} shares needed could be fetched")
 
@@ -102,9 +107,9 @@ class Intake:
         self, source: Source, first: int, count: int, good: dict[int, Records], failed: dict[Source, str]
     ) -> None:
         key, share = source
-        header, pressing = self.fetcher.header, self._rank() == WAITED_FOR
-        request = Supply(header.index, header.id, share, first, count, pressing)
-        hasty = pressing and count <= INLINE_CHUNKS and key not in self.fetcher.let_down
+        header, rank = self.fetcher.header, self._rank()
+        request = Supply(header.index, header.id, share, first, count, rank)
+        hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in self.fetcher.let_down
         reply = await self._peers.call(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
         try:
             if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
@@ -113,7 +118,6 @@ class Intake:
                 return
             if not isinstance(reply, Records) or len(reply.records) != count * RECORD_BYTES:
                 raise Refusal(Reason.NOT_HELD)
-            self.fetched_bytes += len(reply.records) + len(reply.proof)
             self._pace.charge(len(reply.proof))
             check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
             _ = await self._peers.host.offload(check) if count > INLINE_CHUNKS else check()

@@ -1,0 +1,242 @@
+#!/usr/bin/env python3
+"""The whole cooperative by simulation: how its disks fill, a repair storm, and a year of ordinary losses. Prints JSON.
+
+Placement, the choice of stand-ins, the time that absent holders are given and the order of repair are the product's
+own code. The rest is a model. Each group's files are stood for by a few samples of the mean size, links have fixed
+rates and carry nothing but repair, and disks and processors are never the limit.
+"""
+
+import argparse
+import heapq
+import json
+import math
+import random
+import statistics
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import groupby
+
+from tenfold.folders.units import parse_rate, parse_size
+from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.protocol import danger, succession
+from tenfold.protocol.group_messages import Seen
+from tenfold.protocol.placement import Group
+from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.roster import Roster, ServerEntry
+from tenfold.protocol.view import View
+from tenfold.server.membership.heartbeat import ABSENT_TICKS, TICK_S
+from tenfold.server.repair import service
+
+NOTICED_S = ABSENT_TICKS * TICK_S + 2 * service.TICK_S
+YEAR_S = 365 * 86400
+ORDERS = ("danger", "danger, first come at the sources", "fewest shares", "none")
+_PRESENT = Seen(0, 0, 0, 0, 0, None)
+_TURNS = 12
+"""In one step a server's uplink is handed out in this many portions."""
+
+
+@dataclass(slots=True)
+class Task:
+    rank: int
+    start_s: float
+    sources: list[bytes]
+    """The servers that have a share of this sample. All its tasks have the same list."""
+    left_bytes: float
+    """From each of three sources."""
+
+
+class Cooperative:
+    def __init__(self, options: argparse.Namespace) -> None:
+        rng = random.Random(options.seed)
+        sizes = [options.disk * rng.uniform(1 - options.unequal, 1 + options.unequal) for _ in range(options.servers)]
+        entries = [ServerEntry(spot.to_bytes(32), "", int(size), "", spot=spot) for spot, size in enumerate(sizes)]
+        self.roster = Roster(bytes(32), 1, tuple(entries))
+        self.keys = [entry.key for entry in entries]
+        self.views = {group: View.first(self.roster, group) for group in Group(0, 0).at(self.roster.placement.bits)}
+        self.files_per_group = options.files / len(self.views)
+        self.share_bytes = self.files_per_group * options.size * RECORD_BYTES / CHUNK_BYTES
+        """One share of every file in a group."""
+
+    def fill(self, holders: list[bytes]) -> dict[str, float]:
+        by_key = self.roster.by_key
+        used = sorted(count * self.share_bytes / by_key[key].capacity_bytes for key, count in Counter(holders).items())
+        figures = {"least": used[0], "median": statistics.median(used), "p99": used[len(used) * 99 // 100]}
+        figures |= {"most": used[-1], "share_of_servers_over_full": sum(part > 1 for part in used) / len(used)}
+        return {name: round(value, 3) for name, value in figures.items()}
+
+    def stand_ins(self, group: Group, lost: set[bytes]) -> dict[int, bytes]:
+        view, council = self.views[group], self.roster.placement.council(group)
+        answers = {server.key: _PRESENT for server in council if server.key not in lost}
+        vacant = [slot for slot, key in enumerate(view.servers) if key in lost]
+        return {change.slot: change.server for change in succession.plan(view, council, answers, vacant) if vacant}
+
+
+class Storm:
+    def __init__(self, grid: Cooperative, lost: set[bytes], order: str, options: argparse.Namespace) -> None:
+        self.samples: list[list[bytes]] = []
+        self.holders: list[bytes] = []
+        self.moved_bytes = 0.0
+        self._queues: dict[bytes, list[Task]] = defaultdict(list)
+        self._options = options
+        self._by_rank = order in ORDERS[::2]
+        self._weight = grid.files_per_group / options.samples
+        rng = random.Random(options.seed)
+        for group, view in grid.views.items():
+            live = [key for key in view.servers if key not in lost]
+            stand_ins = grid.stand_ins(group, lost) if len(live) >= NEEDED_SHARES else {}
+            self.holders += [*live, *stand_ins.values()]
+            start_s = max(NOTICED_S, succession.grace_s(TOTAL_SHARES - len(live)) + 2 * service.TICK_S)
+            start_s += NOTICED_S * (len(live) < READ_QUORUM)  # Spare copies, since nobody can be admitted.
+            for _ in range(options.samples):
+                index, sources = rng.randbytes(32), live.copy()
+                self.samples.append(sources)
+                for slot, key in stand_ins.items():
+                    rank = danger.rank(index, slot, len(live), stand_ins if order.startswith("danger") else ())
+                    task = Task(rank * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
+                    self._queues[key].append(task)
+        for queue in self._queues.values():
+            queue.sort(key=lambda task: task.rank)
+
+    def run(self, step_s: float, until_s: float = math.inf) -> dict[float, Counter[int]]:
+        """Samples by their number of shares, after each step."""
+        timeline, now_s = {0.0: Counter(map(len, self.samples))}, 0.0
+        while any(self._queues.values()) and now_s < until_s:
+            self._step(now_s, step_s)
+            now_s += step_s
+            timeline[now_s] = Counter(map(len, self.samples))
+        return timeline
+
+    def files(self, counts: Counter[int]) -> dict[int, int]:
+        return {shares: round(count * self._weight) for shares, count in sorted(counts.items())}
+
+    def _step(self, now_s: float, step_s: float) -> None:
+        """Sources serve the lowest rank first, and equal ranks in turn. Each request goes to the three least busy."""
+        up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * step_s)
+        down = dict.fromkeys(self._queues, self._options.downlink * step_s / NEEDED_SHARES)
+        portion = self._options.uplink * step_s / _TURNS
+        turns = [(0, 0, key) for key in self._queues]
+        heapq.heapify(turns)
+        while turns:
+            rank, turn, key = heapq.heappop(turns)
+            queue = self._queues[key]
+            at = next((at for at, task in enumerate(queue) if task.start_s <= now_s), None)
+            if at is None:
+                continue
+            task = queue[at]
+            if self._by_rank and task.rank != rank:
+                heapq.heappush(turns, (task.rank, turn, key))
+                continue
+            sources = heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
+            amount = min(portion, task.left_bytes, down[key], up[sources[-1]])
+            if amount < 1e-6:
+                continue
+            for source in sources:
+                up[source] -= amount
+            down[key] -= amount
+            task.left_bytes -= amount
+            self.moved_bytes += NEEDED_SHARES * amount
+            if task.left_bytes < 1e-3:
+                del queue[at]
+                task.sources.append(key)
+            heapq.heappush(turns, (rank, turn + 1, key))
+
+
+def storm(grid: Cooperative, lost: set[bytes], order: str, options: argparse.Namespace) -> dict[str, object]:
+    model = Storm(grid, lost, order, options)
+    timeline = model.run(options.step, options.until)
+    floors = {at_s: min(shares for shares in counts if shares >= NEEDED_SHARES) for at_s, counts in timeline.items()}
+    reached = {shares: next(times)[0] for shares, times in groupby(floors.items(), key=lambda entry: entry[1])}
+    blocked = sum(
+        n for counts in timeline.values() for shares, n in model.files(counts).items() if shares < WRITE_QUORUM
+    )
+    shown = options.show or [hours * 3600 for hours in (0, 1, 2, 4, 8, 16, 24, 48, 96, 144, 192, 240, 336)]
+    return {
+        "order": order,
+        "hours_until_all_have": {shares: round(at_s / 3600, 2) for shares, at_s in reached.items()},
+        "file_hours_below_seven": round(blocked * options.step / 3600),
+        "moved_bytes": round(model.moved_bytes),
+        "fill_after": grid.fill(model.holders),
+        "files_by_shares_at_s": {at_s: model.files(timeline[at_s]) for at_s in shown if at_s in timeline},
+    }
+
+
+def losses_in_storms(grid: Cooperative, count: int, options: argparse.Namespace) -> dict[str, float]:
+    """A group's files share their holders, so a storm loses either none or a whole group's."""
+    rng = random.Random(options.seed)
+    masks = [sum(1 << int.from_bytes(key) for key in view.servers) for view in grid.views.values()]
+    groups = []
+    for _ in range(options.storms):
+        lost = sum(1 << spot for spot in rng.sample(range(len(grid.keys)), count))
+        groups.append(sum((mask & lost).bit_count() > TOTAL_SHARES - NEEDED_SHARES for mask in masks))
+    return {
+        "share_of_storms_that_lose_files": sum(map(bool, groups)) / len(groups),
+        "mean_files_lost": round(statistics.mean(groups) * grid.files_per_group),
+        "most_files_lost": round(max(groups) * grid.files_per_group),
+    }
+
+
+def year(grid: Cooperative, options: argparse.Namespace) -> dict[str, object]:
+    """Servers die at random. A slot counts as empty until the last of a lone lost server's shares is rebuilt."""
+    rng = random.Random(options.seed)
+    alone = [Storm(grid, {key}, ORDERS[0], options) for key in rng.sample(grid.keys, 3)]
+    rebuild_s = max(max(model.run(options.step)) for model in alone)
+    groups_of = defaultdict(list)
+    for view in grid.views.values():
+        for key in view.servers:
+            groups_of[key].append(view.servers)
+    back_at: dict[bytes, float] = {}
+    fewest = Counter[int]()
+    for number in range(options.years):
+        now_s, least = number * YEAR_S, TOTAL_SHARES
+        while (now_s := now_s + rng.expovariate(options.deaths * len(grid.keys) / YEAR_S)) < (number + 1) * YEAR_S:
+            back_at[key := rng.choice(grid.keys)] = now_s + rebuild_s
+            shares = (sum(back_at.get(other, 0) <= now_s for other in holders) for holders in groups_of[key])
+            least = min(least, *shares)
+        fewest[least] += 1
+    fatal = TOTAL_SHARES - NEEDED_SHARES
+    chance = math.comb(TOTAL_SHARES - 1, fatal) * (options.deaths * rebuild_s / YEAR_S) ** fatal
+    return {
+        "hours_to_rebuild_one_server": round(rebuild_s / 3600, 1),
+        "bytes_moved_for_one_server": round(statistics.mean(model.moved_bytes for model in alone)),
+        "years_by_fewest_shares_of_any_file": dict(sorted(fewest.items())),
+        "expected_files_lost": options.files * TOTAL_SHARES * options.deaths * chance,
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("parts", nargs="*", default=["fill", "storm", "losses", "year"], help="of: fill storm losses year")
+    add("--servers", type=int, default=900)
+    add("--files", type=int, default=20_000_000)
+    add("--size", type=parse_size, default=30_000_000, help="a file's mean; 30 MB fills four fifths of the disks")
+    add("--disk", type=parse_size, default=3 * 10**12)
+    add("--unequal", type=float, default=0.0, help="disks differ from the mean by up to this part of it")
+    add("--uplink", type=parse_rate, default=2_500_000)
+    add("--downlink", type=parse_rate, default=12_500_000)
+    add("--lost", type=int, nargs="+", help="servers' numbers; by default a random 15%%")
+    add("--orders", nargs="+", choices=ORDERS, default=ORDERS[:1])
+    add("--samples", type=int, default=32, help="for each group")
+    add("--step", type=float, default=900.0, help="seconds")
+    add("--until", type=float, default=math.inf, help="seconds")
+    add("--show", type=float, nargs="+", help="the seconds at which to print the files by shares")
+    add("--storms", type=int, default=20_000)
+    add("--deaths", type=float, default=0.2, help="for each server and year")
+    add("--years", type=int, default=200)
+    add("--seed", type=int, default=0)
+    options = parser.parse_args()
+    grid = Cooperative(options)
+    spots = options.lost or random.Random(options.seed).sample(range(options.servers), round(0.15 * options.servers))
+    if "fill" in options.parts:
+        holders = [key for view in grid.views.values() for key in view.servers]
+        print(json.dumps({"groups": len(grid.views), "fill": grid.fill(holders)}), flush=True)
+    for order in options.orders if "storm" in options.parts else ():
+        print(json.dumps(storm(grid, {grid.keys[spot] for spot in spots}, order, options)), flush=True)
+    if "losses" in options.parts:
+        print(json.dumps(losses_in_storms(grid, len(spots), options)), flush=True)
+    if "year" in options.parts:
+        print(json.dumps(year(grid, options)))
+
+
+if __name__ == "__main__":
+    main()
