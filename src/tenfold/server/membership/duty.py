@@ -21,6 +21,8 @@ Copier = Callable[[Group, int, tuple[bytes, ...]], Awaitable[None]]
 
 RETRY_S = (0.1, 5.0)
 COUNCILLOR_S = (10.0, 60.0)
+_LEAST_REST_S = 0.02
+"""However often peers wake it."""
 LATE_S = 1.0
 CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
@@ -67,6 +69,7 @@ class Duty:
             except Exception:
                 log.exception("a group's duty failed", extra={"group": str(seat.group)})
                 rest_s = RETRY_S[1]
+            await asyncio.sleep(_LEAST_REST_S)
             if rest_s is None:
                 await seat.wake.wait()
             else:
