@@ -1,0 +1,107 @@
+# Ten slots and a council, without leases
+
+## The problem
+
+After 15% of servers vanish, 5% of files have fewer than seven holders, so stand-ins must acknowledge. When four old
+holders return they must not serve last night's data, yet the four survivors of a ten-server grid must go on serving.
+Those two sets of four see the same thing. Something outside the ten has to tell them apart.
+
+## Options
+
+Only the last was modelled and built. The others were rejected by argument, not by measurement.
+
+| | Leases and fences (the starting design) | One epoch for the group, by consensus | Ten slots (chosen) |
+|---|---|---|---|
+| Holders | A list that grows and is struck off | Ten | Ten |
+| A save needs | All but 3 of those named, less those known fenced beforehand | 7 in one epoch | 7 with one stamp |
+| Old holders are stopped by | A lease that runs out | A poll when reading from four | A poll when reading from four |
+| Clocks | Bounded drift, counting through suspension | None | None |
+| Kinds of change | Join, fence, strike-off, leave, lease recovery | One | One |
+| A restart | Joins | Seals the group while headers move | Joins; the other nine carry on |
+| Ten restarts at once | Ten joins | Ten proposers duel | Ten joins |
+| A false suspicion | Can never be taken back | Costs a change | Costs a change |
+| Watchers when the roster changes | Open | Part of the epoch | One more published change |
+
+Three observations removed most of the starting design:
+
+- **Seven answers need no lease.** A newcomer tells four witnesses before it counts, and any seven include one of those.
+  Only a read from four to six needs more, and that read has already waited for late servers, so it can afford to ask
+  the watchers itself. That turns 21 standing renewals for each server into one round trip in a rare case.
+- **A replacement is a restart with an empty disk.** Both put a higher term on one share number. With that, there are
+  always ten holders, and no duplicates to rank or strike off.
+- **Nobody needs to agree on who wins a slot.** The higher bid does, so a view is a row of maxima.
+
+The price: a join needs a majority of the council, so with five of ten up a restarted server is not a witness (the
+starting design needed seven too). And a save that is in flight during a join may see two stamps and go again.
+
+## The model
+
+`model/` has one save, one reader, and every message of a join, a poll and a handover as a step of its own. It leaves
+out claims, doubts, warrants and splitting, which only the simulator covers. Two slots with a quorum of two keep the
+overlap of one. Each process is capped at 4 GiB. `python -m model --schedules 3000` finds no stale read:
+
+| Setup | States |
+|---|---|
+| Two joins with a restart and an old disk; with two empty disks; with a power cut | 13,732; 4,388; 11,456 |
+| A brand-new grid, three joins, an old disk | 12,558 |
+| Two concurrent joins; three | 114,934; 109,214 |
+| Three slots, a join, an old disk | 98,238 |
+| A stand-in, with a councillor's old disk, a poll and gossip | 336,560 |
+| A join during a handover | 72,530 |
+| Two joins and an old disk, holders on the council | 4,671,358 |
+| Ten slots on 10 (running and new), 14, 21 and 31 servers | 15,000 random schedules, 6,078 with the save confirmed; all recover |
+
+Two concurrent handovers were near the memory cap when I stopped the search, so they are checked only at random.
+
+Without each rule (`--remove`):
+
+| Rule | What happens |
+|---|---|
+| Every start is a join | Stale read in 3 steps |
+| A newcomer publishes that it holds the slot before it acknowledges | 7 steps |
+| A save counts one stamp only; the bid comes before adopting; four sources must be witnesses; a read from four polls | 9 steps each |
+| A source has not restarted since it heard the bid; a handover is published before the old council is dropped | 10 steps each |
+| An empty disk is no source | 11 steps |
+| A source still holds its slot; during a handover both councils record | 14 steps each |
+| An answer shows an empty disk only if its sender knew that it held the slot | 18 steps |
+| A councillor that has not polled counts for less | 13 steps |
+| A councillor answers twice in one run | No search finds it. A written schedule with three old disks does, in 35 steps |
+| Seven disks stand in for four witnesses | No recovery from a power cut |
+| A handover publishes a second time, to carry the old council's knowledge over | Nothing. Removed in ca212ce: the view that drops the council carries it |
+
+## What I had wrong
+
+- **"Everyone answered, so the rest are empty."** I had convinced myself on paper and built it. Two million states in,
+  a stand-in answered a joiner, then took a slot, and its earlier answer passed for an empty disk (c8c503d). The random
+  schedules never found it.
+- **A write may replace the claim that it was made under.** A joiner passes over an unsaved version, and the claim went
+  with it. Claims now stay until a save reaches their number.
+- **Seven denials will come.** With three emptied disks only six can. The simulator left a file unreadable for ever.
+  Holders that took their slots back lost their say in the same way, so a denial now names the tenures that it covers.
+- **A new bid for each try.** Two servers that could not join yet woke each other with every bid: 45,000 polls in three
+  simulated seconds.
+- **Backing off by the count of tries.** A burst of wake-ups used up the short rests, and a doubt then waited a minute.
+
+## Placement
+
+Hashing each server against each group was ruled out because a server's neighbours grow with its groups. On a ring
+they do not, but random points fill disks unevenly, by about a third. So the roster numbers the servers, and the points
+are multiples of the golden ratio. A fixed number of groups would make ten servers each join a thousand groups at every
+start, so groups split, which is local: both halves have had the same history.
+
+| Servers | Groups | Fullest disk ÷ mean | Groups | Fullest disk ÷ mean | Neighbours |
+|---|---|---|---|---|---|
+| 40 | 128 | 1.06 | 64 | 1.06 | 31 |
+| 111 | 256 | 1.08 | 128 | 1.13 | 31 or 32 |
+| 900 | 2,048 | 1.05 | 1,024 | 1.05 | 32 |
+| 1,000 | 2,048 | 1.07 | 1,024 | 1.07 | 31 |
+
+I began with the left-hand numbers (666ee5a) and halved them (d35dc3b), dropping a restart's first poll as well. On a
+busy machine, 1,000 servers then started in 31 s in place of 43, and idled at 0.16% of a core in place of 0.55%; the
+earlier idle figure was taken sooner after the start. The cost is that a split moves twice as much.
+
+## Overload
+
+I expected an overloaded grid to replace live servers and so overload itself further. With 100 servers and 20 busy
+loops on one core, and 300 writers for a minute, 60% of saves failed and no slot changed hands. Silence is counted in
+the suspecting server's own ticks, and four endorsers each have to fail to reach the holder too.
