@@ -7,6 +7,7 @@ import pytest
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.messages import Announce, Write
 from tenfold.protocol.repair_messages import Compare, Supply
+from tenfold.server.repair.pace import NARROWEST_BYTES
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, restored
 from tests.simulation.world import simulated
 
@@ -170,3 +171,26 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
     traffic.messages.clear()
     await asyncio.sleep(200)
     assert set(traffic.messages) <= {"Beat", "Poll", "Seen", "News"}
+
+
+@simulated(converges=False)
+async def test_a_rebuild_keeps_little_in_flight_while_members_use_the_server(world):
+    device = world.device()
+    large, small = await device.create(world.random.randbytes(8 * MIB)), await device.create(b"x")
+    await restored(world, large)
+    server = world.servers[0]
+    server.latency_s = 0.02
+
+    async def most_in_flight(work):
+        server.wipe()
+        traffic, asked = Traffic(world), []
+        world.hold(Supply, sources=[server], where=lambda request: asked.append(request.count * RECORD_BYTES))
+        server.start()
+        most = 0
+        while not (server.server and await head(server, large)):
+            await work()
+            most = max(most, sum(asked) - traffic.records_in[server])
+        return most
+
+    assert await most_in_flight(lambda: asyncio.sleep(0.01)) > 4 * NARROWEST_BYTES
+    assert 0 < await most_in_flight(small.read) <= NARROWEST_BYTES

@@ -1,0 +1,50 @@
+"""Each of repair's rules is needed: without it, the script that is meant to cover it fails."""
+
+import pytest
+
+from tests.repair import test_catching_up as catching_up
+from tests.repair import test_stand_ins as stand_ins
+from tests.repair import test_versions as versions
+from tests.simulation.planted import agree, edit, nothing, swap
+
+BUGS = {
+    "free before the successor proves it": (
+        swap("server.repair.surplus.proves", agree),
+        stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
+    ),
+    "move before copying": (
+        swap("server.repair.gaps.Gaps.copy", agree),
+        stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
+    ),
+    "spread an empty version from two servers": (
+        edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", ""),
+        lambda: versions.test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(content=b""),
+    ),
+    "try a bad version again": (
+        edit("server.repair.mender.Mender._fetch", 'header.id, b"1"', "header.id, None"),
+        versions.test_a_version_that_does_not_re_encode_is_tried_once,
+    ),
+    "never pin": (
+        swap("server.repair.pull.Pull._hold", nothing),
+        catching_up.test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time,
+    ),
+    "drop what is staged": (
+        edit("server.staging.Staging.keep_matching", "part.nodes.items() <= proved.items()", "False"),
+        catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
+    ),
+    "list every difference at once": (
+        swap("server.repair.comparing._is_overdue", lambda looks: True),
+        catching_up.test_a_calm_grid_lists_nothing_however_busy,
+    ),
+    "all rebuild in one order": (
+        swap("protocol.danger._turn", lambda index, share: 0),
+        stand_ins.test_stand_ins_bring_every_file_to_seven_shares_before_any_to_ten,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", BUGS)
+def test_the_bug_is_caught(name):
+    bug, script = BUGS[name]
+    with bug(), pytest.raises(AssertionError):
+        script()
