@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Where a warm 4 KiB save's time goes: when each frame leaves and arrives, as medians in microseconds. Prints JSON."""
+
+import argparse
+import asyncio
+import json
+import os
+import random
+import statistics
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+
+import localgrid
+
+import tenfold
+from tenfold.net.link import Link
+
+SIZE = 32 << 20
+SHOWN = ("Fetch 1", "Fetch 3", "Records 1", "Records 3", "Write 1", "Write 7", "Write 10", "Stored 1", "Stored 7")
+
+
+async def measure(home: str, saves: int, pause_s: float) -> dict[str, int]:
+    events, times = [], defaultdict(list)
+    send = Link.send
+
+    def traced(link, request, on_reply, **options):
+        def replied(reply):
+            own.append((type(reply).__name__, time.perf_counter()))
+            on_reply(reply)
+
+        own = events
+        own.append((type(request).__name__, time.perf_counter()))
+        send(link, request, replied, **options)
+
+    async with tenfold.connect(home) as grid:
+        file = await grid.create(os.urandom(SIZE))
+        os.sync()
+        Link.send = traced
+        for _ in range(saves):
+            offset, data = random.randrange(SIZE - 4096), os.urandom(4096)
+            await asyncio.sleep(pause_s)
+            events, seen, started = [], Counter(), time.perf_counter()
+            await file.write(offset, data)
+            times["returned"].append(time.perf_counter() - started)
+            for kind, at in events:
+                seen[kind] += 1
+                times[f"{kind} {seen[kind]}"].append(at - started)
+    return {name: round(statistics.median(times[name]) * 1e6) for name in (*SHOWN, "returned")}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--saves", type=int, default=1000)
+    parser.add_argument("--pause", type=float, default=0, metavar="MS", help="between saves")
+    parser.add_argument("--scratch", type=Path, help="where the grid goes")
+    options = parser.parse_args()
+    with localgrid.fresh_grid(10, options.scratch) as grid:
+        print(json.dumps(asyncio.run(measure(grid.home, options.saves, options.pause / 1000))))
+
+
+if __name__ == "__main__":
+    main()
