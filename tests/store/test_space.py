@@ -34,14 +34,15 @@ async def fill(store, *, staged):
 
 @pytest.mark.parametrize("staged", [False, True])
 @pytest.mark.parametrize("limit", ["disk", "capacity", "another program"])
-def test_a_full_store_reads_restarts_and_deletes(limit, staged):
+@pytest.mark.parametrize("disk_bytes", [8 << 20, 24 << 20])
+def test_a_full_store_reads_restarts_and_deletes(limit, staged, disk_bytes):
     async def scenario(machine):
-        capacity_bytes = 12 << 20 if limit == "capacity" else None
-        machine.drive.capacity_bytes = 1 << 30 if capacity_bytes else 24 << 20
+        capacity_bytes = disk_bytes * 3 // 4 if limit == "capacity" else None
+        machine.drive.capacity_bytes = 1 << 30 if capacity_bytes else disk_bytes
         store = await machine.start(capacity_bytes)
         files = await machine.run(fill(store, staged=staged))
         await asyncio.sleep(20)
-        assert len(files) >= 10 and machine.disk_bytes < (capacity_bytes or 24 << 20)
+        assert len(files) >= 10 and machine.disk_bytes < (capacity_bytes or disk_bytes)
         if limit == "another program":
             machine.drive.capacity_bytes = machine.disk_bytes
         machine.cut_power()

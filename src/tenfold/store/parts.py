@@ -18,7 +18,7 @@ from tenfold.store.packs import Packs
 from tenfold.store.pages import Pages
 from tenfold.store.tables import Tables
 from tenfold.store.versions import BROKEN, Version
-from tenfold.store.volume import Volume
+from tenfold.store.volume import MAX_BALLAST_BYTES, Volume
 
 logger = logging.getLogger("tenfold.store")
 
@@ -77,7 +77,11 @@ class Parts:
         # A checkpoint writes pages as well as records, and the cleaner copies before it frees.
         promised = 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
         free = self.volume.disk.free_bytes() - promised - RESERVE_BYTES - min(self.packs.size >> 6, 64 * RESERVE_BYTES)
-        return max(0, free if self.capacity_bytes is None else min(free, self.capacity_bytes - self.used_bytes))
+        if self.capacity_bytes is not None:
+            # The ballast and the log grow after the data that made them grow has been accepted.
+            slack = min(self.capacity_bytes // 16, 2 * MAX_BALLAST_BYTES)
+            free = min(free, self.capacity_bytes - slack - self.used_bytes)
+        return max(0, free)
 
     def require_room(self, size: int) -> None:
         if size > self._allowance_bytes:
