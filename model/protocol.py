@@ -6,13 +6,13 @@ then. `gossip` is a reply taken early or late, a request whose reply is lost, or
 reader may ask any server at all, as a device with any roster, however old, might.
 """
 
-from itertools import combinations
+from functools import reduce
 
-from model.state import NONE, Job, Seen, Server, initial, put
+from model.state import NONE, Job, Seen, Server, View, initial, put
 
 RULES = {
     "rejoin": "every start is a join",
-    "one-stamp": "a save counts only acknowledgements with one stamp",
+    "highest-bid": "an acknowledgement does not count with one that knows a higher bid for its slot",
     "bid-first": "a joiner publishes its bid before it adopts",
     "witness-sources": "fewer than seven sources must be witnesses",
     "current-sources": "a source must still hold its slot",
@@ -148,17 +148,30 @@ def _misleads_more(old, new):
     return old[0] == new[0] and old[2] >= new[2] and old[1].councils == new[1].councils and new[1].includes(old[1])
 
 
+def _counting_together(answers, size, chosen=()):
+    """Each way to pick (stamp, slot) answers for distinct slots, none knowing a higher bid for another's slot."""
+    if len(chosen) == size:
+        yield chosen
+    elif len(chosen) + len({slot for _, slot in answers}) >= size:
+        for at, ((bids, _), slot) in enumerate(answers):
+            rest = [
+                answer
+                for answer in answers[at + 1 :]
+                if (j := answer[1]) != slot and answer[0][0][slot] <= bids[slot] and bids[j] <= answer[0][0][j]
+            ]
+            yield from _counting_together(rest, size, (*chosen, answers[at]))
+
+
 def stale_read(state):
     """The slots from which a reader could get, and would accept, the version before the save."""
-    setup, by_stamp = state.left, {}
-    for stamp, slot in state.denials:
-        by_stamp.setdefault(stamp, []).append(slot)
-    for (bids, councils), slots in by_stamp.items():
-        if len(slots) >= setup.write > setup.read:
+    setup, denials = state.left, sorted(state.denials)
+    unpolled = setup.read if setup.without == "confirm" else max(setup.write, setup.read + 1)
+    for chosen in _counting_together(denials, unpolled):
+        return tuple(slot for _, slot in chosen)
+    for chosen in _counting_together(denials, setup.read):
+        view = reduce(View.merged, (View(bids, (), councils) for (bids, councils), _ in chosen))
+        if _could_confirm(state, view.bids, view.councils, slots := tuple(slot for _, slot in chosen)):
             return slots
-        for chosen in combinations(slots, setup.read):
-            if setup.without == "confirm" or _could_confirm(state, bids, councils, chosen):
-                return chosen
     return None
 
 
@@ -183,8 +196,10 @@ def _with(state, n, server, spend=None):
 def _acknowledge(state, n):
     server, setup = state.servers[n], state.left
     acks = state.acks | {(server.view.stamp, server.kept)}
-    slots = {slot for stamp, slot in acks if stamp == server.view.stamp or setup.without == "one-stamp"}
-    saved = len(slots) >= setup.write
+    if setup.without == "highest-bid":
+        saved = len({slot for _, slot in acks}) >= setup.write
+    else:
+        saved = any(_counting_together(sorted(acks), setup.write))
     return _with(state, n, server._replace(has=True))._replace(acks=frozenset() if saved else acks, saved=saved)
 
 

@@ -25,7 +25,7 @@ def test_random_schedules_of_a_full_group_stay_fresh_and_recover(name):
     ("rule", "name"),
     [
         ("rejoin", "restarts"),
-        ("one-stamp", "restarts"),
+        ("highest-bid", "restarts"),
         ("bid-first", "restarts"),
         ("witness-sources", "restarts"),
         ("empty-disk", "empty disks"),

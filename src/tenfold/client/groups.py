@@ -54,6 +54,9 @@ class Groups:
         view = self._of(index).view
         return Holders(view.stamp, view.bidders)
 
+    def view(self, index: bytes) -> View:
+        return self._of(index).view
+
     def stand_ins(self, index: bytes) -> list[bytes]:
         """Other servers that may have shares: holders that are being replaced, then the rest of the council."""
         known = self._of(index)

@@ -2,11 +2,14 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenfold.client.peers import Peers
 from tenfold.client.waiting import Signal
 from tenfold.errors import RefusedError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason
+from tenfold.protocol import quorum
 from tenfold.protocol.messages import Message, Refused
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import Standing
@@ -31,7 +34,7 @@ def is_shed(reply: Message | None) -> bool:
 
 
 class Round:
-    """Only witnesses that share one view of who the holders are count together, and each only in its own slot."""
+    """A witness counts only in its own slot, and only with those that know of no higher bid for that slot."""
 
     def __init__(self, peers: Peers, index: bytes) -> None:
         self.peers = peers
@@ -48,6 +51,7 @@ class Round:
         """How many servers refused because they are overloaded."""
         self.signal = Signal()
         self.started_at = peers.host.now()
+        self._asked_with = peers.groups.view(index)
         self._by_view: dict[int, dict[bytes, Standing]] = {}
 
     def expect(self, key: bytes) -> None:
@@ -73,8 +77,21 @@ class Round:
                     view[key] = standing
                     if len(view) > len(self.counted):
                         self.counted = view
+                    if len(self._by_view) > 1:
+                        self._count_across_views()
                     self.complete = len(self.counted) >= WRITE_QUORUM
         self.signal.check()
+
+    def _count_across_views(self) -> None:
+        """Bids for other slots do not matter. If they did, one holder that kept bidding would stop every save."""
+        known, counted = self.peers.groups.view(self.index), {}
+        for stamp, standings in self._by_view.items():
+            for key, standing in standings.items():
+                own = standing.view or self._asked_with
+                if own.stamp == stamp and quorum.counts_in(known, own, standing.slot):
+                    counted[key] = replace(standing, stamp=known.stamp, view=known)
+        if len(counted) > len(self.counted):
+            self.counted = counted
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         """Take a reply in, and say whether it is the yes that this round asks for."""
@@ -82,15 +99,7 @@ class Round:
 
     @property
     def hopeless(self) -> bool:
-        """Also when seven have answered but the view rose meanwhile: asking again beats waiting for the rest."""
-        return (
-            len(self.counted) + len(self.pending) < WRITE_QUORUM
-            or self.misaddressed
-            or (
-                len(self.replies) >= WRITE_QUORUM > len(self.counted)
-                and self.peers.groups.holders(self.index).stamp != self.holders.stamp
-            )
-        )
+        return len(self.counted) + len(self.pending) < WRITE_QUORUM or self.misaddressed
 
     @property
     def misaddressed(self) -> bool:

@@ -6,9 +6,9 @@ numbers that outvote three such disks.
 1. A change to a view is *published* once a majority of each council, and at least seven, hold it at one moment.
 2. A *poll* hears from enough of each council to meet every such majority.
 3. A server joins by publishing its bid, and then adopting files from four witnesses that know of the bid.
-4. A save needs seven witnesses with one stamp. One of them is among those four, so the joiner either adopted the
-   save, or its predecessor's acknowledgement was not among the seven.
-5. A read needs seven witnesses with one stamp, or four and a poll that shows none of them replaced.
+4. A save needs seven witnesses, none of which knows of a higher bid for another's slot; one stamp shows that. One of
+   them is among those four, so the joiner adopted the save, or its predecessor's word was not among the seven.
+5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
 """
 
 from collections.abc import Collection, Mapping
@@ -41,6 +41,11 @@ def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
         if sum(answers) < needed and len(answers) < needed + ROLLBACKS:
             return False
     return True
+
+
+def counts_in(known: View, own: View, slot: int) -> bool:
+    """Whether a witness that answered with its `own` view counts together with all others that pass this test."""
+    return own.bids[slot].rank == known.bids[slot].rank and known.includes(own)
 
 
 def holders_among(view: View, answers: Mapping[bytes, Seen]) -> dict[bytes, Seen]:
