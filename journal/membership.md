@@ -13,7 +13,7 @@ Only the last was modelled and built. The others were rejected by argument, not 
 | | Leases and fences (the starting design) | One epoch for the group, by consensus | Ten slots (chosen) |
 |---|---|---|---|
 | Holders | A list that grows and is struck off | Ten | Ten |
-| A save needs | All but 3 of those named, less those known fenced beforehand | 7 in one epoch | 7 with one stamp |
+| A save needs | All but 3 of those named, less those known fenced beforehand | 7 in one epoch | 7 with no higher bid known |
 | Old holders are stopped by | A lease that runs out | A poll when reading from four | A poll when reading from four |
 | Clocks | Bounded drift, counting through suspension | None | None |
 | Kinds of change | Join, fence, strike-off, leave, lease recovery | One | One |
@@ -32,7 +32,7 @@ Three observations removed most of the starting design:
 - **Nobody needs to agree on who wins a slot.** The higher bid does, so a view is a row of maxima.
 
 The price: a join needs a majority of the council, so with five of ten up a restarted server is not a witness (the
-starting design needed seven too). And a save that is in flight during a join may see two stamps and go again.
+starting design needed seven too). And a save that is in flight during a join may lose that slot's word.
 
 ## The model
 
@@ -59,7 +59,7 @@ Without each rule (`--remove`):
 |---|---|
 | Every start is a join | Stale read in 3 steps |
 | A newcomer publishes that it holds the slot before it acknowledges | 7 steps |
-| A save counts one stamp only; the bid comes before adopting; four sources must be witnesses; a read from four polls | 9 steps each |
+| A word does not count with one that knows a higher bid for its slot; the bid comes before adopting; four sources must be witnesses; a read from four polls | 9 steps each |
 | A source has not restarted since it heard the bid; a handover is published before the old council is dropped | 10 steps each |
 | An empty disk is no source | 11 steps |
 | A source still holds its slot; during a handover both councils record | 14 steps each |
@@ -78,6 +78,10 @@ Without each rule (`--remove`):
   with it. Claims now stay until a save reaches their number.
 - **Seven denials will come.** With three emptied disks only six can. The simulator left a file unreadable for ever.
   Holders that took their slots back lost their say in the same way, so a denial now names the tenures that it covers.
+- **Seven equal stamps are simplest.** They are, but one holder could send each server another bid of its own, and no
+  seven ever agreed. Only the bids for the counted slots matter, so equal stamps are now just the fast path.
+- **One warrant is enough.** A stand-in could collect one for each slot as its holder restarted, show all ten at once,
+  and own the group for good. Becoming the holder now takes a second warrant, which a server with two bids cannot get.
 - **A new bid for each try.** Two servers that could not join yet woke each other with every bid: 45,000 polls in three
   simulated seconds.
 - **Backing off by the count of tries.** A burst of wake-ups used up the short rests, and a doubt then waited a minute.

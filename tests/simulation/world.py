@@ -26,7 +26,7 @@ from nacl import bindings
 
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.placement import bits_for, free_spot
+from tenfold.protocol.placement import Group, bits_for, free_spot
 from tenfold.protocol.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.view import View
 from tenfold.store.errors import ForgottenError
@@ -148,7 +148,9 @@ class World:
 
     def holders(self, file):
         """The file's ten holders by share number, by all that the running servers know."""
-        views = [server.server.membership.seat(file.cap.index).view for server in self.servers if server.server]
+        # Asking a server for a seat that it does not have yet would start its work in the script's loop.
+        seats = [seat for server in self.servers if server.server for seat in server.server.membership._seats.values()]
+        views = [seat.view for seat in seats if seat.group == Group.of(file.cap.index, seat.group.bits)]
         by_key = {server.key: server for server in self.servers}
         return [by_key[key] for key in functools.reduce(View.merged, views).servers]
 

@@ -45,6 +45,8 @@ class Seen(Message):
     aim: SlotOrNone = NO_SLOT
     """The slot that it is copying or joining for."""
     leaving: bool = False
+    full: bool = False
+    """It has no room for another group."""
 
 
 class Endorse(Message):
@@ -53,6 +55,8 @@ class Endorse(Message):
     group: Group
     slot: SlotOrNone
     number: Number
+    holding: bool = False
+    """Sign that it may hold the slot, for which it has bid, and not only that it may bid."""
 
 
 class Endorsed(Message):

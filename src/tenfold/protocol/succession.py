@@ -42,9 +42,12 @@ def plan(
         if (server.key in staying or (server.key in answers and server.key not in view.servers))
         and not (server.key in answers and answers[server.key].leaving)
     ]
+    cramped = {key for key, seen in answers.items() if seen.full and seen.aim == seen.kept == NO_SLOT} - staying
+    roomy = [server for server in willing if server.key not in cramped]
+    willing = roomy + [server for server in willing if vacant and server.key in cramped]
     wanted = [server.key for server in spread(willing, TOTAL_SHARES, ZONE_SHARES)]
     newcomers = {key: answers[key] for key in wanted if key not in staying}
-    if urgent := _pair(sorted(vacant), newcomers):
+    if urgent := _pair(view, sorted(vacant), newcomers):
         return [Change(slot, key, urgent=True) for slot, key in urgent]
     if any(seen.aim != NO_SLOT for key, seen in answers.items() if key in staying):
         return []
@@ -53,15 +56,18 @@ def plan(
     preferred = [server.key for server in council[:TOTAL_SHARES]]
     kept = [seen.kept for key, seen in newcomers.items() if key in preferred and seen.kept != NO_SLOT]
     unwanted += [slot for slot in kept if view.servers[slot] not in preferred]
-    return [Change(slot, key, urgent=False) for slot, key in _pair(unwanted, newcomers)[:1]]
+    return [Change(slot, key, urgent=False) for slot, key in _pair(view, unwanted, newcomers)[:1]]
 
 
-def _pair(slots: list[int], newcomers: Mapping[bytes, Seen]) -> list[tuple[int, bytes]]:
+def _pair(view: View, slots: list[int], newcomers: Mapping[bytes, Seen]) -> list[tuple[int, bytes]]:
     """Each newcomer gets the slot that it is working on, or else the one whose shares it once had, or else any."""
     pairs: dict[int, bytes] = {}
-    wishes = [(seen.aim, key) for key, seen in newcomers.items()]
-    wishes += [(seen.kept, key) for key, seen in newcomers.items()]
-    wishes += [(slot, key) for key in newcomers for slot in slots]
+    # One that has bid is endorsed for no other slot.
+    wishes = [(slot, key) for slot, key in enumerate(view.bidders) if key in newcomers]
+    free = {key: seen for key, seen in newcomers.items() if key not in view.bidders}
+    wishes += [(seen.aim, key) for key, seen in free.items()]
+    wishes += [(seen.kept, key) for key, seen in free.items()]
+    wishes += [(slot, key) for key in free for slot in slots]
     for slot, key in wishes:
         if slot in slots and slot not in pairs and key not in pairs.values():
             pairs[slot] = key

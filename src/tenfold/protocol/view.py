@@ -37,7 +37,7 @@ class Warrant(Record, frozen=True):
 
 
 class Tenure(Record, frozen=True):
-    """One server's spell in a slot. A founder's has the number 0 and needs no warrant."""
+    """One server's spell in a slot. It has one warrant as a bid and another as a holder; a founder's has none."""
 
     number: Number
     server: Key

@@ -17,6 +17,10 @@ def about_tenure(slot: int, tenure: Tenure) -> Subject:
     return "tenure", (slot, tenure.rank)
 
 
+def about_holder(slot: int, tenure: Tenure) -> Subject:
+    return "holder", (slot, tenure.rank)
+
+
 def about_term(slot: int, term: Term) -> Subject:
     return "term", (slot, term.rank)
 
@@ -41,11 +45,10 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
     for slot, (bid, holder) in enumerate(zip(view.bids, view.holders, strict=True)):
         if holder.rank > bid.tenure.rank:
             raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
-        believed = [known.bids[slot].tenure, known.holders[slot]]
-        for tenure in bid.tenure, holder:
-            if tenure not in believed:
-                _check(tenure.warrant, about_tenure(slot, tenure), group, roster, ENDORSERS)
-                believed.append(tenure)
+        if holder != known.holders[slot]:
+            _check(holder.warrant, about_holder(slot, holder), group, roster, ENDORSERS)
+        if bid.tenure != known.bids[slot].tenure:
+            _check(bid.tenure.warrant, about_tenure(slot, bid.tenure), group, roster, ENDORSERS)
         if bid != known.bids[slot] and _check(bid.warrant, about_term(slot, bid), group, roster, 1) != {
             bid.tenure.server
         }:

@@ -4,6 +4,8 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.protocol.view import NO_SLOT, Council, Tenure
+from tenfold.server.membership import joining
+from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
 PROBE_S = 2.0
@@ -15,6 +17,9 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
     if request.slot == NO_SLOT:
         subject = warrants.about_council(Council(roster.serial, council))
         agreed = request.number == roster.serial
+    elif request.holding:
+        tenure = Tenure(request.number, asker)
+        subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
         subject = warrants.about_tenure(request.slot, Tenure(request.number, asker))
         agreed = request.number == seat.view.bids[request.slot].tenure.number + 1 and (
@@ -26,9 +31,25 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
     return Endorsed(warrants.endorse(seat.local.signer, seat.group, subject))
 
 
+async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:
+    """Warrants can be saved up, and a holder cannot be undone. So a newcomer's bid must be public, and its only one."""
+
+    def is_only_bid() -> bool:
+        view = seat.view
+        alone = view.bidders.count(tenure.server) == 1 and tenure.server not in view.servers
+        return view.bids[slot].tenure.rank == tenure.rank and (alone or view.servers[slot] == tenure.server)
+
+    if is_only_bid() and seat.view.servers[slot] != tenure.server:
+        try:
+            await joining.publish(seat, seat.view)
+        except Setback:
+            return False
+    return is_only_bid()
+
+
 async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
     local, view = seat.local, seat.view
-    if asker in view.servers:
+    if asker in (*view.servers, *view.bidders):
         return False
     incumbent = view.servers[slot]
     order = [server.key for server in local.book.roster.placement.council(seat.group)]

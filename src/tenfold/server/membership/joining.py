@@ -1,6 +1,6 @@
 """Changing a view. A restart, a stand-in's arrival and a planned move are all the one `join`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -90,7 +90,11 @@ async def join(seat: Seat, slot: int) -> None:
     seat.keep(slot)
     await local.store.sync()
     if not held:
-        await publish(seat, seat.view.with_holder(slot, term.tenure))
+        request, subject = Endorse(seat.group, slot, term.tenure.number, True), warrants.about_holder(slot, term.tenure)
+        # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
+        endorsers = local.host.random.sample(list(told), min(len(told), warrants.ENDORSERS + quorum.ROLLBACKS))
+        holder = replace(term.tenure, warrant=await _warrant(seat, request, subject, endorsers))
+        await publish(seat, seat.view.with_holder(slot, holder))
     seat.enter(term)
 
 
@@ -126,7 +130,7 @@ async def hand_over(seat: Seat) -> None:
     await publish(seat, seat.view.handed_to(successor))
 
 
-async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject) -> Warrant:
+async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject, endorsers: Sequence[bytes] = ()) -> Warrant:
     genuine: dict[bytes, bytes | None] = {}
 
     def signatures(replies: dict[bytes, Endorsed]) -> list[tuple[bytes, bytes]]:
@@ -142,7 +146,9 @@ async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject) -> W
     def is_enough(replies: dict[bytes, Endorsed]) -> bool:
         return len(signatures(replies)) >= warrants.ENDORSERS
 
-    replies = await seat.local.ask_all(seat.view.everyone, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough)
+    replies = await seat.local.ask_all(
+        endorsers or seat.view.everyone, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough
+    )
     if not is_enough(replies):
         raise Setback("too few endorsed it")
     return Warrant(seat.group, tuple(signatures(replies)[: warrants.ENDORSERS]))

@@ -19,6 +19,8 @@ from tenfold.store.store import Store, StoreError
 
 _ORIGINAL = b"original"
 _PREFIX = b"view/"
+_LEAST_GROUPS = 10
+"""An average server holds at least this many, so a group is at most that part of what it stores."""
 MAX_FORMER = 2 * TOTAL_SHARES
 
 
@@ -161,6 +163,7 @@ class Seat(Known):
             witness=self.term is not None,
             aim=self.invitation.slot if self.invitation else NO_SLOT,
             leaving=local.leaving,
+            full=local.store.free_bytes < local.store.used_bytes // _LEAST_GROUPS,
         )
 
     def _store(self, view: View, kept: int, former: tuple[bytes, ...]) -> None:

@@ -1,0 +1,40 @@
+from tenfold.protocol.group_messages import Seen
+from tenfold.protocol.roster import ServerEntry
+from tenfold.protocol.succession import Change, plan
+from tenfold.protocol.view import Council, Tenure, Term, View
+
+KEYS = [bytes([n]) * 32 for n in range(14)]
+
+
+def changes(holders=range(10), vacant=(), zone=lambda n: "", bids=(), **said):
+    """`said` maps a field of `Seen` to its values by server number."""
+    tenures = tuple(Tenure(0, KEYS[n]) for n in holders)
+    view = View(tuple(map(Term, tenures)), tenures, (Council(0, tuple(KEYS)),))
+    for slot, n in bids:
+        view = view.with_bid(slot, Term(Tenure(1, KEYS[n])))
+    answers = {
+        key: Seen(1, 0, 0, 0, 0, view, **{field: values[n] for field, values in said.items() if n in values})
+        for n, key in enumerate(KEYS)
+        if view.slot_of(key) not in vacant
+    }
+    return plan(view, [ServerEntry(key, "", 1, zone(n)) for n, key in enumerate(KEYS)], answers, vacant)
+
+
+def test_vacant_slots_are_filled_at_once_and_others_one_at_a_time():
+    assert changes() == []
+    assert changes(vacant=[2, 5]) == [Change(2, KEYS[10], True), Change(5, KEYS[11], True)]
+    assert changes(holders=[10, 11, *range(2, 10)]) == [Change(0, KEYS[0], False)]
+
+
+def test_a_stand_in_keeps_to_the_zone_limit():
+    assert changes(vacant=[9], zone=lambda n: "town" if n in (0, 1, 2, 10) else "") == [Change(9, KEYS[11], True)]
+
+
+def test_a_full_server_is_the_last_resort():
+    assert changes(vacant=[0], full={10: True}) == [Change(0, KEYS[11], True)]
+    assert changes(vacant=[0], full=dict.fromkeys(range(14), True)) == [Change(0, KEYS[10], True)]
+    assert changes(holders=[10, *range(1, 10)], full={0: True}) == []
+
+
+def test_a_server_that_has_bid_is_invited_to_that_slot():
+    assert set(changes(vacant=[0, 1], bids=[(1, 10)])) == {Change(1, KEYS[10], True), Change(0, KEYS[11], True)}

@@ -1,0 +1,70 @@
+"""Servers that lie about who holds what."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from tenfold.protocol import warrants
+from tenfold.protocol.group_messages import Endorse, Poll
+from tenfold.protocol.view import Tenure, Term, Warrant
+from tenfold.server.membership import joining
+from tests.simulation.world import simulated
+
+
+def bid(liar, group, slot, term):
+    signature = warrants.endorse(liar.identity.signer, group, warrants.about_term(slot, term))
+    return replace(term, warrant=Warrant(group, ((liar.key, signature),)))
+
+
+def tell(liar, server, group, view):
+    return liar.run(liar.server.peers.call(server.key, Poll(group, view=view), 5))
+
+
+@simulated(servers=14)
+async def test_a_stand_in_cannot_save_up_endorsements_and_take_every_slot(world):
+    file = await world.device().create(b"precious")
+    holders = world.holders(file)
+    liar = next(server for server in world.servers if server not in holders)
+    seat = liar.server.membership.seat(file.cap.index)
+    tenures = []
+    for slot, holder in enumerate(holders):
+        holder.kill()
+        tenure = Tenure(1, liar.key)
+        asking = joining._warrant(seat, Endorse(seat.group, slot, 1), warrants.about_tenure(slot, tenure))
+        tenures.append(replace(tenure, warrant=await liar.run(asking)))
+        holder.start()
+        await asyncio.sleep(5)
+    bids = tuple(bid(liar, seat.group, slot, Term(tenure, 1, 1)) for slot, tenure in enumerate(tenures))
+    for holder in holders:
+        await tell(liar, holder, seat.group, replace(seat.view, bids=bids, holders=tuple(tenures)))
+        await tell(liar, holder, seat.group, replace(seat.view, bids=bids))
+    liar.bury()
+    await asyncio.sleep(300)
+    await (await world.device().open(file.cap)).append(b"!")
+
+
+@simulated()
+async def test_a_holder_that_keeps_changing_its_bid_blocks_nobody(world):
+    file = await world.device().create(b"_")
+    liar, *others = world.holders(file)
+    seat = liar.server.membership.seat(file.cap.index)
+    view, run = seat.view, 100
+    file.device.latency_s = 0.02
+    liar.server.membership.abandon()
+
+    async def churn():
+        nonlocal run
+        while True:
+            for server in others:
+                run += 1
+                term = bid(liar, seat.group, 0, Term(view.bids[0].tenure, run, 1))
+                await tell(liar, server, seat.group, view.with_bid(0, term))
+
+    churning = asyncio.create_task(churn())
+    await asyncio.sleep(0.1)
+    try:
+        for _ in range(3):
+            await file.append(b"x")
+        assert await file.read() == b"_xxx"
+    finally:
+        churning.cancel()
