@@ -1,10 +1,14 @@
 """`tenfold mount` as a process that a test can stop, pause or kill."""
 
+import contextlib
 import os
+import re
 import signal
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -46,6 +50,25 @@ class Mount:
         finally:
             self.process.kill()
         return self.process.returncode
+
+
+@contextlib.contextmanager
+def traffic(pid):
+    """The bytes that a process exchanges with the servers meanwhile, as the kernel counts them."""
+
+    def counts():
+        sockets = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=True).stdout.splitlines()
+        own = [line for line in sockets if f"pid={pid}," in line]
+        return [sum(map(int, re.findall(rf"bytes_{way}:(\d+)", " ".join(own)))) for way in ("sent", "received")]
+
+    moved, before = SimpleNamespace(), counts()
+    yield moved
+    moved.sent, moved.received = (after - earlier for earlier, after in zip(before, counts(), strict=True))
+
+
+def at_once(function, *arguments):
+    with ThreadPoolExecutor(len(arguments)) as pool:
+        return list(pool.map(function, arguments))
 
 
 def sh(script, cwd, code=0):

@@ -7,22 +7,16 @@ import os
 import signal
 import sqlite3
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 
 from tests.live_grid import wait_for
-from tests.mount.mounting import needs_fuse, sh
+from tests.mount.mounting import at_once, needs_fuse, sh
 
 pytestmark = needs_fuse
 
 STALE = os.strerror(errno.ESTALE)
-
-
-def at_once(function, *arguments):
-    with ThreadPoolExecutor(len(arguments)) as pool:
-        return list(pool.map(function, arguments))
 
 
 def test_an_open_sees_whatever_was_closed_before_it(here, there):

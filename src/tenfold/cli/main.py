@@ -38,6 +38,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "rm": ("dirs", "remove files or directories and free their space"),
     "alias": ("alias", "keep short names for caps, the same on all your devices"),
     "mount": ("serving", "show a directory as a local folder, for any program to use"),
+    "webdav": ("serving", "serve a directory to file managers"),
     "join": ("join", "set this device up from an invitation or a recovery code"),
     "recovery-code": ("join", "print the code that sets up another device, or replaces a lost one"),
     "status": ("status", "show how the grid is, in the terminal or as a web page"),

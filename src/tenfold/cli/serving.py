@@ -6,11 +6,16 @@ import logging
 import signal
 from typing import TYPE_CHECKING
 
-from tenfold.cli.options import folder
+from tenfold.cli.options import add_home, checked, folder
 from tenfold.cli.places import PLACE, on_grid
+from tenfold.errors import BadInputError, TenfoldError
+from tenfold.folders.text import parse_address
 
 if TYPE_CHECKING:
     from tenfold.client.grid import Grid
+
+ADDRESS = "127.0.0.1:7381"
+PASSWORD_FILE = "webdav-password"
 
 
 def add_mount(parser: argparse.ArgumentParser) -> None:
@@ -27,6 +32,48 @@ async def _mount(grid: "Grid", arguments: argparse.Namespace) -> None:
 
     cap = await grid.path(arguments.place).cap()
     await serve(grid, cap, arguments.mountpoint, _run_in_foreground(), announce)
+
+
+def add_webdav(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("place", metavar="CAP", help=f"the directory: {PLACE}; a read cap serves it read-only")
+    parser.add_argument(
+        "--listen", type=checked(parse_address), default=ADDRESS, metavar="HOST:PORT", help=f"(default: {ADDRESS})"
+    )
+    parser.add_argument(
+        "--password-file",
+        type=folder,
+        metavar="FILE",
+        help=f"holds the password (default: {PASSWORD_FILE} in the device folder, made on first use)",
+    )
+    parser.add_argument(
+        "--certificate", type=folder, metavar="FILE", help="a certificate and its key, as PEM; needed beyond loopback"
+    )
+    add_home(parser)
+    parser.add_argument("--password", type=checked(_refuse_password), help=argparse.SUPPRESS)
+    parser.set_defaults(run=_webdav)
+
+
+def _refuse_password(text: str) -> None:
+    raise BadInputError("every user of this machine can see a command line; use --password-file")
+
+
+async def _webdav(arguments: argparse.Namespace) -> None:
+    from tenfold.client.blocking import connect_blocking
+
+    try:
+        from tenfold.frontends.webdav.serve import read_password, serve
+    except ModuleNotFoundError:
+        raise TenfoldError("WebDAV needs an extra: pip install 'tenfold[webdav]'") from None
+
+    def announce() -> None:
+        url = f"http{'s' * bool(arguments.certificate)}://{arguments.listen}/"
+        print(f"Serving {url} to any user name with the password in {path}. Ctrl-C stops.", flush=True)
+
+    with connect_blocking(arguments.home) as grid:
+        path = arguments.password_file or arguments.home / PASSWORD_FILE
+        password = read_password(path, make=not arguments.password_file)
+        cap = grid.path(arguments.place).cap()
+        await serve(grid, cap, arguments.listen, password, arguments.certificate, _run_in_foreground(), announce)
 
 
 def _run_in_foreground() -> asyncio.Event:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from tenfold.client.blocking import File
+from tenfold.client.snapshot import Stat
 from tenfold.client.source import WINDOW_BYTES, check_size
 from tenfold.errors import BadInputError
 
@@ -65,6 +66,10 @@ class Reader(_Positioned):
     @property
     def size(self) -> int:
         return self._snapshot.size
+
+    @property
+    def stat(self) -> Stat:
+        return self._snapshot.stat
 
     def close(self) -> None:
         with self._stack:

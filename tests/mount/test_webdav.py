@@ -1,0 +1,240 @@
+"""`tenfold webdav`, with rclone, litmus and plain HTTP."""
+
+import base64
+import contextlib
+import http.client
+import os
+import random
+import re
+import socket
+import ssl
+import subprocess
+import unicodedata
+from urllib.parse import quote, unquote
+from xml.etree import ElementTree
+
+import pytest
+
+from tests.live_grid import TENFOLD
+from tests.mount.mounting import sh, traffic
+
+NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=alert(1)>&'\"", "line\nbreak", "bell\a"]
+
+
+class Dav:
+    def __init__(self, home, place, port, *options):
+        self.port = port
+        command = [*TENFOLD, "webdav", str(place), "--listen", f"127.0.0.1:{port}", "--home", home, *options]
+        self.process = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", *command], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+        )
+        self.greeting = self.process.stdout.readline()
+        self.url, password_file = re.fullmatch(r"Serving (\S+) .* in (.*)\. Ctrl-C stops.\n", self.greeting).groups()
+        with open(password_file, encoding="utf-8-sig") as file:
+            self.password = file.read().strip()
+        self.connect = lambda: http.client.HTTPConnection("127.0.0.1", port)
+
+    def begin(self, method, path, body=None, password=None, **headers):
+        secret = base64.b64encode(f"anyone:{self.password if password is None else password}".encode()).decode()
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        connection = self.connect()
+        connection.request(method, "/" + quote(path), body, {"Authorization": f"Basic {secret}"} | headers)
+        return connection
+
+    def __call__(self, *arguments, **options):
+        return finish(self.begin(*arguments, **options))
+
+    def names(self, path="", depth="1"):
+        listing = ElementTree.fromstring(self("PROPFIND", path, Depth=depth).body)
+        return sorted(unquote(href.text) for href in listing.iterfind("{DAV:}response/{DAV:}href"))
+
+    def close(self):
+        self.process.terminate()
+        output = self.greeting + self.process.communicate()[0]
+        assert self.process.returncode == 0, output
+        assert not any(text in output for text in (self.password, "tf1d", "Traceback")), output
+
+
+def finish(connection):
+    with contextlib.closing(connection):
+        response = connection.getresponse()
+        response.body = response.read()
+        return response
+
+
+@pytest.fixture
+def start_dav(unused_tcp_port_factory):
+    with contextlib.ExitStack() as stack:
+        yield lambda home, place, *options: stack.enter_context(
+            contextlib.closing(Dav(home, place, unused_tcp_port_factory(), *options))
+        )
+
+
+@pytest.fixture
+def dav(start_dav, shared_grid, root):
+    return start_dav(shared_grid.home, root.cap())
+
+
+def test_litmus(dav, tmp_path):
+    output = sh(f"litmus -k {dav.url} anyone '{dav.password}'", tmp_path, code=None)
+    summaries = re.findall(r"summary for `(\w+)': of \d+ tests run: \d+ passed, (\d+) failed", output)
+    assert summaries == [(suite, "0") for suite in ("basic", "copymove", "props", "locks", "http")], output
+
+
+def test_rclone(dav, root, tmp_path):
+    (tmp_path / "source/sub/empty").mkdir(parents=True)
+    for number, name in enumerate(NAMES[:7]):
+        (tmp_path / "source/sub" / name).write_bytes(random.Random(number).randbytes(number**8))
+    os.utime(tmp_path / "source/sub/a b", (0, 1_000_000))
+    sh(
+        f"""export RCLONE_CONFIG=$PWD/none RCLONE_WEBDAV_URL={dav.url} RCLONE_WEBDAV_VENDOR=owncloud
+        export RCLONE_WEBDAV_USER=me RCLONE_RETRIES=1
+        export RCLONE_WEBDAV_PASS=$(echo '{dav.password}' | rclone obscure -)
+        rclone sync --create-empty-src-dirs source :webdav:first
+        rclone move :webdav:first :webdav:second; rclone copy --create-empty-src-dirs :webdav:second :webdav:third
+        rclone purge :webdav:second; rclone copy --create-empty-src-dirs :webdav:third back; diff -r source back
+        echo streamed | rclone rcat :webdav:piped""",
+        tmp_path,
+    )
+    assert [entry.name for entry in root.entries()] == ["piped", "third"]
+    assert (root / "piped").open().read() == b"streamed\n"
+    assert (root / "third/sub/a b").info().mtime_ns == 10**15
+
+
+def test_nothing_is_served_without_the_password(dav, root, shared_grid):
+    (root / "file").create(b"private")
+    assert (shared_grid.home / "webdav-password").stat().st_mode & 0o077 == 0
+    for method in ("GET", "PUT", "DELETE", "PROPFIND", "MKCOL"):
+        assert dav(method, "file", password="wrong").status == dav(method, "file", password="").status == 401
+        assert dav(method, "file", Authorization="").status == 401
+    assert (root / "file").open().read() == b"private"
+
+
+def test_a_password_of_ones_own_and_a_certificate(start_dav, shared_grid, root, tmp_path):
+    (tmp_path / "password").write_bytes("\ufeff  mön: secret \r\n\r\n".encode())
+    subject = "-subj /CN=local -addext subjectAltName=IP:127.0.0.1"
+    sh(f"openssl req -x509 -newkey ed25519 -nodes {subject} -keyout key -out crt; cat crt key > both", tmp_path)
+    dav = start_dav(
+        shared_grid.home, root.cap(), "--password-file", tmp_path / "password", "--certificate", tmp_path / "both"
+    )
+    context = ssl.create_default_context(cafile=tmp_path / "crt")
+    dav.connect = lambda: http.client.HTTPSConnection("127.0.0.1", dav.port, context=context)
+    assert dav("PUT", "file", b"x", password="mön: secret").status == 201
+
+
+def test_wrong_arguments_get_one_line(fails, dav, grid, root, tmp_path):
+    (tmp_path / "empty").write_text("\n")
+    assert "unencrypted" in fails(2, "webdav", root.cap(), "--listen", "0.0.0.0:7381")
+    assert "in use" in fails(1, "webdav", root.cap(), "--listen", f"127.0.0.1:{dav.port}")
+    assert "must hold the password" in fails(2, "webdav", root.cap(), "--password-file", tmp_path / "empty")
+    assert "must hold a certificate" in fails(2, "webdav", root.cap(), "--certificate", tmp_path / "empty")
+    assert "hunter2" not in fails(2, "webdav", root.cap(), "--password", "hunter2")
+    assert "only a directory" in fails(2, "webdav", grid.create().cap)
+
+
+def test_names_stay_text(dav, root):
+    dav("PUT", "a", b"bystander")
+    for name in NAMES:
+        assert dav("PUT", "new", name.encode()).status == 201
+        assert dav("MOVE", "new", Destination=dav.url + quote(name)).status == 201
+        assert dav("GET", unicodedata.normalize("NFD", name)).body == name.encode()
+    assert dav.names() == sorted(f"/{name}" for name in ["", "a", *NAMES])
+    assert (root / "a").open().read() == b"bystander"
+    assert b"&lt;img src=x" in (page := dav("GET", "").body) and b"<img src=x" not in page
+    assert b"<img src=x" not in dav("GET", "missing/" + NAMES[6]).body
+    assert dav("GET", "a").headers["Content-Security-Policy"] == "sandbox"
+    assert dav("PUT", "x" * 256, b"").status == dav("GET", "a\0b").status == 400
+
+
+@pytest.mark.parametrize("name", ["old", "new"])
+@pytest.mark.parametrize("framing", [{"Content_Length": "5000"}, {"Transfer_Encoding": "chunked"}])
+def test_a_broken_off_upload_changes_nothing(dav, root, name, framing):
+    stored = (root / "old").create(b"good")
+    connection = dav.begin("PUT", name, **framing)
+    connection.send(b"4\r\npart\r\n")
+    connection.sock.shutdown(socket.SHUT_WR)
+    assert finish(connection).status >= 400
+    assert [entry.name for entry in root.entries()] == ["old"]
+    assert stored.read() == b"good"
+
+
+def test_a_whole_file_upload_sends_on_only_what_changed(dav, root):
+    data = bytearray(random.Random(0).randbytes(20_000_000))
+    stored = (root / "file").create(data)
+    data[9_000_000:9_004_096] = bytes(4096)
+    assert dav("HEAD", "file").status == 200
+    with traffic(dav.process.pid) as moved:
+        assert dav("PUT", "file", data).status == 204
+    assert 4096 * 7 / 3 < moved.sent < 128 * 1024
+    assert stored.read() == data
+
+
+def test_ranges(dav, root):
+    (root / "file").create(data := random.Random(0).randbytes(3_000_000))
+    for wanted, part in {
+        "5-9": data[5:10],
+        "1000-": data[1000:],
+        "-7": data[-7:],
+        "2999999-4000000": data[-1:],
+    }.items():
+        response = dav("GET", "file", Range=f"bytes={wanted}")
+        assert (response.status, response.body) == (206, part)
+    assert dav("GET", "file", Range="bytes=3000000-").status == 416
+    assert dav("GET", "file", Range="bytes=5-9", If_Range='"other"').body == data
+
+
+def test_conditions_hold_until_the_moment_of_saving(dav, root):
+    tag = dav("PUT", "file", b"one", If_None_Match="*").headers["ETag"]
+    assert tag == dav("GET", "file").headers["ETag"] == f'"{(root / "file").open().stat().version}"'
+    assert dav("GET", "file", If_None_Match=tag).status == 304
+    assert dav("PUT", "file", b"x", If_None_Match="*").status == dav("PUT", "absent", b"x", If_Match=tag).status == 412
+    newer = dav("PUT", "file", b"two", If_Match=tag).headers["ETag"]
+    assert dav("PUT", "file", b"x", If_Match=tag).status == 412
+    for name, condition in {"file": {"If_Match": newer}, "late": {"If_None_Match": "*"}}.items():
+        slow = dav.begin("PUT", name, Content_Length=str(40_000_001), **condition)
+        slow.send(bytes(40_000_000))  # More than the sockets hold, so the server is past its first check.
+        (root / name).put(b"another device's")
+        slow.send(b"x")
+        assert finish(slow).status == 412
+        assert (root / name).open().read() == b"another device's"
+
+
+def test_a_move_or_copy_never_destroys_its_own_source(dav, root):
+    (root / "été/sub").mkdir(parents=True)
+    stored = (root / "été/sub/file").create(b"kept")
+    for method in ("MOVE", "COPY"):
+        for source, target in [
+            ("été/sub", "été"),
+            ("été/sub/file", "été"),
+            ("été", unicodedata.normalize("NFD", "été")),
+        ]:
+            assert dav(method, source, Destination=dav.url + quote(target)).status == 403
+        assert dav(method, "été", Destination=dav.url).status == 409
+    assert dav("DELETE", "").status == 403
+    assert stored.read() == (root / "été/sub/file").open().read() == b"kept"
+
+
+def test_symlinks_loops_and_dead_names_do_not_spoil_a_listing(dav, root):
+    (root / "symlink").symlink("x")
+    (root / "loop").link(root)
+    (root / "dead").create().delete()
+    assert dav.names(depth="infinity") == ["/", "/dead"]
+    assert [dav("GET", "dead").status, dav("DELETE", "dead").status] == [404, 204]
+
+
+def test_a_read_cap_serves_read_only(start_dav, shared_grid, root):
+    (root / "file").create(b"words")
+    dav = start_dav(shared_grid.home, root.cap().read_cap())
+    for method, path in [("PUT", "file"), ("PUT", "new"), ("DELETE", "file"), ("MKCOL", "new"), ("MOVE", "file")]:
+        assert dav(method, path, Destination=dav.url + "other").status == 403
+    assert dav("GET", "file").body == b"words"
+
+
+def test_four_servers_down_fail_an_upload(start_dav, make_grid):
+    servers = make_grid()
+    servers.cli("alias", "create", "home")
+    servers.cli("put", "-", "home:file", stdin=b"old")
+    dav = start_dav(servers.home, "home:")
+    servers.kill(0, 1, 2, 3)
+    assert dav("PUT", "file", b"new").status == 503
+    assert dav("GET", "file").body == b"old"
