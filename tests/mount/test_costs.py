@@ -1,0 +1,41 @@
+"""What the mount moves and holds."""
+
+import os
+import random
+
+from tests.mount.mounting import needs_fuse, sh, traffic
+
+pytestmark = needs_fuse
+
+SEGMENT_BYTES = 128 * 1024
+
+
+def test_a_small_change_to_a_large_file_moves_less_than_a_segment(here, root):
+    stored = (root / "file").create()
+    stored.write(500_000_000, data := random.Random(0).randbytes(8_000_000))
+    stored.truncate(10**9)
+    with traffic(here.process.pid) as moved:
+        sh("head -c 4096 /dev/zero | dd of=file bs=4096 seek=504000000B conv=notrunc,fsync", here.path)
+    assert 4096 * 7 / 3 < moved.sent + moved.received < SEGMENT_BYTES
+    assert stored.read(500_000_000, len(data)) == data[:4_000_000] + bytes(4096) + data[4_004_096:]
+
+
+def test_writing_a_file_anew_sends_only_what_changed(here, root, tmp_path):
+    data = bytearray(random.Random(0).randbytes(20_000_001))
+    stored = (root / "file").create(data)
+    data[9_000_000:9_000_005] = b"fresh"
+    (tmp_path / "copy").write_bytes(data)
+    with traffic(here.process.pid) as moved:
+        sh(f"cp {tmp_path}/copy file", here.path)
+    assert 4096 * 7 / 3 < moved.sent < SEGMENT_BYTES
+    assert stored.read() == data
+
+
+def test_a_large_file_passes_through_in_bounded_memory(here, there, root):
+    block = random.Random(0).randbytes(1 << 20)
+    with open(here / "file", "wb") as file:
+        file.writelines(number.to_bytes(2) + block for number in range(300))
+    with open(there / "file", "rb") as file:
+        assert all(file.read(len(block) + 2) == number.to_bytes(2) + block for number in range(300))
+    assert max(here.peak_memory_bytes, there.peak_memory_bytes) < 200 << 20
+    os.unlink(here / "file")

@@ -1,0 +1,90 @@
+"""A save that fails is an error to the program, and never forgotten."""
+
+import errno
+import os
+
+import pytest
+
+from tests.live_grid import LiveGrid, wait_for
+from tests.mount.mounting import at_once, needs_fuse, sh
+
+pytestmark = needs_fuse
+
+
+@pytest.fixture
+def servers(make_grid):
+    servers = make_grid()
+    servers.cli("alias", "create", "home")
+    return servers
+
+
+def test_three_servers_down_cost_nothing(servers, start_mount):
+    mount = start_mount(servers.home, "home:")
+    with open(mount / "file", "w+b", buffering=0) as file:
+        for number in range(30):
+            if number in (5, 10, 15):
+                (servers.pause if number == 10 else servers.kill)(number // 5)
+            file.write(bytes([number]) * 5000)
+            os.fsync(file.fileno())
+    assert servers.cli("get", "home:file").stdout == b"".join(bytes([number]) * 5000 for number in range(30))
+    servers.resume(2)
+
+
+def test_four_servers_down_fail_sync_close_and_mkdir(servers, start_mount):
+    mount = start_mount(servers.home, "home:")
+    sh("for name in synced closed retried good; do echo old > $name; done; touch draft", mount.path)
+    names = "synced", "closed", "retried", "draft"
+    synced, closed, retried, draft = (os.open(mount / name, os.O_WRONLY) for name in names)
+    servers.kill(0, 1, 2, 3)
+    assert (mount / "good").read_text() == "old\n"
+
+    def fail(calls):
+        for function, argument in calls:
+            with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+                function(argument)
+
+    for descriptor in (synced, closed, retried, draft):
+        os.write(descriptor, b"new")
+    once = [(os.close, closed)], [(os.close, draft)], [(os.fsync, retried)], [(os.mkdir, mount / "folder")]
+    at_once(fail, [(os.fsync, synced), (os.close, synced)], *once)
+
+    servers.start(0, 1, 2, 3)
+    wait_for(lambda: servers.cli("append", "home:good", "-", code=None).returncode == 0)
+    os.fsync(retried)
+    os.close(retried)
+    with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+        os.rename(mount / "draft", mount / "good")
+    assert sh("cat synced closed retried good", mount.path).split() == ["old", "old", "new", "old"]
+    assert "cannot save 'closed'" in mount.log
+    assert mount.stop() == 0
+
+
+def test_a_failure_in_the_background_is_reported_by_the_next_close(here, root):
+    stored = (root / "file").create(b"old")
+    descriptor = os.open(here / "file", os.O_WRONLY)
+    stored.write(0, b"O")
+    os.write(descriptor, b"new")
+    wait_for(lambda: "cannot save" in here.log)
+    with pytest.raises(OSError, match=os.strerror(errno.ESTALE)):
+        os.close(descriptor)
+
+
+def test_a_loss_that_no_program_can_be_told_of_is_in_the_log_and_the_exit_code(here, root):
+    stored = (root / "file").create(b"old")
+    descriptor = os.open(here / "file", os.O_RDWR)
+    os.write(descriptor, b"new")
+    stored.write(0, b"O")
+    assert here.stop() == 1
+    assert "changes to 'file' are lost" in here.log
+    assert stored.read() == b"Old"
+    with pytest.raises(OSError):
+        os.close(descriptor)
+
+
+def test_a_full_grid_is_no_space(tmp_path, start_mount):
+    with LiveGrid(tmp_path / "grid", disk="16 MB") as servers:
+        servers.cli("alias", "create", "home")
+        mount = start_mount(servers.home, "home:")
+        assert os.strerror(errno.ENOSPC) in sh("head -c 90M /dev/urandom | dd of=large bs=1M", mount.path, code=1)
+        assert sh("wc -c < large; rm large", mount.path) == "0"
+        wait_for(lambda: sh("echo fits > small; cat small", mount.path, code=None) == "fits")
