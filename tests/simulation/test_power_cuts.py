@@ -71,3 +71,23 @@ async def test_an_unsaved_version_and_three_lost_disks_do_not_hide_the_saved_one
     world.calm()
     reader = await world.device(timeout_s=60).open(file.cap)
     assert await reader.read() == b"saved"
+
+
+@simulated()
+async def test_an_unsaved_version_whose_third_share_is_rotten_does_not_hide_the_saved_one(world):
+    file = await world.device().create(b"saved")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    no_repair = world.hold(Supply)
+    unsaved = hand.sign((await hand.look(hand.holders[0])).head, b"maybe")
+    for server in hand.holders[:3]:
+        await hand.send(unsaved, server)
+    await asyncio.sleep(10)
+    for server in world.servers:
+        server.kill(power=True)
+    hand.holders[0].rot(unsaved.write(0).runs[0][1][:64])
+    for server in hand.holders[-2:]:
+        server.wipe()
+    no_repair.lift()
+    world.calm()
+    assert await (await world.device(timeout_s=40).open(file.cap)).read() == b"saved"

@@ -53,18 +53,20 @@ def has_cases(seat: Seat) -> bool:
     return bool(_cases(seat.local.store, seat.group))
 
 
-async def testify(seat: Seat, question: Question) -> Testimony:
+async def testify(seat: Seat, question: Question, *, rotten: bool) -> Testimony:
+    """`rotten` says that this server's share of the file has damage that it has failed to mend."""
     store = seat.local.store
     state = await store.load(question.index)
     version = Version(question.sequence, question.version)
-    held = any(copy.header.version == version for copy in state.copies)
+    listed = any(copy.header.version == version for copy in state.copies)
+    held = listed and not rotten
     unknown = state.floor() < version and all(header.version != version for header in state.headers())
     testimony = Testimony(seat.view.stamp, seat.kept, held, _ALWAYS if unknown else 0, -1, unknown and seat.witness)
     raw = store.get_meta(_PREFIX + question.index + question.version)
-    if raw and not (unknown or held) and state.high != version > state.floor():
+    if raw and not (unknown or listed) and state.high != version > state.floor():
         grounds = msgspec.msgpack.decode(raw, type=_Case).grounds
         testimony.denies_below, testimony.emptied_in = grounds.denies_below, grounds.emptied_in
-    elif state.high == version > state.floor() and not held and seat.kept != NO_SLOT:
+    elif (listed or state.high == version) and version > state.floor() and not held and seat.kept != NO_SLOT:
         testimony.emptied_in = seat.view.holders[seat.kept].number  # Its share has rotted.
     return testimony
 

@@ -42,6 +42,8 @@ class Membership:
     ) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
         self.book = peers.groups.book
+        self.is_rotten: Callable[[bytes], bool] = lambda index: False
+        """Whether this server's share of a file has damage that it has failed to mend."""
         self.copier: Copier | None = None
         """Brings one share of every file in a group here from its holders, ahead of a planned move."""
         self._local = Local(peers, self._on_news, store, update, self._answer_self)
@@ -258,7 +260,8 @@ class Membership:
             case asked.ListFiles():
                 return await adopting.list_files(local, request)
             case asked.Question():
-                return await doubts.testify(self._seat(Group.of(request.index, self._bits)), request)
+                seat = self._seat(Group.of(request.index, self._bits))
+                return await doubts.testify(seat, request, rotten=self.is_rotten(request.index))
             case asked.Endorse() if request.group.bits == self._bits:
                 return await endorsing.endorse(self._seat(request.group), server, request)
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:

@@ -79,6 +79,7 @@ class Repair:
         shares.on_behind = self._on_behind
         shares.on_damage = lambda header, share, span: self._on_rot(header.index, share, [span])
         membership.copier = gaps.copy
+        membership.is_rotten = self._is_rotten
         membership.on_change(self._on_change)
         connections.handlers |= dict.fromkeys(asked.RepairRequest.__args__, self._answer)
 
@@ -134,6 +135,11 @@ class Repair:
             self.jobs.hurry(index, share)
         elif share is not None:
             self.jobs.want(index, share, LAST_SHARE, after_s=_AFTER_NOTICE_S)
+
+    def _is_rotten(self, index: bytes) -> bool:
+        share = self._membership.seat(index).share
+        job = None if share is None else self.jobs.jobs.get((index, share))
+        return bool(job and job.damaged and job.failures)
 
     def _on_rot(self, index: bytes, share: int, spans: list[Span]) -> None:
         job = self.jobs.jobs.get((index, share))
