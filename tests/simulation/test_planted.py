@@ -17,7 +17,7 @@ CAUGHT_BY = {
     "accept-older": ("sequence lowered", None),
     "acknowledge-when-overtaken": ("edit not applied exactly once", None),
     "retry-applies-again": ("edit not applied exactly once", None),
-    "unknown-called-failed": ("edit not applied exactly once", "cut_device_off"),
+    "unknown-called-failed": ("wrong data", None),
     "ignore-if-version": ("edit not applied exactly once", None),
     "store-unchecked": ("invalid share stored", "corrupt_writes"),
     "serve-unchecked": ("invalid share served", "rot"),
