@@ -192,4 +192,21 @@ async def test_the_operators_limit_holds_in_both_directions(world):
             allowed = rate * (world.clock() - started_at + 1)
             assert all(max(traffic.records_in[server], traffic.records_out[server]) <= allowed for server in limited)
             assert world.clock() - started_at < 90
-        assert traffic.records_in[world.servers[0]] <= budget(3 * MIB)
+        assert 3 * MIB < world.servers[0].server.repair.stats().fetched_bytes <= budget(3 * MIB)
+
+
+@simulated(converges=False)
+async def test_a_rebuild_that_has_begun_moves_to_the_front_when_a_save_needs_it(world):
+    device = world.device()
+    files = [await device.create(world.random.randbytes(SIZE)) for _ in range(WORKERS)]
+    await device.close()
+    slow, *others = world.servers
+    slow.wipe()
+    slow.bandwidth_bytes_s = 100_000
+    slow.start()
+    await world.until(lambda: slow.server and slow.server.repair.stats().done)
+    for server in others[:3]:
+        server.kill()
+    last = max(files, key=lambda file: file.cap.index)
+    await (await world.device().open(last.cap)).append(b"needs the seventh")
+    assert slow.server.repair.stats().done < WORKERS // 3

@@ -208,6 +208,9 @@ class Comparer:
                     partner.suspected[span] = amount, looks + 1
                     if steady or amount == before or _is_overdue(looks + 1):
                         ripe[span] = amount
+            # In a rebuild this server's own progress unsettles some ranges, and a long queue would put them off.
+            if len(ripe) > max(len(found) // 2, danger.FEW_FILES // 4):
+                ripe = found
             if ripe:
                 await self._list(group, key, list(ripe))
                 partner.explained |= ripe

@@ -70,7 +70,9 @@ class Gaps:
     async def _copy_page(self, page: list[Item], share: int, absent: Sequence[int]) -> None:
         jobs: list[Job] = []
         for item in await self._news(page, share):
-            job = self._jobs.want(item.index, share, danger.rank(item.index, share, TOTAL_SHARES - len(absent), absent))
+            job = self._jobs.want(
+                item.index, share, danger.rank(item.index, share, TOTAL_SHARES - len(absent), absent), listed=True
+            )
             if not job:
                 raise Refusal(Reason.BUSY, "too many repairs are waiting")
             job.spare = bool(absent)

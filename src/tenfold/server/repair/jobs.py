@@ -125,7 +125,12 @@ class Jobs:
         return await asyncio.shield(job.outcome)
 
     def retry(self, group: Group) -> None:
-        """Something has changed in this group, so those that failed may now succeed."""
+        """Something has changed in this group, so its ranks are out of date, and jobs that failed may now succeed."""
+        for job in self.jobs.values() if self.queued_in(group) else ():
+            if job.queued and group.lo <= int.from_bytes(job.index[:2]) < group.hi:
+                self._mark_queued(job, False)
+                job.listed = False
+                self._mark_queued(job, True)
         for _, _, job in list(self._resting):
             if job.failures and job.due_at != _FAR and Group.of(job.index, group.bits) == group:
                 job.failures = 1

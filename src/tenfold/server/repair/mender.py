@@ -169,7 +169,8 @@ class Mender:
         }
         pull = job.pull = job.pull or Pull(self._shares, self._pace, job.share)
         pull.rank = partial(self._rank, job, pull, [key for key in live if key in inquiry.counted])
-        job.rank = min(job.rank, danger.rank(job.index, job.share, len(live), ()))
+        if not job.listed:
+            job.rank = min(job.rank, danger.rank(job.index, job.share, len(live), ()))
         fetcher = inquiry.fetcher(header)
         await pull.aim(fetcher, base)
         if pull.rank() != danger.WAITED_FOR:

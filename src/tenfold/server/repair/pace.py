@@ -28,22 +28,23 @@ class Pace:
         self._window_bytes = 4 * NARROWEST_BYTES
         self._flying_bytes = [0, 0]
         """Of transfers that yield, and of those that do not."""
-        self._paid_at = 0.0
+        self._paid_at = host.now()
+        """When the limit will have allowed for all that has been moved."""
         self._rested_at = 0.0
-        self._queue: list[tuple[int, int, int, asyncio.Future[None]]] = []
+        self._queue: list[tuple[int, float, int, int, asyncio.Future[None]]] = []
         self._numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
 
     def portion_bytes(self, rank: int) -> int:
-        """A good size for one transfer."""
-        portion = max(NARROWEST_BYTES, self._window(rank) // 4)
-        return min(portion, self._limit_bytes_s // 2) if self._limit_bytes_s else portion
+        """A good size for one transfer. In smaller ones than the narrowest, the proofs would cost too much."""
+        return max(NARROWEST_BYTES, min(self._window(rank) // 4, (self._limit_bytes_s or WIDEST_BYTES) // 4))
 
     @contextlib.asynccontextmanager
-    async def transfer(self, size: int, rank: int, timeout_s: float | None = None) -> AsyncIterator[None]:
-        """Raises TimeoutError if its turn does not come in time."""
+    async def transfer(self, size: int, rank: int, since: float, timeout_s: float) -> AsyncIterator[None]:
+        """Among equal ranks the oldest work goes first, so that files finish one by one. Raises TimeoutError."""
         turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._queue, (rank, next(self._numbers), size, turn))
+        entry = rank, since, next(self._numbers), size, turn
+        heapq.heappush(self._queue, entry)
         self._admit()
         started_at = None
         try:
@@ -54,6 +55,9 @@ class Pace:
         finally:
             if not turn.cancel() and not turn.cancelled():
                 self._flying_bytes[rank == WAITED_FOR] -= size
+            elif entry in self._queue:
+                self._queue.remove(entry)
+                heapq.heapify(self._queue)
             if started_at is not None:
                 self._adapt(size, rank, self._now() - started_at)
             self._admit()
@@ -62,7 +66,8 @@ class Pace:
         """Count traffic that did not wait for its turn. What follows waits that much longer."""
         self.moved_bytes += size
         if self._limit_bytes_s:
-            self._paid_at = max(self._paid_at, self._now() - _BURST_S) + size / self._limit_bytes_s
+            burst_s = max(_BURST_S, NARROWEST_BYTES / self._limit_bytes_s)
+            self._paid_at = max(self._paid_at, self._now() - burst_s) + size / self._limit_bytes_s
 
     def close(self) -> None:
         if self._timer:
@@ -79,13 +84,14 @@ class Pace:
 
     def _admit(self) -> None:
         while self._queue:
-            rank, _, size, turn = self._queue[0]
+            rank, _, _, size, turn = self._queue[0]
             if not turn.done():
                 pressing = rank == WAITED_FOR
                 flying = self._flying_bytes[True] if pressing else sum(self._flying_bytes)
                 if flying and flying + size > self._window(rank):
                     return
-                wait_s = max(self._paid_at, 0.0 if pressing else self._rested_at) - self._now()
+                cost_s = min(size, NARROWEST_BYTES) / self._limit_bytes_s if self._limit_bytes_s else 0.0
+                wait_s = max(self._paid_at + cost_s, 0.0 if pressing else self._rested_at) - self._now()
                 if wait_s > 0:
                     self.close()
                     self._timer = asyncio.get_running_loop().call_later(wait_s + 0.001, self._admit)

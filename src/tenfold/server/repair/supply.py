@@ -1,7 +1,8 @@
 """Records moving between servers, at the pace of both."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncIterator, Callable
 from functools import partial
 
 from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, Source, cost
@@ -17,6 +18,7 @@ from tenfold.server.shares import Shares
 
 _QUEUE_S = 2.0
 """How long a request waits for the supplier's pace before it is told to try elsewhere."""
+_RERANK_S = 1.0
 _REPLY_S = 20.0
 _PRESSING_REPLY_S = LATE_S
 _BUSY_TRIES = 300
@@ -30,7 +32,7 @@ class DamagedSourceError(FetchError):
 async def supply(shares: Shares, pace: Pace, request: Supply) -> Records:
     header = await shares.readable(request.index, request.version, request.share)
     try:
-        async with pace.transfer(request.count * RECORD_BYTES, request.rank, _QUEUE_S):
+        async with pace.transfer(request.count * RECORD_BYTES, request.rank, shares.peers.host.now(), _QUEUE_S):
             records, proof = await shares.records(header, request.share, request.first, request.count)
     except TimeoutError:
         raise Refusal(Reason.BUSY, "this server is at its limit for repair traffic") from None
@@ -50,6 +52,7 @@ class Intake:
         self._share = share
         self._pace = pace
         self._rank = rank
+        self._since = fetcher.peers.host.now()
         self._busy: dict[bytes, int] = {}
 
     def portion_chunks(self) -> int:
@@ -67,7 +70,7 @@ class Intake:
                 await asyncio.sleep(_BUSY_PAUSE_S)
             if sources := self._choose(good, failed):
                 size = len(sources) * count * RECORD_BYTES
-                async with self._pace.transfer(size, self._rank()):
+                async with self._turn(size):
                     await asyncio.gather(*(self._ask(source, first, count, good, failed) for source in sources))
                     if self._share in good:
                         return good[self._share].records, good[self._share].proof
@@ -82,6 +85,16 @@ class Intake:
             raise Refusal(Reason.BUSY, "the servers that have it are busy with files in more danger")
         error = DamagedSourceError if Reason.DAMAGED in failed.values() else FetchError
         raise error(f"only {len(good)} of the {NEEDED_SHARES} shares needed could be fetched")
+
+    @contextlib.asynccontextmanager
+    async def _turn(self, size: int) -> AsyncIterator[None]:
+        """A save may come to wait for this share at any time, so the rank is worked out again and again."""
+        async with contextlib.AsyncExitStack() as stack:
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    await stack.enter_async_context(self._pace.transfer(size, self._rank(), self._since, _RERANK_S))
+                    break
+            yield
 
     def _choose(self, good: dict[int, Records], failed: dict[Source, str]) -> list[Source]:
         own, let_down = self._peers.identity.signer.key, self.fetcher.let_down
