@@ -1,0 +1,97 @@
+"""The document stands alone: a validator that knows nothing else agrees with every vector."""
+
+import hashlib
+import json
+from pathlib import Path
+
+import pytest
+
+from tests.spec import validator as v
+
+VECTORS = Path(__file__).parents[2] / "docs" / "vectors"
+CAPS, CHUNK, STATEMENTS, CHANGES = (
+    json.loads((VECTORS / f"{name}.json").read_text()) for name in ("caps", "chunk", "statements", "changes")
+)
+unhex = bytes.fromhex
+SECRET, INDEX, READ_KEY = (unhex(CAPS[name]) for name in ("secret", "index", "read_key"))
+COOPERATIVE = v.public_key(unhex(STATEMENTS["cooperative_seed"]))
+BASE = unhex(CHANGES["base"]["header"])
+
+
+def sealed(label, position):
+    stream = hashlib.shake_128(label.encode()).digest(4121)
+    return v.seal(READ_KEY, position, stream[:25], stream[25:])
+
+
+def records(labels, chunks, share):
+    return {at: v.records_of(sealed(labels[at], at))[share] if labels[at] else v.HOLE_RECORD for at in chunks}
+
+
+def refusal(check, *arguments):
+    with pytest.raises(v.Rejected) as caught:
+        check(*arguments)
+    return caught.value.args[0]
+
+
+def test_keys():
+    seed = v.hash_of("signing-seed", SECRET)
+    assert seed.hex() == CAPS["signing_seed"]
+    assert v.public_key(seed).hex() == CAPS["public_key"]
+    assert v.hash_of("index", v.public_key(seed)) == INDEX
+    assert v.hash_of("read-key", SECRET) == READ_KEY
+
+
+@pytest.mark.parametrize("letters", CAPS["good"])
+def test_good_caps(letters):
+    body = {"w": SECRET, "r": INDEX + READ_KEY, "v": INDEX}[letters[1]]
+    assert v.parse_cap(CAPS["good"][letters]) == (letters, body)
+
+
+@pytest.mark.parametrize("why", CAPS["bad"])
+def test_bad_caps(why):
+    assert refusal(v.parse_cap, CAPS["bad"][why]) == ("unknown-format" if why == "a later format" else "malformed")
+
+
+def test_chunk():
+    assert [bytes(v.matrix_row(share)).hex() for share in range(10)] == CHUNK["matrix"]
+    assert sealed(CHUNK["label"], CHUNK["position"]).hex() == CHUNK["sealed"]
+    made = v.records_of(unhex(CHUNK["sealed"]))
+    assert [record.hex() for record in made] == CHUNK["records"]
+    for share, record in enumerate(made):
+        assert [other for other in range(10) if v.leaf_of(record, other).hex() == CHUNK["leaf"]] == [share]
+
+
+@pytest.mark.parametrize("kind", STATEMENTS["good"])
+def test_good_statements(kind):
+    good = STATEMENTS["good"][kind]
+    assert v.check_statement(unhex(good["bytes"]), INDEX, COOPERATIVE).hex() == good["id"]
+
+
+@pytest.mark.parametrize("bad", STATEMENTS["bad"], ids=lambda bad: bad["why"])
+def test_bad_statements(bad):
+    assert refusal(v.check_statement, unhex(bad["bytes"]), INDEX, COOPERATIVE) == bad["reason"]
+
+
+@pytest.mark.parametrize("vector", CHANGES["proofs"], ids=lambda vector: f"{vector['first']}+{vector['count']}")
+def test_proofs_of_records(vector):
+    chunks = range(vector["first"], vector["first"] + vector["count"])
+    assert [list(node) for node in v.around(set(chunks), v.chunk_count(BASE))] == vector["nodes"]
+    sent, proof = records(CHANGES["base"]["labels"], chunks, 7), unhex(vector["proof"])
+    v.check_records(BASE, 7, sent, proof)
+    sent[chunks[0]] = b"\xff" + sent[chunks[0]][1:]
+    assert refusal(v.check_records, BASE, 7, sent, proof) == "bad-proof"
+
+
+@pytest.mark.parametrize("share", [0, 4, 9])
+@pytest.mark.parametrize("change", CHANGES["changes"], ids=lambda change: change["why"])
+def test_changes(change, share):
+    header = unhex(change["header"])
+    for raw in BASE, header:
+        v.check_statement(raw, INDEX, COOPERATIVE)
+    sent = records(change["labels"], change["written"], share)
+    arguments = BASE, header, share, sent, set(change["holes"]), unhex(change["hashes"])
+    if change["reason"]:
+        assert refusal(v.check_change, *arguments) == change["reason"]
+    else:
+        lists = [[list(node) for node in nodes] for nodes in v.check_change(*arguments)]
+        assert lists == [change["kept"], change["replaced"]]
