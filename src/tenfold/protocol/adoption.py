@@ -26,6 +26,9 @@ class Source(NamedTuple):
 
 
 def adopt(own: FileState, index: bytes, sources: Sequence[Source]) -> FileState:
+    # Nothing was ever saved or claimed of a file that seven have never heard of. A liar could invent any number.
+    if [source.state for source in sources].count(FileState()) >= WRITE_QUORUM:
+        return own
     verified: set[bytes] = set()
 
     def genuine(statement: Statement) -> bool:

@@ -124,6 +124,11 @@ class Placement:
                 yield group
 
 
+def buckets_away(server: "ServerEntry", group: Group) -> int:
+    """How far round the ring it is from a server to the start of a group."""
+    return int(_remoteness(server, group) * max(server.capacity_bytes, 1)) // (_RING >> BUCKET_BITS)
+
+
 def _remoteness(server: "ServerEntry", group: Group) -> float:
     distance = (server.spot * _GOLDEN - group.lo * (_RING >> BUCKET_BITS)) % _RING
     return min(distance, _RING - distance) / max(server.capacity_bytes, 1)

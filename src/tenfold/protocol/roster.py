@@ -10,7 +10,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.placement import Placement, bits_for
+from tenfold.protocol.placement import Group, Placement, bits_for, buckets_away
 
 FORMAT = 1
 
@@ -50,6 +50,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """Groups split as the grid grows, and never merge."""
     quotas: dict[Key, int] = {}
     """Members whose quota is no longer the one in their pass."""
+    reaches: dict[Key, int] = {}
+    """For each server, a distance in buckets that takes in every group whose council an earlier roster put it on."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
@@ -81,7 +83,25 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         founders = tuple(self.founding.servers) if self.founded else ()
         roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
         dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
-        return replace(roster, servers=(*roster.servers, *dropped))
+        roster = replace(roster, servers=(*roster.servers, *dropped))
+        if self.founded and roster.placement.servers != self.placement.servers:
+            return replace(roster, reaches=self._reaches_so_far())
+        return roster
+
+    def may_endorse(self, key: bytes, group: Group) -> bool:
+        """Whether a server is, or may once have been, on a group's council. Old warrants must stay valid."""
+        server = self.by_key.get(key)
+        return server is not None and (
+            buckets_away(server, group) <= self.reaches.get(key, -1) or server in self.placement.council(group)
+        )
+
+    def _reaches_so_far(self) -> dict[bytes, int]:
+        reaches = dict(self.reaches)
+        for group in Group(0, 0).at(self.placement.bits):
+            for server in self.placement.council(group):
+                reach = buckets_away(server, group) + group.hi - group.lo
+                reaches[server.key] = max(reach, reaches.get(server.key, 0))
+        return reaches
 
     def continues(self, earlier: "Roster") -> bool:
         return earlier.by_key.keys() <= self.by_key.keys() and (

@@ -6,7 +6,7 @@ from tenfold.format.crypto import Signer, verify
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.placement import Group
 from tenfold.protocol.roster import Roster
-from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+from tenfold.protocol.view import MAX_COUNCILS, Council, Tenure, Term, View, Warrant
 
 ENDORSERS = 4
 
@@ -42,6 +42,8 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
     view = known.merged(offered)
     if view is known:
         return known
+    if len(view.councils) > MAX_COUNCILS:
+        raise Refusal(Reason.TOO_LARGE, "the view names too many councils")
     for slot, (bid, holder) in enumerate(zip(view.bids, view.holders, strict=True)):
         if holder.rank > bid.tenure.rank:
             raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
@@ -60,7 +62,7 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
 
 
 def _check(warrant: Warrant | None, subject: Subject, group: Group, roster: Roster, needed: int) -> set[bytes]:
-    signers = {key for key, _ in warrant.signatures if key in roster.by_key} if warrant else set()
+    signers = {key for key, _ in warrant.signatures if roster.may_endorse(key, group)} if warrant else set()
     if not warrant or len(signers) < needed or not warrant.group.covers(group):
         raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no warrant")
     for key, signature in warrant.signatures:

@@ -4,6 +4,7 @@ import asyncio
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
+from typing import NamedTuple
 
 import msgspec
 
@@ -23,9 +24,23 @@ LATE_S = 2.0
 """How long a source that has stopped answering holds up a join that can do without it."""
 WORKERS = 8
 MAX_PAGE_BYTES = 1 << 20
-MAX_PAGES = 64
+MAX_PAGES = 8
+LIARS = 3
+_LAST_INDEX = b"\xff" * 32
 
-Listing = dict[bytes, FileState]
+
+class _Window(NamedTuple):
+    """The indexes in these buckets that are above `after` and not above `until`."""
+
+    buckets: list[int]
+    after: bytes = b""
+    until: bytes = _LAST_INDEX
+
+
+class _Listing(NamedTuple):
+    states: dict[bytes, FileState]
+    whole: bool
+    """It did not run out of pages before the end of its window."""
 
 
 def _encode(total: int) -> bytes:
@@ -56,10 +71,11 @@ async def list_files(local: Local, request: ListFiles) -> Files:
         if bucket < int.from_bytes(request.after[:2]):
             continue
         for index, state in await local.store.scan(bucket, bucket + 1, request.after, MAX_FILES + 1 - len(states)):
-            if len(states) == MAX_FILES or size > MAX_PAGE_BYTES:
+            raw = state.encode()
+            size += len(raw)
+            if len(states) == MAX_FILES or (states and size > MAX_PAGE_BYTES):
                 return Files(local.boot, states, more=True)
-            states.append((index, state.encode()))
-            size += len(states[-1][1])
+            states.append((index, raw))
     return Files(local.boot, states, more=False)
 
 
@@ -126,11 +142,22 @@ class Adoption:
         alike: dict[tuple[bytes, ...], list[bytes]] = {}
         for key in sorted(self._sources, key=lambda key: key != self._local.key):
             alike.setdefault(tuple(sums[key] for sums in buckets.values()), []).append(key)
-        wanted = [lo for lo, _ in buckets]
-        listings: dict[bytes, Listing] = {}
-        for part in await asyncio.gather(*(self._list_alike(keys, wanted, sums) for sums, keys in alike.items())):
-            listings |= part
-        self._drop([key for keys in alike.values() for key in keys if key not in listings])
+        window = _Window([lo for lo, _ in buckets])
+        while window.after != _LAST_INDEX:
+            parts = await asyncio.gather(*(self._list_alike(keys, window, sums) for sums, keys in alike.items()))
+            listings = {key: listing for part in parts for key, listing in part.items() if key in self._told}
+            whole = {key: listing.states for key, listing in listings.items() if listing.whole}
+            # Liars may list without end. If an honest source ran out of pages too, take less at a time.
+            middles = sorted(list(states)[len(states) // 2 - 1] for states, ended in listings.values() if not ended)
+            enough = quorum.may_adopt_from(self._view, {key: self._told[key] for key in whole})
+            if len(middles) > LIARS or (middles and not enough):
+                window = window._replace(until=middles[: LIARS + 1][-1])
+                continue
+            self._drop([key for keys in alike.values() for key in keys if key not in whole])
+            await self._take(whole)
+            window = _Window(window.buckets, window.until)
+
+    async def _take(self, listings: dict[bytes, dict[bytes, FileState]]) -> None:
         sources = self._sources
         store, unknown = self._local.store, FileState()
         for index in sorted({index for listing in listings.values() for index in listing}):
@@ -142,36 +169,45 @@ class Adoption:
                     doubts.open_case(store, header, self._grounds)
                 self._local.update(index, before, after)
 
-    async def _list_alike(self, keys: list[bytes], buckets: list[int], sums: tuple[bytes, ...]) -> dict[bytes, Listing]:
-        """Sources with equal digests know the same, so a listing that adds up to those digests speaks for them all."""
-        listings: dict[bytes, Listing] = {}
-        for at, key in enumerate(keys):
-            listing = await self._list(key, buckets)
-            if listing is None:
-                continue
-            totals = dict.fromkeys(buckets, 0)
-            for index, state in listing.items():
-                totals[int.from_bytes(index[:2])] += state.fingerprint()
-            if tuple(map(_encode, totals.values())) == sums:
-                return listings | dict.fromkeys(keys[at:], listing)
-            listings[key] = listing
-        return listings
+    async def _list_alike(self, keys: list[bytes], window: _Window, sums: tuple[bytes, ...]) -> dict[bytes, _Listing]:
+        """Sources with equal digests know the same, so a listing that adds up to those digests can speak for them all.
 
-    async def _list(self, key: bytes, buckets: list[int]) -> Listing | None:
-        listing: Listing = {}
-        after = b""
+        Anyone can make a false one add up. So it must be this server's own, or one that four sources agree on.
+        """
+        speakers = 1 if keys[0] == self._local.key else LIARS + 1
+        listings = await self._list_each(keys[:speakers], window)
+        if len(keys) > speakers == len(listings):
+            first, *others = (
+                {index: state.fingerprint() for index, state in listing.states.items()} for listing in listings.values()
+            )
+            totals = dict.fromkeys(window.buckets, 0)
+            for index, fingerprint in first.items():
+                totals[int.from_bytes(index[:2])] += fingerprint
+            if tuple(map(_encode, totals.values())) == sums and all(other == first for other in others):
+                return dict.fromkeys(keys, listings[keys[0]]) | listings
+        return listings | await self._list_each(keys[speakers:], window)
+
+    async def _list_each(self, keys: list[bytes], window: _Window) -> dict[bytes, _Listing]:
+        listings = await asyncio.gather(*(self._list(key, window) for key in keys))
+        return {key: listing for key, listing in zip(keys, listings, strict=True) if listing}
+
+    async def _list(self, key: bytes, window: _Window) -> _Listing | None:
+        states: dict[bytes, FileState] = {}
+        after = window.after
         for _ in range(MAX_PAGES):
-            page = await self._local.ask(key, ListFiles(buckets, after), Files, TIMEOUT_S)
+            page = await self._local.ask(key, ListFiles(window.buckets, after), Files, TIMEOUT_S)
             if not page or key not in self._told or page.boot != self._told[key].boot:
                 return None
             for index, raw in page.states:
-                if index <= after or int.from_bytes(index[:2]) not in buckets:
+                if index <= after or int.from_bytes(index[:2]) not in window.buckets:
                     return None
+                if index > window.until:
+                    return _Listing(states, whole=True)
                 try:
-                    listing[index] = FileState.decode(raw)
-                except (Refusal, msgspec.DecodeError):
+                    states[index] = FileState.decode(raw)
+                except (Refusal, msgspec.DecodeError, RecursionError):
                     return None
                 after = index
             if not page.more:
-                return listing
-        return None
+                return _Listing(states, whole=True)
+        return _Listing(states, whole=False) if len(states) > 1 else None

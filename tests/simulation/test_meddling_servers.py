@@ -1,0 +1,110 @@
+"""One server that forges nothing, but says true things at the wrong moment, or promises what it does not have."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.format.refusal import Reason
+from tenfold.protocol.messages import Done, Look, Propose, Refused, Watch, Write
+from tenfold.protocol.repair_messages import Mend
+from tests.repair.scripts import check, head, restored
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import simulated
+
+
+def answer(liar, kind, reply):
+    """`reply` gets the request and the honest handler's answer to it."""
+    honest = liar.server.connections.handlers[kind]
+
+    async def handler(peer, request):
+        return reply(request, await honest(peer, request))
+
+    liar.server.handle(kind, handler)
+
+
+def always(liar, kind, reply):
+    async def handler(peer, request):
+        return reply
+
+    liar.server.handle(kind, handler)
+
+
+def offer(liar, header, shares):
+    def reply(request, report):
+        return replace(report, copies=[*report.copies, *((header.raw, share) for share in shares)])
+
+    answer(liar, Look, reply)
+
+
+@pytest.mark.parametrize("stage", [Propose, Write])
+@simulated()
+async def test_the_nearest_server_cannot_pass_a_writers_own_claim_off_as_a_rival(world, stage):
+    cap = (await world.device().create(b"_")).cap
+    liar, *others = world.servers
+    for server in others:
+        server.latency_s = 0.02
+    claims = []
+
+    def propose(request, report):
+        claims.append(request.claim)
+        return replace(report, granted=False, claim=request.claim) if stage is Propose else report
+
+    async def write(peer, request):
+        return Refused(Reason.STALE, highest=claims[-1])
+
+    file = await world.device().open(cap)
+    answer(liar, Propose, propose)
+    if stage is Write:
+        liar.server.handle(Write, write)
+    await asyncio.wait_for(file.append(b"x"), 1)
+    liar.kill()
+
+
+@simulated()
+async def test_a_server_that_cries_change_does_not_make_a_watcher_spin(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    liar, watcher = world.servers[0], world.device()
+    for server in world.servers[1:]:
+        server.latency_s = 0.002
+    always(liar, Watch, Done())
+    sizes = []
+
+    async def watch():
+        async for stat in (await watcher.grid.open(file.cap)).watch():
+            sizes.append(stat.size)
+
+    watcher.run(watch())
+    looks = []
+    world.hold(Look, sources=[watcher], where=looks.append)
+    await asyncio.sleep(10)
+    assert len(looks) < 10 * 25
+    await file.append(b"x")
+    await asyncio.sleep(0.1)
+    assert sizes == [1, 2]
+
+
+@simulated(converges=False)
+async def test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept(world):
+    file = await world.device().create(b"precious")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    liar, victim = hand.holders[:2]
+    base = await head(victim, file)
+    offer(liar, hand.sign(base, b"", deleted=True).header, range(3))
+    await hand.ask(victim, Mend(file.cap.index, 1))
+    await asyncio.sleep(10)
+    assert await head(victim, file) == base
+
+
+@simulated()
+async def test_a_server_that_always_pleads_overload_holds_up_neither_repair_nor_a_check(world):
+    file = await world.device().create(b"_")
+    liar, victim = world.servers[:2]
+    always(liar, Look, Refused(Reason.OVERLOADED))
+    victim.wipe()
+    victim.start()
+    await restored(world, file, limit_s=8)
+    assert (await check(world, file)).shares == 9
+    liar.kill()
