@@ -5,12 +5,15 @@ import contextlib
 
 import pytest
 
-from tenfold.errors import RefusedError
+from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason
 from tenfold.protocol.messages import Stored
+from tenfold.protocol.state import FILE_OVERHEAD_BYTES
 from tenfold.protocol.status_messages import GetUsage, Leave, Usage
+from tenfold.server.audit import Finding
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
 from tests.simulation.world import identity, simulated
 
 MEMBER = identity("member", Role.MEMBER).signer.key
@@ -37,7 +40,7 @@ async def fill(world, attempts):
     return files
 
 
-@simulated(servers=25, group_bits=4, converges=False)
+@simulated(servers=25, group_bits=4, converges=False, seeds=range(2))
 async def test_the_quota_holds_across_servers_and_deleting_frees_it_at_once(world):
     await set_quota(world, 8 * CHARGED_BYTES)
     files = await fill(world, 30)
@@ -100,3 +103,28 @@ async def test_a_member_cannot_dismiss_a_server_or_see_what_others_store(world):
     assert (await hand.ask(server, Leave())).reason == Reason.NOT_ADMITTED
     assert (await hand.ask(server, GetUsage(bytes(32)))).reason == Reason.NOT_ADMITTED
     assert not server.server.membership.leaving
+
+
+@simulated(converges=False)
+async def test_a_creation_that_fails_leaves_no_data_that_nobody_could_delete(world):
+    for server in world.servers[:4]:
+        server.kill()
+    with pytest.raises(UnavailableError):
+        await world.device().create(world.random.randbytes(FILE_BYTES))
+    world.calm()
+    await asyncio.sleep(30)
+    assert max(server.server.store.usage(MEMBER) for server in world.servers) == FILE_OVERHEAD_BYTES
+
+
+@simulated(servers=14, converges=False)
+async def test_a_server_never_refuses_on_a_finding_that_is_more_than_a_second_old(world):
+    """The member was far over quota, and has since deleted some of what this server held."""
+    server = world.servers[0]
+    audits, limit = server.server.quota._audits, 1000
+    audits._usage = lambda member: limit - 200
+    audits._findings[MEMBER] = Finding(server.host.now() - 2, 10 * (limit + 1000), 1700)
+
+    async def check():
+        audits.check(MEMBER, 100, limit)
+
+    assert (await outcome(server.run(check()))).reason == Reason.BUSY

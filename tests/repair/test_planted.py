@@ -5,7 +5,7 @@ import pytest
 from tests.repair import test_catching_up as catching_up
 from tests.repair import test_stand_ins as stand_ins
 from tests.repair import test_versions as versions
-from tests.simulation.planted import agree, edit, nothing, swap
+from tests.simulation.planted import agree, edit, nothing, swap, together
 
 BUGS = {
     "free before the successor proves it": (
@@ -17,7 +17,10 @@ BUGS = {
         stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
     ),
     "spread an empty version from two servers": (
-        edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", ""),
+        together(
+            edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", ""),
+            swap("server.repair.mender.Mender._is_due", agree),
+        ),
         lambda: versions.test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(content=b""),
     ),
     "try a bad version again": (

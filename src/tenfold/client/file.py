@@ -225,8 +225,14 @@ class File:
                     raise FileExistsError
                 await source.write_to(draft.write, 0)
 
-            with contextlib.suppress(FileExistsError):
+            try:
                 await self._saver.save(Edit(apply, alone=True, creates=True, progress=progress))
+            except FileExistsError:
+                pass
+            except TenfoldError:
+                if new_key:
+                    await self._saver.abandon_new_file()
+                raise
 
     # ---- Internals ----
 

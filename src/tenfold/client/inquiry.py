@@ -3,14 +3,15 @@
 from collections.abc import Callable, Iterable
 
 from tenfold.client.fetch import Fetcher
-from tenfold.client.round import LATE_S, is_shed
+from tenfold.client.round import LATE_S, TOO_MANY_SHED, is_shed
 from tenfold.client.survey import Survey
 from tenfold.client.waiting import Patience
 from tenfold.errors import OverloadedError
+from tenfold.format.deed import Role
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.protocol import messages, recovery
 from tenfold.protocol.messages import Look, Report
-from tenfold.protocol.reading import Answer
+from tenfold.protocol.reading import WRITE_QUORUM, Answer
 
 
 class Inquiry(Survey):
@@ -21,9 +22,13 @@ class Inquiry(Survey):
     async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
         """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
         await self._take(servers, enough)
+        if self.peers.identity.admission.role != Role.MEMBER:
+            return  # No honest server turns another away for overload.
         patience = Patience(self.peers.host, self.peers.timeout_s)
         while shed := [key for key, reply in self.replies.items() if is_shed(reply)]:
             if patience.spent():
+                if len(shed) < TOO_MANY_SHED:
+                    return
                 raise OverloadedError
             await patience.pause()
             for key in shed:
@@ -42,6 +47,19 @@ class Inquiry(Survey):
     def newest_recoverable(self) -> Header | None:
         heard = self.heard
         return next((header for header in recovery.candidates(heard) if recovery.is_recoverable(heard, header)), None)
+
+    async def disproves(self, header: Header, own_denial: bool) -> bool:
+        """Whether seven witnesses never had a version, so that it was not saved. Waits until that can be told."""
+
+        def denials() -> int:
+            own = self.peers.identity.signer.key
+            others = (self.answers[key] for key in self.counted if key != own)
+            return own_denial + sum(a.floor < header.version and header.version not in a.known for a in others)
+
+        await self.signal.until(
+            lambda: not denials() < WRITE_QUORUM <= denials() + len(self.pending) or not self.expects_more(), LATE_S
+        )
+        return denials() >= WRITE_QUORUM
 
     def floor_statement(self) -> Header | Notice | None:
         """The signed statement that shows the newest version to be saved."""

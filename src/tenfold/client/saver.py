@@ -35,10 +35,13 @@ from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
+from tenfold.format.tree import EMPTY
 from tenfold.protocol.editors import last_by, next_editors
+from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
 
 _MAX_BATCH = 256
+_ABANDON_S = 0.5
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 
@@ -91,10 +94,29 @@ class Saver:
         self._worker: asyncio.Task[object] | None = None
         self._claimed: tuple[Snapshot | None, int] | None = None
         """A base, and the number above it that the last save claimed."""
+        self._strewn = 0
+        """The highest number of an attempt that failed, but that some server may have stored."""
 
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
         self._claimed = None, 1
+
+    async def abandon_new_file(self) -> None:
+        """Free what a failed creation left on servers. Nobody has its key, so nobody could delete it later.
+
+        For the same reason nobody can be misled when the deletion is announced as saved without seven holding it.
+        """
+        if not self._strewn:
+            return
+        deed, sequence = self._deed(None), self._strewn + 1
+        header = Header.sign(
+            self._signer, sequence=sequence, size=0, root=EMPTY, deed=deed, session=self._session, deleted=True
+        )
+        delivery = Delivery(self._peers, header)
+        for share, key in enumerate(delivery.holders.servers):
+            delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
+        self._announcer.saved(self._signer, header, soon=True)
+        await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         if self._worker and self._worker is asyncio.current_task():
@@ -248,6 +270,8 @@ class Saver:
         return results, successor.stat
 
     def _explain_failure(self, save: _Save, delivery: Delivery, patience: Patience, started_at: float) -> None:
+        if delivery.may_be_stored:
+            self._strewn = delivery.header.sequence
         if delivery.may_be_stored < NEEDED_SHARES:
             save.exposed.pop()
         if refusal := delivery.lasting_refusal():

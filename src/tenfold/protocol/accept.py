@@ -14,6 +14,9 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, Statement
 from tenfold.protocol.state import Copy, FileState
 
+MAX_HEADERS_BYTES = 3 << 19
+"""A state that outgrew a message could be neither read, nor saved to, nor listed for a server that joins its group."""
+
 
 def check_newer(state: FileState, header: Header) -> None:
     if header.version < state.high:
@@ -27,7 +30,10 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
         return state
     check_newer(state, header)
     doubts = tuple(doubt for doubt in state.doubts if doubt.id != header.id)
-    return _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version))
+    kept = _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version))
+    if len(kept.copies) > 2 and not _fits(kept):
+        raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
+    return kept
 
 
 def with_notice(state: FileState, notice: Notice | Header) -> FileState:
@@ -40,7 +46,8 @@ def with_doubt(state: FileState, header: Header) -> FileState:
     if header.version < state.floor() or any(known.id == header.id for known in state.headers()):
         return state
     doubts = tuple(sorted((*state.doubts, header), key=lambda doubt: doubt.version))
-    return _pruned(replace(state, doubts=doubts))
+    doubting = _pruned(replace(state, doubts=doubts))
+    return doubting if _fits(doubting) else state
 
 
 def without_doubt(state: FileState, header: Header) -> FileState:
@@ -55,6 +62,10 @@ def without_share(state: FileState, share: int, version_id: bytes | None = None)
     for copy in reversed(gone):
         state = with_doubt(state, copy.header)
     return state
+
+
+def _fits(state: FileState) -> bool:
+    return sum(len(header.raw) for header in state.headers()) <= MAX_HEADERS_BYTES
 
 
 def _pruned(state: FileState) -> FileState:

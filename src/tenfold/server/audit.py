@@ -66,7 +66,7 @@ class Audits:
         room = limit - finding.grid_bytes / TOTAL_SHARES
         growth += own - finding.own_bytes
         # If the member has grown as fast everywhere as here, the finding may be out of date sooner.
-        trusted_s = TRUST_FAR_S if growth <= room * fair_part else TRUST_NEAR_S
+        trusted_s = TRUST_FAR_S if growth <= min(room, room * fair_part) else TRUST_NEAR_S
         if stale := self._peers.host.now() - finding.at > trusted_s:
             self._start(member)
         if growth > room:

@@ -1,4 +1,4 @@
-"""Whether a member may store more here. Repair never passes through these rules.
+"""Whether a member may store more here. Repair obeys these rules only for versions that were never saved.
 
 1. A version is charged to the member in its deed, who must not be revoked.
 2. Deleting and cutting short always pass. So do other edits that make the file no larger, unless unconfirmed
@@ -7,6 +7,7 @@
 4. A server holds one share of a file, so it allows a member one share of their whole quota.
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
    their fair part of a server is therefore also held to what other servers report (see `audit.py`).
+6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
 """
 
 from collections.abc import Callable
@@ -34,10 +35,13 @@ class Quota:
         self._roster = roster
         self._audits = Audits(peers, store.usage, roster)
 
-    def admit(self, peer: Connection, state: FileState, header: Header, added_chunks: int) -> None:
+    def admit(self, state: FileState, header: Header, added_chunks: int, staged_chunks: int) -> None:
         roster, owner, head = self._roster(), owner_of(header.deed), state.head
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
+        limit = roster.quotas.get(owner.key, owner.quota_bytes) * RECORD_BYTES // CHUNK_BYTES
+        if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
+            raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if head and _frees_space(head, header, added_chunks):
             return
         if head and owner_of(head.deed).key == owner.key:
@@ -46,7 +50,6 @@ class Quota:
             growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
-        limit = roster.quotas.get(owner.key, owner.quota_bytes) * RECORD_BYTES // CHUNK_BYTES
         if self._store.usage(owner.key) + growth > limit:
             raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
         self._audits.check(owner.key, growth, limit)

@@ -29,6 +29,9 @@ class _Line:
     current: _Ticket | None = None
     waiting: dict[bytes, _Ticket] = field(default_factory=dict)
 
+    def ticket_of(self, session: bytes) -> _Ticket | None:
+        return self.current if self.current and self.current.claim.session == session else self.waiting.get(session)
+
 
 class Turns:
     def __init__(self) -> None:
@@ -52,12 +55,18 @@ class Turns:
         line = self._lines.get(index)
         return bool(line and (line.waiting or (line.current and line.current.claim.session != session)))
 
+    def withdraw(self, peer: Connection, index: bytes, session: bytes) -> None:
+        """Every reader can see a file's sessions, so only the member who took a turn may give it up."""
+        line = self._lines.get(index)
+        if line and (ticket := line.ticket_of(session)) and ticket.peer.admission.key == peer.admission.key:
+            self.end(index, session)
+
     def end(self, index: bytes, session: bytes, up_to: int | None = None) -> None:
         """The session has written under `up_to`, or has given up."""
         line = self._lines.get(index)
         if not line:
             return
-        ticket = line.current if line.current and line.current.claim.session == session else line.waiting.get(session)
+        ticket = line.ticket_of(session)
         if ticket and (up_to is None or ticket.claim.sequence <= up_to):
             self._remove(line, session)
             self._call_next(index, line)

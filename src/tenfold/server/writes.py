@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
-from tenfold.format.deed import Role
+from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.format.tree import Node
@@ -33,8 +33,9 @@ from tenfold.server.staging import Staging
 from tenfold.server.turns import Turns
 from tenfold.store.store import Run
 
-Admit = Callable[[Connection, FileState, Header, int], None]
-"""Raises a refusal if a version that brings this many chunks may not be stored, such as for quota."""
+Admit = Callable[[FileState, Header, int, int], None]
+"""Raises a refusal if a version may not be stored, such as for quota. The numbers are the chunks that it brings, and
+those that its sender already has in unfinished uploads for the same owner."""
 
 CATCH_UP_S = 5.0
 """How long a write waits for this server to fetch what it has missed."""
@@ -55,7 +56,7 @@ def _upload_key(peer: Connection, header: Header, share: int) -> _UploadKey:
 
 class Writes:
     def __init__(self, shares: Shares, reads: Reads, standing: StandingOf) -> None:
-        self.admit: Admit = lambda peer, state, header, chunks: None
+        self.admit: Admit = lambda state, header, added_chunks, staged_chunks: None
         self._shares = shares
         self._store = shares.store
         self._now = shares.peers.host.now
@@ -92,7 +93,7 @@ class Writes:
         return await self._reads.report(index, state, request.stamp, request.first, count, granted=granted)
 
     async def withdraw(self, peer: Connection, request: Withdraw) -> Done:
-        self._turns.end(request.index, request.session)
+        self._turns.withdraw(peer, request.index, request.session)
         return Done()
 
     async def write(self, peer: Connection, request: Write) -> Message:
@@ -108,6 +109,8 @@ class Writes:
             return refused
         if len(request.records) > MAX_RUN_CHUNKS * RECORD_BYTES:
             raise Refusal(Reason.TOO_LARGE, f"a part has at most {MAX_RUN_CHUNKS} chunks")
+        if state.find(header.id, request.share):
+            return Done()  # Its commit needs no parts, and any reader could send these.
         upload = self._uploads.get(_upload_key(peer, header, request.share))
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
         if not upload or upload[0].header.id != header.id:
@@ -195,7 +198,7 @@ class Writes:
             # The same again. Its records are written afresh, in case the first ones have rotted.
             return self._shares.keep(state, header, request.share, header.id, runs) if runs else state
         added = sum(count for _, count in spans)
-        self.admit(peer, state, header, added)
+        self.admit(state, header, added, 0)
         return self._shares.keep(state, header, request.share, request.base, runs, (), change.holes, added)
 
     async def _apply_commit(
@@ -248,8 +251,11 @@ class Writes:
 
     def _admit_upload(self, peer: Connection, state: FileState, staging: Staging, more_chunks: int) -> None:
         """An upload that does not fit is dropped at once, or its parts would keep the disk full."""
+        sender, owner = peer.admission.key, owner_of(staging.header.deed).key
+        others = (upload for key, (upload, _) in self._uploads.items() if key[3] == sender)
+        staged = sum(upload.staged_chunks for upload in others if owner_of(upload.header.deed).key == owner)
         try:
-            self.admit(peer, state, staging.header, staging.staged_chunks + more_chunks)
+            self.admit(state, staging.header, staging.staged_chunks + more_chunks, staged if more_chunks else 0)
         except Refusal:
             self._end_upload(_upload_key(peer, staging.header, staging.share))
             raise

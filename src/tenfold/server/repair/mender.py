@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from tenfold.client.fetch import Fetcher, FetchError
@@ -78,7 +79,7 @@ class Mender:
 
     async def _catch_up(self, job: Job) -> None:
         inquiry = await self._inquiry(job)
-        header = self._target(inquiry)
+        header = await self._target(inquiry)
         state = await self._learn_floor(job, inquiry)
         if not header or state.find(header.id, job.share) or header.version < state.floor():
             self._check_current(job, inquiry, state)
@@ -98,8 +99,8 @@ class Mender:
         try:
             await self._pull(job, inquiry, header, held(state, job.share))
         except FetchError:
+            older = await self._target(inquiry, below=header) if job.failures else None
             state = await self._store.load(job.index)
-            older = self._target(inquiry, below=header) if job.failures else None
             if older and older.version >= max(state.high, state.floor()) and not state.find(older.id, job.share):
                 self._shares.check_header(state, older)
                 await self._pull(job, inquiry, older, held(state, job.share))
@@ -131,11 +132,26 @@ class Mender:
     def _others(self, keys: Sequence[bytes]) -> list[bytes]:
         return [key for key in keys if key != self._key and not self._membership.is_absent(key)]
 
-    def _target(self, inquiry: Inquiry, below: Header | None = None) -> Header | None:
-        heard = inquiry.heard
-        usable = (header for header in recovery.candidates(heard) if not self._store.get_meta(_BAD + header.id))
-        usable = (header for header in usable if not below or header.version < below.version)
-        return next((header for header in usable if recovery.is_recoverable(heard, header)), None)
+    async def _target(self, inquiry: Inquiry, below: Header | None = None) -> Header | None:
+        for header in recovery.candidates(inquiry.heard):
+            usable = not self._store.get_meta(_BAD + header.id) and (not below or header.version < below.version)
+            if usable and recovery.is_recoverable(inquiry.heard, header) and await self._is_due(inquiry, header):
+                return header
+        return None
+
+    async def _is_due(self, inquiry: Inquiry, header: Header) -> bool:
+        """A version that was never saved must be on three different servers, and within its owner's quota.
+
+        Otherwise one liar could spread an edit that all others refused, or any amount of an accomplice's data.
+        """
+        state = await self._store.load(header.index)
+        if header in state.headers():
+            return True
+        if len({key for key, _ in inquiry.sources(header)}) >= NEEDED_SHARES:
+            with suppress(Refusal):
+                self._writes.admit(state, header, header.chunks, 0)
+                return True
+        return not await inquiry.disproves(header, self._membership.seat(header.index).witness)
 
     async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
         state = await self._store.load(job.index)
