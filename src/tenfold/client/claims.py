@@ -3,6 +3,8 @@
 import asyncio
 import math
 
+from msgspec.structs import replace
+
 from tenfold.client.finder import Finder, absent_error
 from tenfold.client.round import LATE_S, TOO_MANY_SHED
 from tenfold.client.snapshot import Snapshot
@@ -32,6 +34,16 @@ class _Proposal(Survey):
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
+
+    def overtaken(self, claim: Claim) -> bool:
+        """Whether a refusal comes with a rival's signature. A bare one is no reason to stop waiting for the rest."""
+        for key, answer in self.answers.items():
+            report = self.replies[key]
+            if isinstance(report, Report) and not report.granted:
+                rivals = replace(answer, claimed=0) if report.claim == claim.raw else answer
+                if rivals.highest() + 1 >= claim.sequence:
+                    return True
+        return False
 
 
 class Claims:
@@ -75,7 +87,7 @@ class Claims:
         turn_ms = min(int(1000 * ((_LEAST_TURN_S + 4 * round_trip_s) * patience + 2 * work_s)), MAX_TURN_MS)
         self._holding = proposal.holders.servers
         proposal.ask(lambda *hint: Propose(proposal.holders.stamp, claim.raw, turn_ms, *hint), hint, patient=True)
-        await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.disputed(), LATE_S)
+        await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(claim), LATE_S)
         if not proposal.complete and proposal.pending and proposal.elapsed_s() < LATE_S:
             await proposal.linger()
         self.note(proposal.highest())

@@ -16,6 +16,7 @@ from tenfold.protocol.messages import Report, Watch
 from tenfold.protocol.reading import READ_QUORUM, Verdict
 
 _WATCH_S = 30.0
+_DOUBT_S = 0.5
 
 
 def check_exists(header: Header) -> None:
@@ -110,11 +111,13 @@ class Finder:
                 await self.peers.retries.wait()
                 continue
             header = await self._newest_settled(survey, snapshot.header)
+            wary = True
             if header and header.version > last:
+                wary = False
                 check_exists(header)
                 last = header.version
                 yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
-            await self._changed(survey)
+            await self._changed(survey, wary=wary)
 
     async def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
         if not survey.is_settled(header):
@@ -124,8 +127,11 @@ class Finder:
         known = (answer.known.get(survey.choice.floor) for answer in survey.answers.values())
         return next(filter(None, known), None)
 
-    async def _changed(self, survey: Survey) -> None:
-        """Return when the file may have changed since the survey. A save reaches one of any four witnesses."""
+    async def _changed(self, survey: Survey, *, wary: bool) -> None:
+        """Return when the file may have changed since the survey. A save reaches one of any four witnesses.
+
+        After a false alarm it is `wary`: unless four say so, it waits a little, or one liar could keep it spinning.
+        """
         watch = Round(self.peers, self.index)
         for key in survey.counted:
             report = survey.replies[key]
@@ -133,6 +139,8 @@ class Finder:
                 watch.send(key, Watch(self.index, report.mark), patient=True)
         watching = len(watch.pending)
         await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_S)
+        if wary:
+            await watch.signal.until(lambda: watching - len(watch.pending) >= READ_QUORUM, _DOUBT_S)
 
 
 def unavailable(survey: Survey) -> UnavailableError:

@@ -16,7 +16,7 @@ from tenfold.client.waiting import abandon, together
 from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Header
+from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Part, Refused, Stored, Write
@@ -51,7 +51,8 @@ class Delivery(Round):
                 rival = self.peers.verified(reply.highest, self.index)
             except Refusal:
                 return False
-            if rival.sequence >= self.header.sequence and rival.id != self.header.id:
+            # A claim of the same number is no obstacle, and may be this session's own.
+            if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and rival.id != self.header.id:
                 self.highest = max(self.highest, rival.sequence)
         return False
 
