@@ -221,7 +221,8 @@ class Fetcher:
             signal.check()
 
         def worth_waking() -> bool:
-            return len(inbox) >= min(needed - len(good), sum(asked.values())) or not all(reply for _, reply in inbox)
+            wanted = 1 if bulk else min(needed - len(good), sum(asked.values()))
+            return len(inbox) >= wanted or not all(reply for _, reply in inbox)
 
         while len(good) < needed:
             awaited = [source[1] for source, outstanding in asked.items() if outstanding]

@@ -5,6 +5,7 @@ never leaves this process: a chunk that differs is sealed again under a fresh sa
 """
 
 import asyncio
+import itertools
 from collections import deque
 from functools import partial
 
@@ -17,6 +18,8 @@ from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, SEGMENT_CHUNKS, chunk
 from tenfold.format.tree import Span
 
 _WINDOWS_AHEAD = 8
+_BRIDGED_CHUNKS = 4
+"""Changes this close go as one run, because each run of a large edit is a message to every server."""
 
 
 async def replace(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:
@@ -68,7 +71,8 @@ async def _differing(fetcher: Fetcher | None, read_key: bytes, first: int, plain
     suspects = [at for start, length in spans for at in range(start, start + length)]
     old = await fetcher.hashes([(0, at) for at in suspects])
     changed = [at for at in suspects if not leaves.startswith(old[0, at], (at - first) * HASH_BYTES)]
-    return tree.merge([*((at, 1) for at in changed), (first + count, total - count)])
+    bridges = [(a, b - a) for a, b in itertools.pairwise(changed) if b - a <= _BRIDGED_CHUNKS]
+    return tree.merge([*((at, 1) for at in changed), *bridges, (first + count, total - count)])
 
 
 def _leaves(read_key: bytes, first: int, plaintext: bytes, salts: bytes) -> bytes:

@@ -15,7 +15,7 @@ from tenfold.format.statements import Header
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Records
 
 _CACHED_CHUNKS = 128
-_MAX_WINDOWS = 8
+_MAX_WINDOWS = 16
 _WINDOW_WAIT_S = 1.0
 
 

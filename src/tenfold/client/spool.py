@@ -50,7 +50,7 @@ class Spool:
             return slot
         await self._drain(_PARALLEL - 1)
         if not self._file:
-            bytes(8 << 20)  # Freeing a large block makes glibc keep the smaller ones, and not fault each in afresh.
+            bytes(3 << 20)  # Freeing a large block makes glibc keep the smaller ones, and not fault each in afresh.
             self._file = tempfile.TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
         slot = len(self._leaves) // HASH_BYTES
         self._leaves += bytes(count * HASH_BYTES)

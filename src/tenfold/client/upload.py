@@ -14,7 +14,7 @@ from tenfold.client.source import Progress
 from tenfold.client.spool import runs_of
 from tenfold.client.waiting import abandon, together
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, NEEDED_SHARES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
@@ -23,7 +23,10 @@ from tenfold.protocol.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Par
 from tenfold.protocol.reading import WRITE_QUORUM
 
 SLOWEST_UPLINK_BYTES_S = 50_000
+_QUICK_SOURCES = 5
 _PARTS_IN_FLIGHT = 4
+_LEAST_PART_CHUNKS = 32
+"""What a smaller part counts as."""
 _PART_WAIT_S = 0.25
 
 
@@ -140,8 +143,10 @@ class Upload:
 
     def successor(self, delivery: Delivery) -> Snapshot:
         """The saved version. It takes over whatever the base had cached that still holds."""
-        # Those that acknowledged first are near, idle, and known to have it.
+        # Those that acknowledged first are near, idle, and known to have it. Those used last time have it ready.
         sources = [(key, standing.slot) for key, standing in delivery.counted.items()]
+        used = self._base.fetcher.sources[:NEEDED_SHARES] if self._base else []
+        sources[:_QUICK_SOURCES] = sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used)
         snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
         base = self._base
         if base and not self._parts and self._draft.kept_chunks == base.header.chunks:
@@ -186,7 +191,7 @@ class Upload:
         reply: Message | None = Done()
         try:
             while isinstance(reply, Done) and (parts or in_flight):
-                while parts and len(in_flight) < window:
+                while parts and sum(max(count, _LEAST_PART_CHUNKS) for count, _ in in_flight) < window * MAX_RUN_CHUNKS:
                     part = parts.popleft()
                     in_flight.append((part[2], asyncio.create_task(self._send_part(key, commit, *part))))
                 asked_at = now()

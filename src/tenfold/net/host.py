@@ -11,7 +11,7 @@ from tenfold.net.channel import Channel, Receiver
 from tenfold.protocol.roster import Identity, ServerEntry
 from tenfold.threads import Threads
 
-_THREADS = 16
+_THREADS = 8
 
 T = TypeVar("T")
 

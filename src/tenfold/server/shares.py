@@ -1,11 +1,14 @@
 """The one way in and the one way out for shares. Writes, repair and scrubbing all pass through here."""
 
 import asyncio
+import contextlib
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
 from tenfold.client.fetch import INLINE_CHUNKS
 from tenfold.client.peers import Peers
+from tenfold.errors import TenfoldError
 from tenfold.format import tree, validate
 from tenfold.format.deed import verify_deed
 from tenfold.format.refusal import Reason, Refusal
@@ -37,6 +40,8 @@ class Shares:
         """Called when stored chunks fail validation."""
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._superseded: dict[bytes, tuple[Header, float]] = {}
+        self._fetched: deque[bytes] = deque(maxlen=16)
+        self._preparing: asyncio.Task[None] | None = None
         self._pins: dict[bytes, tuple[Header, float, float]] = {}
 
     # ---- In ----
@@ -129,6 +134,7 @@ class Shares:
     async def records(self, header: Header, share: int, first: int, count: int) -> tuple[bytes, bytes]:
         """Records and their proof, validated again because disks rot."""
         validate.check_spans([(first, count)], header.chunks)
+        self._fetched.append(header.id)
         try:
             records = await self.store.read(header.index, header.id, share, first, count)
             around = tree.around([(first, count)], header.chunks)
@@ -141,6 +147,17 @@ class Shares:
             self.on_damage(header, share, (first, count))
             raise Refusal(Reason.DAMAGED, "this server's copy of those chunks is damaged") from None
         return records, proof
+
+    def prepare(self, header: Header, share: int) -> None:
+        """A writer that fetched from this version's parent will fetch from it too, so build its tree meanwhile."""
+
+        async def build() -> None:
+            with contextlib.suppress(KeyError, TenfoldError):
+                await self.store.nodes(header.index, header.id, share, [])
+
+        if header.parent in self._fetched and not self._preparing:
+            self._preparing = asyncio.create_task(build())
+            self._preparing.add_done_callback(lambda _: setattr(self, "_preparing", None))
 
     async def hashes(self, header: Header, share: int, nodes: Sequence[Node]) -> list[bytes]:
         if any(level > tree.height(header.chunks) or index << level >= header.chunks for level, index in nodes):

@@ -179,6 +179,7 @@ class Writes:
             if not (isinstance(request, Write) and request.more):
                 self._turns.end(index, header.session, header.sequence)
         await self._store.durable(index)
+        self._shares.prepare(header, share)
         return reply
 
     async def _apply_write(
