@@ -67,14 +67,17 @@ class Devices:
         self._start = 0.0
 
     async def populate(self) -> None:
+        """Files that exist stay as they are, so this also mends the mirror after a run that was cut short."""
+
         async def create(place: int, number: int) -> None:
-            content = os.urandom(self.plan.size(number))
-            await self.grids[place % len(self.grids)].create(content, cap=self.plan.cap(number))
+            grid, size = self.grids[place % len(self.grids)], self.plan.size(number)
+            content = await (await grid.create(os.urandom(size), cap=self.plan.cap(number))).read()
             self.mirror.write(number, content)
             self.tally.count("files")
             self.tally.count("bytes", len(content))
 
         await together(itertools.starmap(create, enumerate(self.plan.files_of(self.process))), _AT_ONCE)
+        self.mirror.forget_losses()
 
     async def open_files(self) -> None:
         """Make every file warm on the devices that use it: a writer, sometimes two, and more readers if popular."""

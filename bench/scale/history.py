@@ -1,12 +1,14 @@
 """One file's calls, put to the history checker.
 
 The checker keeps whole contents, which is too slow for megabytes. So it is given each region as a file of its own,
-and then every save without its data, which checks the order of versions across regions. It tries every order of
+and the order of versions across regions is checked here. The checker tries every order of
 edits that were under way together. Where a backlog makes those too many, each byte is checked by itself instead.
 """
 
 import contextlib
+import itertools
 import math
+import operator
 import signal
 from collections import defaultdict
 from collections.abc import Iterator
@@ -19,6 +21,7 @@ from tests.history.checker import check
 from tests.history.record import Call, History, Outcome, Violation, digest_of
 
 REGION_BYTES = 16 << 10
+_version = operator.attrgetter("version")
 _SEARCH_S = 0.1
 _SEARCH_PER_CALL_S = 0.0003
 
@@ -66,14 +69,19 @@ class FileHistory:
             except OverflowError:
                 self.tangled += 1
                 found += check_bytes(content, calls)
-        # Of the edits in one version, the last to begin says most about what that version must follow.
-        versions = {write.version: write for write in self.writes if write.outcome is Outcome.DONE}
-        return found + _check(b"", [replace(write, offset=0, data=b"", size=0) for write in versions.values()])
+        return found + list(_versions_rise(self.writes))
+
+
+def _versions_rise(writes: list[Call]) -> Iterator[Violation]:
+    higher_saved_s = math.inf
+    saved = sorted((write for write in writes if write.outcome is Outcome.DONE), key=_version, reverse=True)
+    for _, together in itertools.groupby(saved, _version):
+        calls = list(together)
+        yield from (Violation("save below a saved version", str(c)) for c in calls if c.start_s > higher_saved_s)
+        higher_saved_s = min(higher_saved_s, *(call.end_s for call in calls))
 
 
 def _check(content: bytes, calls: list[Call]) -> list[Violation]:
-    if not calls:
-        return []
     created = Call(calls[0].file, "", "create", 0.0, data=content, end_s=0.0, outcome=Outcome.DONE)
     return check(History([created, *calls]))
 

@@ -26,6 +26,9 @@ class Mirror:
     def write(self, file: int, content: bytes) -> None:
         os.pwrite(self._fd, content, self._starts[file])
 
+    def forget_losses(self) -> None:
+        self._lost.unlink(missing_ok=True)
+
     def lose(self, file: int) -> None:
         """The file could not be read back, so later runs would have nothing to check it against."""
         with self._lost.open("a") as lost:

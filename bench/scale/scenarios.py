@@ -22,11 +22,11 @@ SCENARIOS = {
     "overload": (
         *_START,
         Phase("double", 30, 2 * PEAK),
-        Phase("surge", 20, 7 * PEAK),
+        Phase("surge", 20, 14 * PEAK),
         Phase("recovering", 10),
         Phase("after", 20),
     ),
-    "capacity": (*_START[:2], *(Phase(f"x{times}", 15, times * PEAK, 0) for times in (1, 2, 3, 4, 6, 8))),
+    "capacity": (*_START[:2], *(Phase(f"x{times}", 15, times * PEAK, 0) for times in (2, 4, 6, 8, 10, 12))),
     "storm": (
         *_START,
         Phase("first_30_s", 30, fault="vanish"),

@@ -4,6 +4,7 @@ import gc
 import multiprocessing
 import random
 import resource
+import sys
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import FIRST_EXCEPTION, ProcessPoolExecutor, wait
@@ -83,6 +84,7 @@ def _run(job: Job) -> Tally:
 
 def run_together(jobs: list[Job], at: float | None = None, faults: Faults | None = None) -> Tally:
     """One process for each job. They start at `at`, a time of day, or else as soon as all are ready."""
+    began = time.monotonic()
     _go.clear()
     with ProcessPoolExecutor(len(jobs), multiprocessing.get_context("fork")) as pool:
         try:
@@ -91,6 +93,7 @@ def run_together(jobs: list[Job], at: float | None = None, faults: Faults | None
                 while not _ready.acquire(timeout=0.1):
                     for failed in wait(futures, 0).done:
                         failed.result()
+            print(f"ready after {time.monotonic() - began:.0f} s", file=sys.stderr, flush=True)
             _start.value = start = monotonic_of(at) if at else time.monotonic() + 0.2
             _go.set()
             if faults:
