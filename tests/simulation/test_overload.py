@@ -76,3 +76,18 @@ async def test_three_servers_that_refuse_everything_stop_nothing(world):
     assert world.clock() - began_s < 1
     for server in world.servers[:3]:
         del server.server.connections.overload._steer
+
+
+@simulated(servers=10)
+async def test_edits_queued_behind_a_refused_save_do_not_pile_up(world):
+    cap = (await world.device().create(b"first")).cap
+    overloads = [server.server.connections.overload for server in world.servers]
+    for overload in overloads:
+        overload.arc, overload._steer = 0.0, lambda now: None
+    file = await world.device().open(cap)
+    first, queued = (asyncio.create_task(outcome(file.append(data))) for data in (b"second", b"third"))
+    assert isinstance(await queued, OverloadedError)
+    assert not first.done()
+    for overload in overloads:
+        del overload._steer
+    await first

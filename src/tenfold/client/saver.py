@@ -41,6 +41,8 @@ from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
 
 _MAX_BATCH = 256
+_QUEUED_IN_OVERLOAD_S = 2.0
+"""A backlog older than this would outlast the overload that caused it."""
 _ABANDON_S = 0.5
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
@@ -189,8 +191,12 @@ class Saver:
             failure.__cause__ = error
         for edit in save.edits:
             _settle(edit, failure)
-        long_ago = self._peers.host.now() - self._peers.timeout_s
-        while outage and self._queue and self._queue[0].queued_at < long_ago:
+        if outage:
+            self._refuse_queued(error, self._peers.timeout_s)
+
+    def _refuse_queued(self, error: Exception, waited_s: float) -> None:
+        long_ago = self._peers.host.now() - waited_s
+        while self._queue and self._queue[0].queued_at < long_ago:
             _settle(self._queue.popleft(), error)
 
     async def _save(self, save: _Save) -> tuple[Results, Stat]:
@@ -210,7 +216,8 @@ class Saver:
                 patience.renew()
             except NotFoundError:
                 raise
-            except OverloadedError:
+            except OverloadedError as error:
+                self._refuse_queued(error, _QUEUED_IN_OVERLOAD_S)
                 if patience.spent():
                     raise
                 # An edit that may have taken effect is worth finding out about.
