@@ -198,6 +198,13 @@ def test_an_interrupt_ends_a_command_that_waits_for_input(start, grid, cap):
     assert grid.open(cap).read() == DATA
 
 
+def test_an_interrupt_ends_a_command_whose_output_has_stalled(start, cap):
+    process = start("get", cap, stdout=subprocess.PIPE)
+    assert process.stdout.read(1) == DATA[:1]
+    process.send_signal(signal.SIGINT)
+    assert (process.wait(60), process.stderr.read()) == (130, b"tenfold: interrupted\n")
+
+
 def test_the_progress_bar_appears_only_on_a_terminal(shared_grid, cap, tmp_path, monkeypatch, capfd):
     monkeypatch.setattr(progress, "DELAY_S", 0)
     command = ["get", cap, str(tmp_path / "out"), "--home", str(shared_grid.home)]

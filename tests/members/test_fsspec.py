@@ -155,3 +155,33 @@ def test_an_outage_is_not_reported_as_a_missing_file(make_grid):
         for question in (filesystem.exists, filesystem.isfile, filesystem.isdir, filesystem.find):
             with pytest.raises(tenfold.UnavailableError):
                 question(f"{top}/file")
+
+
+class Unprintable:
+    def __str__(self):
+        raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize("name", ["table.csv", "table.csv.gz"])
+def test_a_writer_that_fails_leaves_the_old_content(filesystem, shared_grid, top, name):
+    url, options = f"tenfold://{top}/{name}", {"home": str(shared_grid.home)}
+    filesystem.pipe(url, b"good")
+    with pytest.raises(KeyboardInterrupt):
+        pandas.DataFrame({"n": [1, 2, Unprintable()]}).to_csv(url, chunksize=1, storage_options=options)
+    for mode, part in (("wb", b"part"), ("w", "part")):
+        with pytest.raises(ZeroDivisionError), fsspec.open(url, mode, compression="infer", **options) as file:
+            file.write(part)
+            raise ZeroDivisionError
+    assert filesystem.cat(url) == b"good"
+
+
+def test_writing_inside_a_handler_or_before_an_orderly_exit_is_saved(filesystem, top):
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        with filesystem.open(f"{top}/report", "w") as file:
+            file.write("it failed")
+    with pytest.raises(SystemExit), filesystem.open(f"{top}/result", "wb") as file:
+        file.write(b"done")
+        sys.exit(0)
+    assert (filesystem.cat(f"{top}/report"), filesystem.cat(f"{top}/result")) == (b"it failed", b"done")

@@ -1,6 +1,5 @@
 """The local files that commands read and write. `-` is standard input or output."""
 
-import asyncio
 import io
 import os
 import select
@@ -8,7 +7,10 @@ import stat
 import sys
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, contextmanager, nullcontext, suppress
+from functools import partial
 from typing import BinaryIO
+
+from tenfold.threads import Threads
 
 STANDARD = "-"
 POLL_S = 0.1
@@ -63,15 +65,23 @@ def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iter
 
 
 async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
-    """Writes the parts as they come. A pipe's reader may stall for minutes, so that waits off the event loop."""
+    """Writes the parts as they come. A pipe's reader may stall for ever, so an interrupt must not wait for a write.
 
-    def write(part: bytes) -> None:
-        out.write(part)
-        out.flush()
+    Each runs on a thread that nothing joins, with a descriptor of its own and none of the stream's locks.
+    """
 
-    async with aclosing(parts):
-        async for part in parts:
-            await asyncio.to_thread(write, part)
+    def write(descriptor: int, part: bytes) -> None:
+        with open(descriptor, "wb") as own:
+            own.write(part)
+
+    out.flush()
+    thread = Threads(1)
+    try:
+        async with aclosing(parts):
+            async for part in parts:
+                await thread.run(partial(write, os.dup(out.fileno()), part))
+    finally:
+        thread.close(wait=False)
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """Python file objects on grid files. The `io` module adds buffering and text."""
 
 import io
+import sys
 import tempfile
 from collections.abc import Callable, Generator
 from contextlib import ExitStack
@@ -139,12 +140,13 @@ class Editor(_Positioned):
 class Replacement(io.BufferedIOBase):
     """Collects a file's whole new content, and hands it to `save` in one piece when it is closed.
 
-    Nothing is saved if its `with` block fails. Without `autocommit`, saving waits for `commit`.
+    Nothing is saved if it is closed because of an exception. Without `autocommit`, saving waits for `commit`.
     """
 
     def __init__(self, save: Callable[[IO[bytes]], object], scratch: Path | None, *, autocommit: bool = True) -> None:
         self._save = save
         self._autocommit = autocommit
+        self._earlier_exception = sys.exception()
         self._content = tempfile.SpooledTemporaryFile(WINDOW_BYTES, dir=str(scratch or "") or None)  # noqa: SIM115
 
     def readable(self) -> bool:
@@ -189,9 +191,16 @@ class Replacement(io.BufferedIOBase):
         self._content.close()
 
     def close(self) -> None:
+        """fsspec, pandas and text wrappers close a file in the same way whether or not their work failed."""
+        failure = sys.exception()
+        if failure and failure is not self._earlier_exception and not _is_orderly(failure) and not self.closed:
+            self.discard()
+            failure.add_note("The tenfold:// file that was being written has not been saved.")
+            raise failure  # It is on its way up anyway, unless a handler is closing the file and must not miss this.
         super().close()
         if self._autocommit:
             self.commit()
 
-    def __exit__(self, failure: type[BaseException] | None, *_: object) -> None:
-        self.discard() if failure else self.close()
+
+def _is_orderly(exception: BaseException) -> bool:
+    return isinstance(exception, GeneratorExit) or (isinstance(exception, SystemExit) and not exception.code)
