@@ -46,6 +46,35 @@ def test_a_reader_keeps_its_version_beside_those_who_open_later(here, there, roo
         assert reader.readall() == old[10:]
 
 
+@pytest.mark.parametrize("size", [0, 5, 4096, 50_000])
+def test_a_reader_is_shown_appends_but_no_other_change(here, root, size):
+    stored = (root / "log").create(bytes(size))
+    with open(here / "log", "rb", buffering=0) as log:
+        assert log.readall() == bytes(size)
+        stored.append(b"more")
+        assert wait_for(log.readall) == b"more"
+        stored.replace(b"X" + stored.read()[1:] + b"other")
+        sh("sleep 1.1", here.path)
+        assert log.readall() == b""
+
+
+def test_a_version_does_not_change_under_a_lock(here, root):
+    stored = (root / "file").create(b"old")
+    with pytest.raises(OSError, match=STALE), open(here / "file", "r+b", buffering=0) as file:
+        fcntl.lockf(file, fcntl.LOCK_SH)
+        stored.replace(b"new")
+        assert sh("cat file", here.path) == "new"
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        file.write(file.read())
+    assert stored.read() == b"new"
+
+
+def test_a_directory_that_was_made_anew_is_found_at_once(here, there):
+    for word in ("one", "two"):
+        sh(f"rm -rf sub; mkdir sub; echo {word} > sub/file", there.path)
+        assert (here / "sub/file").read_text() == f"{word}\n"
+
+
 def test_opens_succeed_and_read_whole_versions_while_another_device_keeps_saving(here, root):
     file, done = (root / "file").create(bytes(300_000)), []
 

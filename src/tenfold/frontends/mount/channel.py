@@ -37,6 +37,7 @@ class Channel:
         self._buffer = memoryview(bytearray(kernel.MAX_WRITE_BYTES + kernel.PAGE_BYTES))
         self._running: dict[int, asyncio.Task[None]] = {}
         self._waiting_for_locks: set[int] = set()
+        self._leaving = False
         self._ended: asyncio.Future[None] = asyncio.Future()
 
     async def serve(self, handlers: Mapping[int, Handler], forget: Callable[[int, int], None]) -> None:
@@ -47,10 +48,11 @@ class Channel:
         try:
             await self._ended
         finally:
-            loop.remove_reader(self._descriptor)
+            self._leaving = True
             for number in self._waiting_for_locks:
                 self._running[number].cancel()
             await asyncio.gather(*self._running.values(), return_exceptions=True)
+            loop.remove_reader(self._descriptor)
 
     async def invalidate(self, node: int) -> None:
         """Empties the kernel's cache of a file. It first sends us any dirty pages, so this cannot wait on the loop."""
@@ -67,7 +69,9 @@ class Channel:
             return
         length, operation, number, node, caller = kernel.REQUEST.unpack_from(self._buffer)
         body = bytes(self._buffer[kernel.REQUEST.size : length])
-        if handler := handlers.get(operation):
+        if self._leaving and operation in handlers:
+            self._send(number, -errno.ENOTCONN)
+        elif handler := handlers.get(operation):
             self._running[number] = asyncio.create_task(self._answer(handler, number, Request(node, caller, body)))
             if operation == Op.SETLKW:
                 self._waiting_for_locks.add(number)

@@ -24,7 +24,7 @@ from tenfold.frontends.mount.lease import Lease, lease_file
 from tenfold.frontends.mount.nodes import Node, Nodes
 from tenfold.frontends.mount.ranges import Ranges
 from tenfold.frontends.mount.readahead import ReadAhead
-from tenfold.frontends.mount.view import View
+from tenfold.frontends.mount.view import View, extends
 
 IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
@@ -57,8 +57,6 @@ class Handle:
     shared: OpenFile
     writes: bool
     ahead: ReadAhead
-    warned_ns: int = 0
-    """The time of the newest change that the program knows not to be saved."""
 
 
 class Files:
@@ -84,7 +82,7 @@ class Files:
         if not (repeated or node.removed or caller is None):
             named = node.parent and await self._nodes.find(node.parent, node.entry.name, fresh=True)
             if named is not node:
-                raise self._send_back(caller, node)
+                raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
         async with self._using(node) as shared, shared.turn:
             if not (node.view and (repeated or node.removed)):
                 # A repeated open takes the version whose size the kernel has just been told.
@@ -112,6 +110,7 @@ class Files:
             next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)), ReadAhead(view.base)
         )
         self.handles[handle.id] = handle
+        node.incomplete, node.measured_at = False, self._nodes.now()
         shared.handles.append(handle)
         shared.users += 1
         return handle
@@ -122,13 +121,10 @@ class Files:
 
     async def _succeed(self, old: Node, shared: OpenFile, snapshot: Snapshot) -> Node:
         """The node that takes over the name. What was written to the old one is saved first, if it still can be."""
-        if not old.parent:
-            raise os_error(errno.ESTALE)
         if old.view and old.view.changed_ns:
             with contextlib.suppress(*FAILURES):
                 await self._save(old, old.view, shared)
-        old.detach()
-        node = self._nodes.attach(old.parent, old.entry)
+        node = self._nodes.successor(old)
         node.note(snapshot.stat)
         self._nodes.note_own_save(node)
         return node
@@ -144,6 +140,22 @@ class Files:
         first, sent_at = self._retries.pop(caller, (None, 0.0))
         same_name = first and (first.parent, first.entry.name) == (node.parent, node.entry.name)
         return bool(same_name and self._nodes.now() - sent_at < _RETRY_S)
+
+    async def follow(self, node: Node) -> None:
+        """Lets those who only read see what other devices have appended, as `tail -f` expects."""
+        if not (view := node.view) or not self._nodes.is_due(node):
+            return
+        async with self._using(node) as shared:
+
+            def only_read() -> bool:
+                return node.view is view and not any(handle.writes for handle in shared.handles if handle.view is view)
+
+            if only_read() and view.saved == view.base.stat and not view.changed_ns:
+                base, node.measured_at = view.base, self._nodes.now()
+                with contextlib.suppress(TenfoldError):
+                    newer = await self._current(shared)
+                    if await extends(newer, base) and only_read() and view.base is base and not shared.turn.locked():
+                        view.move_to(newer)
 
     # ---- Changing and saving ----
 
@@ -161,7 +173,7 @@ class Files:
             try:
                 await self._save(handle.node, handle.view, handle.shared)
             except FAILURES:
-                handle.warned_ns = handle.view.changed_ns
+                handle.view.reported_ns = handle.view.changed_ns
                 raise
 
     async def save_node(self, node: Node) -> None:
@@ -173,7 +185,7 @@ class Files:
     @contextlib.asynccontextmanager
     async def guarded(self, *folders: Node | None) -> AsyncIterator[None]:
         """A program that has lost a lock must not touch the files beside the locked one, such as its journal."""
-        beside = (shared for shared in self.leased if any(handle.node.parent in folders for handle in shared.handles))
+        beside = (shared for shared in self.leased if any(handle.node.lies_in(*folders) for handle in shared.handles))
         leases = [shared.lease for shared in beside if shared.lease]
         for lease in leases:
             await lease.confirm()
@@ -208,10 +220,10 @@ class Files:
             shared.timer = None
             for node, view in {handle.node: handle.view for handle in shared.handles}.items():
                 idle_s = (self._grid.peers.host.wall_us() * 1000 - view.changed_ns) / 1e9
-                if view.appends_only or abs(idle_s) >= IDLE_SAVE_S:
+                if view.unreported and (view.appends_only or abs(idle_s) >= IDLE_SAVE_S):
                     with contextlib.suppress(*FAILURES):
                         await self._save(node, view, shared)
-                if view.changed_ns and not (view.failure or shared.unlinked):
+                if view.unreported and not (view.failure or shared.unlinked):
                     self._save_later(shared, APPEND_SAVE_S)
 
     # ---- Closing ----
@@ -234,7 +246,7 @@ class Files:
 
     async def _last_save(self, handle: Handle) -> None:
         node, view = handle.node, handle.view
-        if handle.warned_ns != view.changed_ns:
+        if view.unreported:
             with contextlib.suppress(*FAILURES):
                 await self._save(node, view, handle.shared)
                 return

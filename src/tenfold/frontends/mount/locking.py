@@ -66,12 +66,14 @@ class Locking:
         if shared.ranges.locks:
             shared.ranges.drop_handle(handle.id)
             self._note_change(handle)
-        if shared.lease and not shared.ranges.locks:
+        if shared.lease_turn.locked() or (shared.lease and not shared.ranges.locks):
             await self._give_back(shared, handle.node.parent)
 
     async def _prepare(self, handle: Handle) -> bool:
         """Gets the lease, if another device could be using the file, and shows the handle what it left."""
         shared, node = handle.shared, handle.node
+        if shared.lease and shared.lease.lost:
+            await self._give_back(shared, node.parent)
         async with shared.lease_turn:
             handle.view.check()
             if not shared.lease and node.writable and not shared.unlinked:
@@ -86,7 +88,9 @@ class Locking:
                     await lease.confirm()
                 if first and node.parent:
                     node.parent.doubt_children()
-                await self._catch_up(handle, ask=first)
+                # A version must not change under a lock, even for a device that writes without one.
+                if not any(self._files.handles[lock.handle].view is handle.view for lock in shared.ranges.locks):
+                    await self._catch_up(handle, ask=first)
             finally:
                 self._note_change(handle)
             return True
@@ -126,7 +130,7 @@ class Locking:
                 timer.cancel()
             if shared.ranges.locks or not (shared.lease and shared.lease.held):
                 return
-            for handle in [handle for handle in self._files.handles.values() if handle.node.parent is folder]:
+            for handle in [handle for handle in self._files.handles.values() if handle.node.lies_in(folder)]:
                 try:
                     await self._files.save_node(handle.node)
                 except FAILURES as error:

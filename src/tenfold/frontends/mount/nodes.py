@@ -59,6 +59,9 @@ class Node:
     def attached(self) -> bool:
         return bool(self.parent and self.parent.children.get(self.entry.name) is self)
 
+    def lies_in(self, *folders: "Node | None") -> bool:
+        return any(folder and self.parent and folder.cap == self.parent.cap for folder in folders)
+
     def note(self, stat: Stat | None) -> None:
         if stat and stat.sequence >= self.stat.sequence:
             self.stat = stat
@@ -127,6 +130,13 @@ class Nodes:
         node.entry, node.named_at = entry, self.now()
         return node
 
+    def successor(self, old: Node) -> Node:
+        """A new node for the same file, which takes over the name."""
+        node = Node(next(self._ids), old.entry, old.parent, named_at=old.named_at)
+        if old.parent and old.attached:
+            old.parent.children[old.entry.name] = node
+        return node
+
     async def find(self, parent: Node, name: str, *, fresh: bool = False) -> Node | None:
         """That a name does not exist is never taken from memory."""
         node = parent.children.get(name)
@@ -137,14 +147,22 @@ class Nodes:
 
     async def ask(self, parent: Node, name: str) -> Node | None:
         """For a caller who has the directory's turn."""
-        if entry := await self.table(parent).get(name):
+        try:
+            entry = await self.table(parent).get(name)
+        except NotFoundError:
+            parent.detach()
+            raise os_error(errno.ESTALE) from None
+        if entry:
             return self.attach(parent, entry)
         parent.children.pop(name, None)
         return None
 
+    def is_due(self, node: Node) -> bool:
+        return not node.removed and self.now() - node.measured_at >= FRESH_S
+
     async def measure(self, node: Node) -> None:
         """Brings the size and time of a file that is not open up to date."""
-        if node.entry.kind is Kind.SYMLINK or node.view or node.removed or self.now() - node.measured_at < FRESH_S:
+        if node.entry.kind is Kind.SYMLINK or node.view or not self.is_due(node):
             return
         try:
             node.note(await self.grid.file(node.cap).stat())

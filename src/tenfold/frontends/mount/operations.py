@@ -62,7 +62,7 @@ class Operations:
 
     async def getattr(self, request: Request) -> Reply:
         node = self._nodes[request.node]
-        await self._nodes.measure(node)
+        await (self.files.follow(node) if node.view else self._nodes.measure(node))
         return kernel.ATTRIBUTES_OUT.pack(_cached_s(node)) + self._attributes(node)
 
     async def setattr(self, request: Request) -> Reply:

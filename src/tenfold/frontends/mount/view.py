@@ -14,7 +14,8 @@ from tenfold.client.grid import Grid
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.waiting import Patience
 from tenfold.errors import ConflictError, NotFoundError, UnavailableError
-from tenfold.format.chunks import MAX_FILE_BYTES
+from tenfold.format import tree
+from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.format.statements import Header
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
@@ -23,6 +24,17 @@ from tenfold.frontends.mount.readahead import ReadAhead
 
 def same_content(one: Header, other: Header) -> bool:
     return (one.root, one.size) == (other.root, other.size)
+
+
+async def extends(newer: Snapshot, old: Snapshot) -> bool:
+    """Whether one version is the other with more at its end."""
+    if newer.size <= old.size:
+        return False
+    whole, rest = divmod(old.size, CHUNK_BYTES)
+    nodes = tree.cover(0, whole)
+    if await newer.fetcher.hashes(nodes) != await old.fetcher.hashes(nodes):
+        return False
+    return await newer.read(old.size - rest, rest) == await old.read(old.size - rest, rest)
 
 
 def _only_own_saves(base: Header, newer: Header) -> bool:
@@ -49,6 +61,8 @@ class View:
         """The base, or a later version that has these programs' saves in it."""
         self.changed_ns = 0
         """When the newest unsaved change was made, or 0 if there is none."""
+        self.reported_ns = 0
+        """What that was when a program was last told that a save had failed."""
         self.appends_only = True
         self._saved_size = base.size
         self._changes = Changes(base.size, self._grid.folder)
@@ -61,6 +75,11 @@ class View:
     @property
     def size(self) -> int:
         return self._changes.size
+
+    @property
+    def unreported(self) -> bool:
+        """There are changes that the programs have every reason to think will be saved."""
+        return self.changed_ns not in (0, self.reported_ns)
 
     def shows(self, snapshot: Snapshot) -> bool:
         """Whether this is that version, but for changes that are not saved yet."""
@@ -101,14 +120,15 @@ class View:
         self.check()
         if not self.changed_ns:
             return
+        bases: list[Header] = []
         try:
-            self.saved = await self._send()
+            self.saved = await self._send(bases)
         except FAILURES as error:
             if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
                 self.failure = error
             raise
         newer = self.file.latest
-        if newer and newer.stat == self.saved and _only_own_saves(self.base.header, newer.header):
+        if newer and newer.stat == self.saved and bases and _only_own_saves(bases[0], newer.header):
             self.move_to(newer)
         else:
             # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
@@ -127,16 +147,24 @@ class View:
         self.changed_ns = self._grid.peers.host.wall_us() * 1000
         self.appends_only &= appended
 
-    async def _send(self) -> Stat:
+    async def _send(self, bases: list[Header]) -> Stat:
+        """Adds to `bases` each version with the base's content that an attempt is built on."""
         changes = self._changes
 
+        def unchanged(draft: Draft) -> bool:
+            if not (draft.snapshot and self.shows(draft.snapshot)):
+                return False
+            bases.append(draft.snapshot.header)
+            return True
+
         async def append(draft: Draft) -> None:
+            unchanged(draft)
             if draft.size + changes.size - self._saved_size > MAX_FILE_BYTES:
                 raise os_error(errno.EFBIG)
             await changes.write_to(draft, self._saved_size, draft.size - self._saved_size)
 
         async def change(draft: Draft) -> None:
-            if not (draft.snapshot and self.shows(draft.snapshot)):
+            if not unchanged(draft):
                 raise ConflictError("another device has changed the file since it was opened here")
             if self.base.size and not changes.kept and (content := changes.whole_content()):
                 await self.file.replace_in(draft, content)
