@@ -16,9 +16,8 @@ def start_mount(tmp_path):
         return mounts[-1]
 
     yield start
-    for mount in mounts:
-        if mount.process.returncode is None:
-            mount.stop()
+    codes = {mount.log: code for mount in mounts if mount.process.returncode is None and (code := mount.stop())}
+    assert not codes
     for mount in mounts:
         assert not is_mounted(mount.path)
         assert "Traceback" not in mount.log and "tf1" not in mount.log, mount.log

@@ -161,6 +161,15 @@ def test_a_listing_longer_than_one_reply(here):
     assert sorted(os.listdir(here.path)) == sorted(names)
 
 
+def test_a_long_listing_shows_each_files_own_size(here, root):
+    for size in range(100):
+        (root / f"{size:03}").create(bytes(size))
+    names = os.listdir(here.path)
+    (root / "050").remove()
+    sizes = [(here / name).stat().st_size for name in names if (here / name).exists()]
+    assert sizes == [size for size in range(100) if size != 50]
+
+
 def test_locks_between_programs(here):
     def try_lock(start):
         script = f"import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, {start})"
@@ -215,6 +224,14 @@ def test_a_signal_saves_what_is_open_and_unmounts(here, root, number):
     assert code_of(os.write, descriptor, b"late") == "ENOTCONN"
     memory.close()
     code_of(os.close, descriptor)
+
+
+def test_stopping_straight_after_a_program_gives_its_lock_back(here, there):
+    sh("sqlite3 db 'CREATE TABLE t(n)'", here.path)
+    with open(here / "db", "r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+    assert (here.stop(), here.log) == (0, "")
+    sh("flock -n db true", there.path)
 
 
 def test_fusermount_ends_the_command_and_a_kill_leaves_no_mount(here, there):

@@ -204,9 +204,9 @@ class File:
         result, _ = await self._saver.save(Edit(function, self._first_need()))
         return cast(T, result)
 
-    async def commit(self, function: Callable[[Draft], Awaitable[object]]) -> Stat:
-        """As `edit`, but in a version of its own, which it returns."""
-        return await self._change(Edit(function, alone=True), None)
+    async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
+        """As `edit`, but in a version of its own, which it returns. `near` is the offset and length it needs."""
+        return await self._change(Edit(function, _hint(*near) if near else NO_HINT, alone=True), None)
 
     async def replace_in(self, draft: Draft, data: Data) -> None:
         """What `replace` does, for the function given to `commit`."""

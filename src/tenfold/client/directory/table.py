@@ -7,6 +7,7 @@ from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import Entry
 from tenfold.client.draft import Draft
 from tenfold.client.file import File
+from tenfold.client.snapshot import Snapshot
 from tenfold.format.caps import WriteCap
 
 T = TypeVar("T")
@@ -33,8 +34,17 @@ class Table:
         self.file = file
 
     async def get(self, name: str) -> Entry | None:
-        raw = await self.file.look(lambda snapshot: BTree(snapshot).get(name))
-        return None if raw is None else Entry.parse(name, raw, self.file.cap)
+        return (await self.get_each([name]))[0]
+
+    async def get_each(self, names: list[str]) -> list[Entry | None]:
+        """The entries of several names, as of one version."""
+
+        async def get_each(snapshot: Snapshot) -> list[bytes | None]:
+            tree = BTree(snapshot)
+            return [await tree.get(name) for name in names]
+
+        found = zip(names, await self.file.look(get_each), strict=True)
+        return [None if raw is None else Entry.parse(name, raw, self.file.cap) for name, raw in found]
 
     async def entries(self) -> list[Entry]:
         return [Entry.parse(name, raw, self.file.cap) for name, raw in await self.file.look(scan)]

@@ -57,7 +57,11 @@ class Channel:
     async def invalidate(self, node: int) -> None:
         """Empties the kernel's cache of a file. It first sends us any dirty pages, so this cannot wait on the loop."""
         body = kernel.INVALIDATE_INODE.pack(node, 0, 0)
-        await asyncio.to_thread(self._send, 0, kernel.NOTIFY_INVALIDATE_INODE, body)
+        try:
+            await asyncio.to_thread(self._send, 0, kernel.NOTIFY_INVALIDATE_INODE, body)
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.ENODEV):  # It has just been unmounted.
+                raise
 
     def _receive(self, handlers: Mapping[int, Handler], forget: Callable[[int, int], None]) -> None:
         try:

@@ -11,18 +11,17 @@ import errno
 import itertools
 import os
 from collections.abc import AsyncIterator, Coroutine
-from dataclasses import dataclass, field
 from typing import Any
 
 from tenfold.client.directory import removing
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.file import File
 from tenfold.client.snapshot import Snapshot
+from tenfold.client.waiting import abandon
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
-from tenfold.frontends.mount.lease import Lease, lease_file
+from tenfold.frontends.mount.handles import Handle, OpenFile
+from tenfold.frontends.mount.lease import lease_file
 from tenfold.frontends.mount.nodes import Node, Nodes
-from tenfold.frontends.mount.ranges import Ranges
 from tenfold.frontends.mount.readahead import ReadAhead
 from tenfold.frontends.mount.view import View, extends
 
@@ -30,33 +29,6 @@ IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
 _RETRY_S = 10.0
 """How long the kernel is given to repeat an open."""
-
-
-@dataclass(eq=False)
-class OpenFile:
-    """What all of this device's handles on a file share, whichever version they see."""
-
-    file: File
-    users: int = 0
-    handles: list["Handle"] = field(default_factory=list)
-    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    """Held to change or save a view."""
-    unlinked: Entry | None = None
-    """The file has lost its only name, and is deleted when it is closed."""
-    ranges: Ranges = field(default_factory=Ranges)
-    lease: Lease | None = None
-    lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    timer: asyncio.TimerHandle | None = None
-
-
-@dataclass(eq=False, slots=True)
-class Handle:
-    id: int
-    node: Node
-    view: View
-    shared: OpenFile
-    writes: bool
-    ahead: ReadAhead
 
 
 class Files:
@@ -79,27 +51,25 @@ class Files:
         if flags & (os.O_ACCMODE | os.O_TRUNC) and not node.writable:
             raise os_error(errno.EROFS)
         repeated = caller is not None and self._comes_back(caller, node)
-        if not (repeated or node.removed or caller is None):
-            named = node.parent and await self._nodes.find(node.parent, node.entry.name, fresh=True)
-            if named is not node:
-                raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
+        checked, node.checked_for = caller and node.checked_for == caller and not self._nodes.is_due(node), 0
         async with self._using(node) as shared, shared.turn:
             if not (node.view and (repeated or node.removed)):
-                # A repeated open takes the version whose size the kernel has just been told.
-                told = shared.file.latest if repeated and shared.file.last_seen == node.stat else None
-                snapshot = told if told and not told.header.deleted else await self._current(shared)
+                # The version whose size the kernel has just been told.
+                snapshot = shared.file.latest if (repeated or checked) and shared.file.last_seen == node.stat else None
+                if not snapshot or snapshot.header.deleted:
+                    snapshot = await self._newest(node, shared, None if repeated or node.removed else caller)
                 if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
                     node.view = node.view or View(self._grid, shared.file, snapshot)
                 else:
                     node = await self._succeed(node, shared, snapshot)
                     if caller is not None:
                         raise self._send_back(caller, node)
-                    node.view = View(self._grid, shared.file, await self._current(shared))
+                    node.view = View(self._grid, shared.file, await shared.current())
             return self._add_handle(node, shared, flags)
 
     async def open_new(self, node: Node, flags: int) -> Handle:
         async with self._using(node) as shared:
-            node.view = View(self._grid, shared.file, shared.file.latest or await self._current(shared))
+            node.view = View(self._grid, shared.file, shared.file.latest or await shared.current())
             return self._add_handle(node, shared, flags)
 
     def _add_handle(self, node: Node, shared: OpenFile, flags: int) -> Handle:
@@ -115,19 +85,25 @@ class Files:
         shared.users += 1
         return handle
 
-    async def _current(self, shared: OpenFile) -> Snapshot:
-        async with shared.file.snapshot() as snapshot:
-            return snapshot
+    async def _newest(self, node: Node, shared: OpenFile, caller: int | None) -> Snapshot:
+        """With a `caller`, this checks at the same time that the name still leads to the node."""
+        if caller is None or not node.parent:
+            return await shared.current()
+        asking = asyncio.create_task(shared.current())
+        try:
+            if (named := await self._nodes.find(node.parent, node.entry.name)) is not node:
+                raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
+            return await asking
+        finally:
+            abandon([asking])
 
     async def _succeed(self, old: Node, shared: OpenFile, snapshot: Snapshot) -> Node:
         """The node that takes over the name. What was written to the old one is saved first, if it still can be."""
         if old.view and old.view.changed_ns:
             with contextlib.suppress(*FAILURES):
                 await self._save(old, old.view, shared)
-        node = self._nodes.successor(old)
-        node.note(snapshot.stat)
-        self._nodes.note_own_save(node)
-        return node
+                return self._nodes.successor(old, old.view.saved)
+        return self._nodes.successor(old, snapshot.stat)
 
     def _send_back(self, caller: int | None, node: Node) -> OSError:
         now = self._nodes.now()
@@ -153,7 +129,7 @@ class Files:
             if only_read() and view.saved == view.base.stat and not view.changed_ns:
                 base, node.measured_at = view.base, self._nodes.now()
                 with contextlib.suppress(TenfoldError):
-                    newer = await self._current(shared)
+                    newer = await shared.current()
                     if await extends(newer, base) and only_read() and view.base is base and not shared.turn.locked():
                         view.move_to(newer)
 
@@ -208,6 +184,7 @@ class Files:
             raise os_error(errno_of(error)) from None
         node.note(view.saved)
         node.incomplete = False
+        shared.newest = view.base if view.base.stat == view.saved else None
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:

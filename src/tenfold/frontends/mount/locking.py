@@ -12,7 +12,8 @@ from fcntl import F_UNLCK
 
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.errors import FAILURES, os_error
-from tenfold.frontends.mount.files import Files, Handle, OpenFile
+from tenfold.frontends.mount.files import Files
+from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.lease import TERM_S, Lease
 from tenfold.frontends.mount.nodes import Node, Nodes
 from tenfold.frontends.mount.ranges import Lock
@@ -79,7 +80,7 @@ class Locking:
             if not shared.lease and node.writable and not shared.unlinked:
                 shared.lease = Lease(self._nodes.grid, handle.view.file)
             lease = shared.lease
-            first = not lease.held if lease else not shared.ranges.locks and not shared.unlinked
+            first = not lease.held if lease else not shared.ranges.locks
             if lease and first and not await lease.take():
                 return False
             try:
@@ -97,20 +98,24 @@ class Locking:
 
     async def _catch_up(self, handle: Handle, *, ask: bool) -> None:
         shared, view = handle.shared, handle.view
+        if shared.unlinked:
+            return
         for other in list(shared.handles):
             if other.view is not view and not other.view.failure:
                 with contextlib.suppress(*FAILURES):
                     await self._files.save_node(other.node)
-        if ask:
-            await view.file.stat()
-        if not (newest := view.file.latest) or view.shows(newest) or (not ask and not shared.lease):
-            return
+        async with shared.turn:
+            if ask or not shared.newest:
+                shared.newest = await shared.current()
+            if view.shows(shared.newest):
+                return
         await self._channel.invalidate(handle.node.id)  # This brings in what was written to a mapping.
         await self._files.save(handle)
         async with shared.turn:
+            newest = await shared.current()
             if view.changed_ns:
                 raise os_error(errno.ESTALE)
-            view.move_to(view.file.latest or newest)
+            view.move_to(newest)
         await self._channel.invalidate(handle.node.id)
 
     def _note_change(self, handle: Handle) -> None:

@@ -20,7 +20,7 @@ class Names:
         async with self._changing(parent):
             file = await self._nodes.path(parent, name).create(mode=mode)
             node = self._nodes.attach(parent, Entry.for_cap(name, file.cap, mode, owned=True))
-        self._nodes.note_own_save(node)
+        self._nodes.note_last_seen(node)
         return node
 
     async def find_or_create(self, parent: Node, name: str, mode: int) -> tuple[Node, bool]:
@@ -28,7 +28,7 @@ class Names:
         while True:
             with contextlib.suppress(EntryExistsError):
                 return await self.create(parent, name, mode), True
-            if node := await self._nodes.find(parent, name, fresh=True):
+            if node := await self._nodes.find(parent, name):
                 if node.entry.kind is not Kind.FILE:
                     raise os_error(errno.ESTALE)
                 return node, False
@@ -37,7 +37,7 @@ class Names:
         async with self._changing(parent):
             cap = await self._nodes.path(parent, name).mkdir(mode=mode)
             node = self._nodes.attach(parent, Entry.for_cap(name, cap, mode, owned=True))
-        self._nodes.note_own_save(node)
+        self._nodes.note_last_seen(node)
         return node
 
     async def symlink(self, parent: Node, name: str, target: str) -> Node:
@@ -114,4 +114,4 @@ class Names:
             await stack.enter_async_context(self._files.guarded(*directories))
             yield
         for directory in directories:
-            self._nodes.note_own_save(directory)
+            self._nodes.note_last_seen(directory)

@@ -1,6 +1,7 @@
 """The files and directories that the kernel knows by number, and what was last heard of them."""
 
 import asyncio
+import contextlib
 import errno
 import hashlib
 import itertools
@@ -11,10 +12,11 @@ from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.table import Table
 from tenfold.client.grid import Grid
 from tenfold.client.snapshot import Stat
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
+from tenfold.frontends.mount.listing import Listing
 from tenfold.frontends.mount.view import View
 
 FRESH_S = 1
@@ -36,7 +38,10 @@ class Node:
     children: dict[str, "Node"] = field(default_factory=dict)
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held while a directory's entries are looked up or changed, so that no old answer overwrites a new one."""
+    listing: Listing = field(default_factory=Listing)
     lookups: int = 0
+    checked_for: int = 0
+    """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""
     named_at: float = _NEVER
     measured_at: float = _NEVER
     cached_version: str = ""
@@ -130,46 +135,72 @@ class Nodes:
         node.entry, node.named_at = entry, self.now()
         return node
 
-    def successor(self, old: Node) -> Node:
+    def successor(self, old: Node, stat: Stat) -> Node:
         """A new node for the same file, which takes over the name."""
-        node = Node(next(self._ids), old.entry, old.parent, named_at=old.named_at)
+        node = Node(next(self._ids), old.entry, old.parent, stat, named_at=old.named_at, measured_at=self.now())
         if old.parent and old.attached:
             old.parent.children[old.entry.name] = node
         return node
 
-    async def find(self, parent: Node, name: str, *, fresh: bool = False) -> Node | None:
-        """That a name does not exist is never taken from memory."""
-        node = parent.children.get(name)
-        if node and not fresh and self.now() - node.named_at < FRESH_S:
-            return node
-        async with parent.turn:
-            return await self.ask(parent, name)
+    async def look_up(self, parent: Node, name: str, caller: int) -> Node | None:
+        """The node with its size and time. That a name does not exist is never taken from memory."""
+        known = parent.children.get(name)
+        if known and self.now() - known.named_at < FRESH_S:
+            await self.measure(known)
+            known.checked_for = 0
+            return known
+        asking = self._ask(parent, [name, *parent.listing.likely_after(name)])
+        (node, *likely), measured = await asyncio.gather(asking, self._measure_quietly(known))
+        if node:
+            others = map(self._measure_quietly, likely)
+            measured_now, *_ = await asyncio.gather(self.measure(node), *others)
+            node.checked_for = caller if measured_now or (measured and node is known) else 0
+        return node
 
-    async def ask(self, parent: Node, name: str) -> Node | None:
-        """For a caller who has the directory's turn."""
-        try:
-            entry = await self.table(parent).get(name)
-        except NotFoundError:
-            parent.detach()
-            raise os_error(errno.ESTALE) from None
-        if entry:
-            return self.attach(parent, entry)
-        parent.children.pop(name, None)
-        return None
+    async def find(self, parent: Node, name: str) -> Node | None:
+        """Asks the grid."""
+        return (await self._ask(parent, [name]))[0]
+
+    async def _ask(self, parent: Node, names: list[str]) -> list[Node | None]:
+        async with parent.turn:
+            asked_at = self.now()
+            try:
+                entries = await self.table(parent).get_each(names)
+            except NotFoundError:
+                parent.detach()
+                raise os_error(errno.ESTALE) from None
+            self.note_last_seen(parent)
+            for name, entry in zip(names, entries, strict=True):
+                if entry:
+                    self.attach(parent, entry).named_at = asked_at
+                else:
+                    parent.children.pop(name, None)
+            return list(map(parent.children.get, names))
+
+    async def _measure_quietly(self, node: Node | None) -> bool:
+        with contextlib.suppress(TenfoldError):
+            return bool(node and await self.measure(node))
+        return False
 
     def is_due(self, node: Node) -> bool:
         return not node.removed and self.now() - node.measured_at >= FRESH_S
 
-    async def measure(self, node: Node) -> None:
-        """Brings the size and time of a file that is not open up to date."""
+    async def measure(self, node: Node) -> bool:
+        """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
         if node.entry.kind is Kind.SYMLINK or node.view or not self.is_due(node):
-            return
+            return False
+        asked_at, before = self.now(), node.stat
         try:
-            node.note(await self.grid.file(node.cap).stat())
+            stat = await self.grid.file(node.cap).stat()
         except NotFoundError:  # A name whose file is gone must still be there to list and remove.
-            node.stat = NOTHING
-        node.measured_at = self.now()
+            stat = NOTHING
+        if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
+            node.stat = stat
+        node.note(stat)
+        node.measured_at = asked_at
+        return True
 
-    def note_own_save(self, node: Node) -> None:
+    def note_last_seen(self, node: Node) -> None:
+        """Takes the size and time from a read or a save that has just ended."""
         node.note(self.grid.file(node.cap).last_seen)
         node.measured_at = self.now()

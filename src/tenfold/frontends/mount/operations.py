@@ -12,8 +12,10 @@ from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.frontends.mount import kernel
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error
-from tenfold.frontends.mount.files import Files, Handle
+from tenfold.frontends.mount.files import Files
+from tenfold.frontends.mount.handles import Handle
 from tenfold.frontends.mount.kernel import Feature, Op
+from tenfold.frontends.mount.listing import Listing
 from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.nodes import FRESH_S, Node, Nodes, inode_number
@@ -55,9 +57,8 @@ class Operations:
     # ---- Names and attributes ----
 
     async def lookup(self, request: Request) -> Reply:
-        if not (node := await self._nodes.find(self._nodes[request.node], _name(request.body))):
+        if not (node := await self._nodes.look_up(self._nodes[request.node], _name(request.body), request.caller)):
             raise os_error(errno.ENOENT)
-        await self._nodes.measure(node)
         return self._entry(node)
 
     async def getattr(self, request: Request) -> Reply:
@@ -136,7 +137,8 @@ class Operations:
         if not (offset and self._listings[number]):
             node = self._nodes[request.node]
             dots = [node.entry.but(name="."), (node.parent or node).entry.but(name="..")]
-            self._listings[number] = dots + await self._nodes.table(node).entries()
+            entries = await self._nodes.table(node).entries()
+            self._listings[number], node.listing = dots + entries, Listing([entry.name for entry in entries])
         listing, reply = self._listings[number], bytearray()
         for at in range(offset, len(listing)):
             name = listing[at].name.encode()

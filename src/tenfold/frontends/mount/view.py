@@ -173,7 +173,9 @@ class View:
             await changes.write_to(draft)
             await draft.truncate(changes.size)
 
-        return await self.file.commit(append if self.appends_only else change)
+        start, stop = next(changes.ranges(0, changes.kept + 1), (0, 0))
+        near = (start, stop - start) if start % CHUNK_BYTES or stop % CHUNK_BYTES else None
+        return await self.file.commit(append if self.appends_only else change, near if changes.kept else None)
 
     async def _fetch(self, ahead: ReadAhead, start: int, stop: int) -> bytes | memoryview:
         patience = Patience(self._grid.peers.host, self._grid.peers.timeout_s)

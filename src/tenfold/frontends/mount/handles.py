@@ -1,0 +1,46 @@
+"""What the mount keeps for a file while it is open."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from tenfold.client.directory.entry import Entry
+from tenfold.client.file import File
+from tenfold.client.snapshot import Snapshot
+from tenfold.frontends.mount.lease import Lease
+from tenfold.frontends.mount.nodes import Node
+from tenfold.frontends.mount.ranges import Ranges
+from tenfold.frontends.mount.readahead import ReadAhead
+from tenfold.frontends.mount.view import View
+
+
+@dataclass(eq=False)
+class OpenFile:
+    """What all of this device's handles on a file share, whichever version they see."""
+
+    file: File
+    users: int = 0
+    handles: list["Handle"] = field(default_factory=list)
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held to change or save a view."""
+    unlinked: Entry | None = None
+    """The file has lost its only name, and is deleted when it is closed."""
+    newest: Snapshot | None = None
+    """The version that the holder of the lease last read or saved, if that is known."""
+    ranges: Ranges = field(default_factory=Ranges)
+    lease: Lease | None = None
+    lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    timer: asyncio.TimerHandle | None = None
+
+    async def current(self) -> Snapshot:
+        async with self.file.snapshot() as snapshot:
+            return snapshot
+
+
+@dataclass(eq=False, slots=True)
+class Handle:
+    id: int
+    node: Node
+    view: View
+    shared: OpenFile
+    writes: bool
+    ahead: ReadAhead
