@@ -8,6 +8,8 @@ import sys
 import sysconfig
 from pathlib import Path
 
+import pytest
+
 from tenfold.client.directory.entry import Entry
 from tests.live_grid import tenfold
 from tests.members.memory import Content
@@ -25,13 +27,17 @@ def blocks(page, language):
 def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
     invitation = tenfold("coop", "invite", "Robin", "--dir", shared_grid.folder / "cooperative").stdout
     (tmp_path / "invitation.txt").write_bytes(invitation)
-    lines = blocks("members.md", "console").splitlines()
+    sections = re.findall(r"^```console\n(.*?)^```", (DOCS / "members.md").read_text(), re.DOTALL | re.MULTILINE)
+    can_mount = os.path.exists("/dev/fuse")
+    lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
     environment = {"HOME": str(tmp_path), "PATH": f"{sysconfig.get_path('scripts')}:{os.environ['PATH']}"}
-    command = ["bash", "-euo", "pipefail", "-c", script]
+    command = ["timeout", "240", "bash", "-euo", "pipefail", "-c", f"trap 'jobs -p | xargs -r kill' EXIT\n{script}"]
     done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     assert done.stdout.splitlines() == [line for line in lines if not line.startswith("$ ")]
+    if not can_mount:
+        pytest.skip("all but the mount's section ran; this machine has no /dev/fuse")
 
 
 def test_the_python_examples_run(shared_grid):
