@@ -42,14 +42,14 @@ overlap of one. Each process is capped at 4 GiB. `python -m model --schedules 30
 
 | Setup | States |
 |---|---|
-| Two joins with a restart and an old disk; with two empty disks; with a power cut | 13,732; 4,388; 11,456 |
-| A brand-new grid, three joins, an old disk | 12,558 |
-| Two concurrent joins; three | 114,934; 109,214 |
-| Three slots, a join, an old disk | 98,238 |
-| A stand-in, with a councillor's old disk, a poll and gossip | 336,560 |
-| A join during a handover | 72,530 |
-| Two joins and an old disk, holders on the council | 4,671,358 |
-| Ten slots on 10 (running and new), 14, 21 and 31 servers | 15,000 random schedules, 6,078 with the save confirmed; all recover |
+| Two joins with a restart and an old disk; with two empty disks; with a power cut | 13,516; 4,300; 11,232 |
+| A brand-new grid, three joins, an old disk | 12,390 |
+| Two concurrent joins; three | 112,474; 102,330 |
+| Three slots, a join, an old disk | 93,558 |
+| A stand-in, with a councillor's old disk, a poll and gossip | 335,298 |
+| A join during a handover | 68,360 |
+| Two joins and an old disk, holders on the council | 4,609,598 |
+| Ten slots on 10 (running and new), 14, 21 and 31 servers | 15,000 random schedules, 11,675 with the save confirmed; all recover |
 
 Two concurrent handovers were near the memory cap when I stopped the search, so they are checked only at random.
 

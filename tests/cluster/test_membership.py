@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 
 import pytest
 
@@ -51,7 +52,7 @@ def test_four_lost_holders_are_replaced_and_never_serve_the_old_version(make_gri
     assert wait_for(lambda: grid.cli("get", cap, code=None).stdout) == new
 
 
-@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("disk", ["old", "empty", "truncated"])
 def test_three_laggards_and_a_spoilt_disk_never_serve_the_old_version(make_grid, tmp_path, disk):
     grid = make_grid()
     cap = put(grid, b"old")
@@ -61,9 +62,13 @@ def test_three_laggards_and_a_spoilt_disk_never_serve_the_old_version(make_grid,
     grid.start(3)
     put_patiently(grid, b"new", cap)
     grid.kill(*range(3, 10))
-    grid.wipe(3)
     if disk == "old":
         grid.restore(3, snapshot)
+    elif disk == "empty":
+        grid.wipe(3)
+    else:
+        for path in filter(Path.is_file, grid.servers[3].dir.rglob("*")):
+            os.truncate(path, path.stat().st_size // 2)
     grid.start(0, 1, 2, 3)
     assert_unavailable(grid, cap, tmp_path)
     grid.start(*range(4, 10))

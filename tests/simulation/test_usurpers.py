@@ -5,7 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import Endorse, Poll
+from tenfold.protocol.group_messages import Endorse, Endorsed, Poll
+from tenfold.protocol.messages import Refused
 from tenfold.protocol.view import Tenure, Term, Warrant
 from tenfold.server.membership import joining
 from tests.simulation.world import simulated
@@ -68,3 +69,24 @@ async def test_a_holder_that_keeps_changing_its_bid_blocks_nobody(world):
         assert await file.read() == b"_xxx"
     finally:
         churning.cancel()
+
+
+@simulated(servers=14)
+async def test_a_second_bid_is_not_endorsed_even_by_those_who_were_not_shown_the_first(world):
+    file = await world.device().create(b"data")
+    holders = world.holders(file)
+    liar = next(server for server in world.servers if server not in holders)
+    seat = liar.server.membership.seat(file.cap.index)
+    view, tenure, terms = seat.view, Tenure(1, liar.key), []
+    for slot in 0, 1:
+        holders[slot].kill()
+        asking = joining._warrant(seat, Endorse(seat.group, slot, 1), warrants.about_tenure(slot, tenure))
+        terms.append(bid(liar, seat.group, slot, Term(replace(tenure, warrant=await liar.run(asking)), 1, 1)))
+    liar.server.membership.abandon()
+    answers = []
+    for slot, endorser in enumerate(holders[2:4]):
+        await tell(liar, endorser, seat.group, view.with_bid(slot, terms[slot]))
+        request = Endorse(seat.group, slot, 1, holding=True)
+        answers.append(type(await liar.run(liar.server.peers.call(endorser.key, request, 10))))
+    assert answers == [Endorsed, Refused]
+    liar.kill()
