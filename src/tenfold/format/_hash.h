@@ -1,4 +1,4 @@
-/* The hashes that both native modules use. */
+/* The hashes that the native modules use. */
 
 #define PY_SSIZE_T_CLEAN
 #define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init skips the provider look-up that EVP_Digest makes on every call. */

@@ -144,7 +144,7 @@ class Checkpoint:
 
     async def _measure(self, old: Sequence[int], new: Sequence[int]) -> Change:
         change = Change(self._parts.pages)
-        await change.measure(set(old) - {BROKEN} or {0}, set(new) - {BROKEN} or {0})
+        await change.measure(set(old) - {BROKEN, 0}, set(new) - {BROKEN, 0})
         if not all(number in self._parts.packs.all for number in change.keys):
             raise DamagedError("a pack is missing")
         return change

@@ -41,9 +41,7 @@ def _set_records(page: Page, run: Run, first: int, count: int) -> None:
         skip * HASH_BYTES : (skip + count) * HASH_BYTES
     ]
     page.places[at : at + count] = NOTHING.places[:count]
-    records, start = run.records, skip * RECORD_BYTES
-    for slot in range(at, at + count):
-        page.records[slot] = records[start : (start := start + RECORD_BYTES)]
+    page.records.update(dict.fromkeys(range(at, at + count), (run.records, (skip - at) * RECORD_BYTES)))
     if EMPTY in leaves:
         for slot in range(at, at + count):
             if page.hashes.startswith(EMPTY, slot * HASH_BYTES):

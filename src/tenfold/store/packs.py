@@ -4,6 +4,7 @@ A *place* is a pack's number and an offset in it. Numbers are not reused, so a p
 """
 
 import asyncio
+import bisect
 import enum
 import re
 import struct
@@ -45,22 +46,26 @@ class PackRow(msgspec.Struct, array_like=True, gc=False):
 
 
 class Pack:
-    __slots__ = "live", "lock", "name", "notes", "number", "synced", "tail", "written"
+    __slots__ = "ends", "live", "lock", "name", "notes", "number", "size", "synced", "tail", "written"
 
     def __init__(self, row: PackRow) -> None:
         self.number = row.number
         self.name = f"pack-{row.number:09x}"
-        self.written = self.synced = row.size
-        self.tail = bytearray()
-        """Appended, but not yet handed to the disk."""
+        self.size = self.written = self.synced = row.size
+        self.tail: list[bytes] = []
+        """Appended, but not yet handed to the disk. One growing buffer would be copied again and again."""
+        self.ends: list[int] = []
+        """The offset at which each of those ends."""
         self.live = row.live
         self.notes = row.notes
         """The place of the newest list of who put what here; see cleaner.py."""
         self.lock = asyncio.Lock()
 
-    @property
-    def size(self) -> int:
-        return self.written + len(self.tail)
+    def read_tail(self, start: int, stop: int) -> bytes:
+        """As much of that range as is not yet written."""
+        first, last = bisect.bisect(self.ends, start), bisect.bisect_left(self.ends, stop)
+        offset = self.ends[first - 1] if first else self.written
+        return b"".join(self.tail[first : last + 1])[max(0, start - offset) : max(0, stop - offset)]
 
 
 def _checksum(place: int, payload: bytes) -> int:
@@ -87,7 +92,7 @@ class Packs:
 
     def _is_full(self, pack: Pack) -> bool:
         """Small packs let a small store free space with little copying; large ones keep a large store's list short."""
-        return pack.size >= min(max(MIN_PACK_BYTES, self.size >> 4), MAX_PACK_BYTES)
+        return pack.size >= MAX_PACK_BYTES or (pack.size >= self.size >> 4 and pack.size >= MIN_PACK_BYTES)
 
     def current(self, stream: Stream = Stream.DATA) -> Pack:
         pack = self.filling[stream]
@@ -100,10 +105,12 @@ class Packs:
         self.filling = [None if other is pack else other for other in self.filling]
 
     def append(self, pack: Pack, data: bytes) -> int:
-        place = pack.number << OFFSET_BITS | pack.size
-        pack.tail += data
-        self.size += len(data)
-        self.buffered_bytes += len(data)
+        place, length = pack.number << OFFSET_BITS | pack.size, len(data)
+        pack.size += length
+        pack.tail.append(data)
+        pack.ends.append(pack.size)
+        self.size += length
+        self.buffered_bytes += length
         self._unflushed[pack] = None
         return place
 
@@ -117,15 +124,14 @@ class Packs:
 
     async def flush(self, pack: Pack, *, sync: bool = False, patient: bool = True) -> None:
         async with pack.lock:
-            data, offset, new = bytes(pack.tail), pack.written, not pack.synced
-            end = offset + len(data)
+            data, offset, end, new = pack.tail[:], pack.written, pack.size, not pack.synced
             # Syncing in steps keeps a bulk upload from piling up work ahead of the log's next sync.
             step = QUICK_SYNC_BYTES if not patient and self._volume.has_quick_saves else SYNC_BYTES
             sync = end - pack.synced > (0 if sync or self._is_full(pack) else step)
 
             def work() -> None:
                 if data:
-                    self._volume.disk.write(pack.name, offset, data)
+                    self._volume.disk.write(pack.name, offset, b"".join(data))
                 if sync:
                     self._volume.sync(pack.name)
                     if new:
@@ -133,8 +139,8 @@ class Packs:
 
             if (data or sync) and pack.number in self.all:
                 await (self._volume.write if patient else self._volume.try_write)(work)
-                del pack.tail[: len(data)]
-                self.buffered_bytes -= len(data)
+                del pack.tail[: len(data)], pack.ends[: len(data)]
+                self.buffered_bytes -= end - offset
                 pack.written = end
                 if sync:
                     pack.synced = end
@@ -159,7 +165,7 @@ class Packs:
         async with pack.lock:
             await self._volume.write(work)
             self.size -= pack.size
-            self.buffered_bytes -= len(pack.tail)
+            self.buffered_bytes -= pack.size - pack.written
             self._unflushed.pop(pack, None)
 
     async def read(self, place: int, length: int, *, or_fewer: bool = False) -> bytes:
@@ -169,9 +175,9 @@ class Packs:
         offset = place & _OFFSET_MASK
         stored = min(length, pack.written - offset)
         if stored <= 0:
-            data = bytes(pack.tail[-stored : length - stored])
+            data = pack.read_tail(offset, offset + length)
         else:
-            rest = bytes(pack.tail[: length - stored]) if stored < length else b""
+            rest = pack.read_tail(offset, offset + length) if stored < length else b""
             data = self._cached(pack.name, offset, stored) or await self._volume.read(pack.name, offset, stored)
             if rest and len(data) == stored:
                 data += rest

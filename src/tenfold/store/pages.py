@@ -7,12 +7,14 @@ only ever under the same key.
 
 from array import array
 from collections import OrderedDict
+from itertools import groupby
 from typing import TypeAlias
 
 import msgspec
 
-from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS, parents
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS
 from tenfold.format.tree import EMPTY, Node
+from tenfold.store import _pages
 from tenfold.store.packs import BLOB_OVERHEAD_BYTES, Pack, Packs
 from tenfold.store.volume import Volume
 
@@ -40,7 +42,8 @@ class Page(msgspec.Struct, eq=False, gc=False):
     size: int = 0
     """Bytes that it takes in its pack."""
     children: "dict[int, Page]" = {}
-    records: dict[int, bytes] = {}
+    records: dict[int, tuple[bytes, int]] = {}
+    """By slot, a run's records and the offset at which slot 0 would lie in them. Not cut up, to spare copies."""
     open: bool = False
     """An editor owns it."""
     _tree: bytes = b""
@@ -48,20 +51,20 @@ class Page(msgspec.Struct, eq=False, gc=False):
     def child(self, at: int) -> Root:
         return self.children.get(at) or self.places[at]
 
-    @property
-    def used(self) -> int:
-        """How many slots a page on disk has. Those after them are holes."""
-        return self.size // _SLOT_BYTES
+    def record(self, at: int) -> bytes:
+        """Of a slot that has no place."""
+        if at not in self.records:
+            return _HOLE
+        data, start = self.records[at]
+        return data[start + at * RECORD_BYTES : start + (at + 1) * RECORD_BYTES]
 
     def top(self) -> bytes:
-        return parents(parents(parents(parents(parents(bytes(self.hashes))))))
+        return _pages.top(self.hashes)
 
     def tree(self) -> bytes:
         """Every hash in the page, numbered like keys: 1 is the top, and 2n and 2n + 1 are under n."""
         if not self._tree:
-            one = parents(leaves := bytes(self.hashes))
-            four = parents(three := parents(two := parents(one)))
-            self._tree = b"".join((EMPTY, parents(four), four, three, two, one, leaves))
+            self._tree = _pages.tree(self.hashes)
         return self._tree
 
 
@@ -74,6 +77,8 @@ class Pages:
         self.packs = packs
         self._cache: OrderedDict[int, Page] = OrderedDict()
         self._room = CACHED_PAGES
+        self.cached = self._cache.get
+        """A shortcut past `load` that leaves the order of eviction alone."""
 
     def make_room(self) -> None:
         """For a job that comes back to each page that it reads or writes."""
@@ -96,10 +101,10 @@ class Pages:
             self._cache.move_to_end(place)
             return page
         raw = await self.packs.read_blob(place, SLOTS * _SLOT_BYTES)
-        split = len(raw) // _SLOT_BYTES * HASH_BYTES
+        size, split = len(raw) + BLOB_OVERHEAD_BYTES, len(raw) // _SLOT_BYTES * HASH_BYTES
         hashes = raw[:split].ljust(SLOTS * HASH_BYTES, b"\0")
         places = array("Q", raw[split:].ljust(SLOTS * _PLACE_BYTES, b"\0"))
-        return self._remember(place, Page(hashes, places, len(raw) + BLOB_OVERHEAD_BYTES))
+        return self._remember(place, Page(hashes, places, size, NOTHING.children, NOTHING.records))
 
     def _remember(self, place: int, page: Page) -> Page:
         self._cache[place] = page
@@ -109,12 +114,8 @@ class Pages:
 
     def append(self, pack: Pack, page: Page) -> int:
         """Append a page whose children are all on disk, after any records that it holds in memory."""
-        if records := page.records:
-            order = sorted(records)
-            place = self.packs.append(pack, b"".join(map(records.__getitem__, order)))
-            for at in order:
-                page.places[at] = place
-                place += RECORD_BYTES
+        if page.records:
+            self._append_records(pack, page)
         page.records, page.children = NOTHING.records, NOTHING.children
         places = page.places.tobytes()
         used = -(-len(places.rstrip(b"\0")) // _PLACE_BYTES)
@@ -124,6 +125,16 @@ class Pages:
         place = self.packs.append_blob(pack, raw)
         self._remember(place, page)
         return place
+
+    def _append_records(self, pack: Pack, page: Page) -> None:
+        records = page.records
+        for (data, start), group in groupby(sorted(records), records.__getitem__):
+            slots = list(group)
+            whole = slots[-1] - slots[0] < len(slots)
+            for at, count in [(slots[0], len(slots))] if whole else [(at, 1) for at in slots]:
+                offset, length = start + at * RECORD_BYTES, count * RECORD_BYTES
+                place = self.packs.append(pack, data[offset : offset + length])
+                page.places[at : at + count] = array("Q", range(place, place + length, RECORD_BYTES))
 
     async def _find(self, key: int, seen: dict[int, Page]) -> Page:
         page = seen[ROOT_KEY]
@@ -167,7 +178,7 @@ class Pages:
                     start, end = place, place + RECORD_BYTES
                 else:
                     start = end = 0
-                    parts.append(page.records.get(at, _HOLE))
+                    parts.append(page.record(at))
             key += len(places)
             if end:
                 parts.append(await self.packs.read(start, end - start))

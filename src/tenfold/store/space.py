@@ -8,6 +8,7 @@ from array import array
 from collections import defaultdict
 
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.store import _pages
 from tenfold.store.errors import DamagedError
 from tenfold.store.packs import OFFSET_BITS
 from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, Page, Pages
@@ -23,43 +24,34 @@ class Change:
         self.keys: defaultdict[int, set[int]] = defaultdict(set)
         """By pack, the pages that have begun to use it."""
 
-    async def measure(self, old: set[int], new: set[int], key: int = ROOT_KEY) -> None:
-        """Zero stands for no page."""
-        before, after, used = [], [], 0
-        for place in sorted(old | new):
-            page = await self._pages.load(place)
-            used = max(used, page.used)
-            if place in old:
+    async def measure(self, old: set[int], new: set[int]) -> None:
+        """Takes the places of the roots."""
+        pages, sizes, keys = self._pages, self.bytes, self.keys
+        left = [(ROOT_KEY, sorted(old - new), sorted(old & new), sorted(new - old))] if old != new else []
+        while left:
+            key, gone, kept, come = left.pop()
+            before, after = [], []
+            for place in gone:
+                page = pages.cached(place) or await pages.load(place)
                 before.append(page.places)
-            if place in new:
+                sizes[place >> OFFSET_BITS] -= page.size
+            for place in kept:
+                page = pages.cached(place) or await pages.load(place)
+                before.append(page.places)
                 after.append(page.places)
-            if place and place not in new:
-                self.bytes[place >> OFFSET_BITS] -= page.size
-            elif place and place not in old:
-                self._add(place >> OFFSET_BITS, page.size, key)
-        if key >= FIRST_SEGMENT_KEY:
-            self._measure_records({0}.union(*before), {0}.union(*after), key)
-            await self._pages.volume.breathe()
-            return
-        # Repeating a page changes no set, and lets equal columns be told at a glance.
-        width = max(len(before), len(after))
-        before += before[:1] * (width - len(before))
-        after += after[:1] * (width - len(after))
-        columns = zip(range(used), zip(*before, strict=True), zip(*after, strict=True), strict=False)
-        for at, was, now in columns:
-            if was != now and {0, *was} != {0, *now}:
-                await self.measure(set(was), set(now), key << SLOT_BITS | at)
-
-    def _measure_records(self, old: set[int], new: set[int], key: int) -> None:
-        for place in old ^ new:
-            if place in old:
-                self.bytes[place >> OFFSET_BITS] -= RECORD_BYTES
-            else:
-                self._add(place >> OFFSET_BITS, RECORD_BYTES, key)
-
-    def _add(self, pack: int, size: int, key: int) -> None:
-        self.bytes[pack] += size
-        self.keys[pack].add(key)
+            for place in come:
+                page = pages.cached(place) or await pages.load(place)
+                after.append(page.places)
+                sizes[place >> OFFSET_BITS] += page.size
+                keys[place >> OFFSET_BITS].add(key)
+            if key < FIRST_SEGMENT_KEY:
+                left += _pages.changed_slots(before, after, key)
+                continue
+            for pack, records in _pages.changed_records(before, after, OFFSET_BITS):
+                sizes[pack] += records * RECORD_BYTES
+                if records > 0:
+                    keys[pack].add(key)
+            await pages.volume.breathe()
 
 
 class Mover:

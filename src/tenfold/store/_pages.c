@@ -1,0 +1,142 @@
+/* The loops over a page's 32 slots, which a checkpoint runs for every page that it writes. See pages.py. */
+
+#include "../format/_hash.h"
+
+enum { SLOTS = 32 };
+typedef unsigned long long Place;
+typedef Place Places[SLOTS];
+
+static int copy_exactly(void *out, Py_ssize_t length, PyObject *source) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(source, &view, PyBUF_SIMPLE) < 0) return 0;
+    int good = view.len == length;
+    if (good)
+        memcpy(out, view.buf, length);
+    else
+        PyErr_Format(PyExc_ValueError, "a page has %d slots", SLOTS);
+    PyBuffer_Release(&view);
+    return good;
+}
+
+/* Nodes `first` up to `stop` of the tree over a page's hashes. 1 is the top, and 2n and 2n + 1 are under n. */
+static PyObject *nodes_over(PyObject *hashes, int first, int stop) {
+    u8 nodes[2 * SLOTS * HASH];
+    if (!copy_exactly(nodes + SLOTS * HASH, SLOTS * HASH, hashes)) return NULL;
+    for (int n = SLOTS - 1; n > 0; n--) parent(nodes + n * HASH, nodes + 2 * n * HASH);
+    memset(nodes, 0, HASH);
+    return PyBytes_FromStringAndSize((const char *)nodes + first * HASH, (stop - first) * HASH);
+}
+
+static PyObject *top(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 1, 2); }
+static PyObject *tree(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 0, 2 * SLOTS); }
+
+/* ---- Comparing the pages that two sets of trees have under one key ---- */
+
+typedef enum { GONE, KEPT, COME, FATES } Fate;
+
+typedef struct {
+    Places *pages;
+    Py_ssize_t before, count; /* The first `before` of the pages are the old ones. */
+} Sides;
+
+static int read_sides(Sides *sides, PyObject *before, PyObject *after) {
+    sides->before = PyList_GET_SIZE(before);
+    sides->count = sides->before + PyList_GET_SIZE(after);
+    if (!(sides->pages = PyMem_New(Places, sides->count))) return PyErr_NoMemory(), 0;
+    for (Py_ssize_t i = 0; i < sides->count; i++) {
+        PyObject *page = i < sides->before ? PyList_GetItem(before, i) : PyList_GetItem(after, i - sides->before);
+        if (!page || !copy_exactly(sides->pages[i], sizeof(Places), page)) return PyMem_Free(sides->pages), 0;
+    }
+    return 1;
+}
+
+static int among(const Sides *sides, int slot, Place place, Py_ssize_t first, Py_ssize_t stop) {
+    while (first < stop && sides->pages[first][slot] != place) first++;
+    return first < stop;
+}
+
+/* What becomes of the place in one page's slot. FATES for a hole, or if an earlier page has that place too. */
+static Fate fate_of(const Sides *sides, int slot, Py_ssize_t page) {
+    Place place = sides->pages[page][slot];
+    if (!place || among(sides, slot, place, 0, page)) return FATES;
+    if (page >= sides->before) return COME;
+    return among(sides, slot, place, sides->before, sides->count) ? KEPT : GONE;
+}
+
+static int differs(const Sides *sides, int slot) {
+    for (Py_ssize_t page = 0; page < sides->count; page++) {
+        Fate fate = fate_of(sides, slot, page);
+        if (fate == GONE || fate == COME) return 1;
+    }
+    return 0;
+}
+
+/* Takes over `item`, which may be NULL after an error. */
+static int append(PyObject *list, PyObject *item) {
+    int good = item && PyList_Append(list, item) == 0;
+    Py_XDECREF(item);
+    return good;
+}
+
+static PyObject *describe(const Sides *sides, int slot, long key) {
+    PyObject *row = Py_BuildValue("l[][][]", key * SLOTS + slot);
+    for (Py_ssize_t page = 0; row && page < sides->count; page++) {
+        Fate fate = fate_of(sides, slot, page);
+        if (fate == FATES) continue;
+        if (!append(PyTuple_GET_ITEM(row, 1 + fate), PyLong_FromUnsignedLongLong(sides->pages[page][slot])))
+            Py_CLEAR(row);
+    }
+    return row;
+}
+
+static PyObject *changed_slots(PyObject *module, PyObject *args) {
+    PyObject *before, *after;
+    int key;
+    Sides sides;
+    if (!PyArg_ParseTuple(args, "O!O!i", &PyList_Type, &before, &PyList_Type, &after, &key)) return NULL;
+    if (!read_sides(&sides, before, after)) return NULL;
+    PyObject *rows = PyList_New(0);
+    for (int slot = 0; rows && slot < SLOTS; slot++)
+        if (differs(&sides, slot) && !append(rows, describe(&sides, slot, key))) Py_CLEAR(rows);
+    PyMem_Free(sides.pages);
+    return rows;
+}
+
+static PyObject *changed_records(PyObject *module, PyObject *args) {
+    PyObject *before, *after;
+    unsigned char shift;
+    Sides sides;
+    if (!PyArg_ParseTuple(args, "O!O!b", &PyList_Type, &before, &PyList_Type, &after, &shift)) return NULL;
+    if (shift >= 64) return PyErr_Format(PyExc_ValueError, "a place has 64 bits");
+    if (!read_sides(&sides, before, after)) return NULL;
+    PyObject *rows = PyList_New(0);
+    for (Py_ssize_t page = 0; page < sides.count; page++) {
+        Place pack = 0;
+        int count = 0;
+        for (int slot = 0; rows && slot <= SLOTS; slot++) {
+            int last = slot == SLOTS;
+            Fate fate = last ? FATES : fate_of(&sides, slot, page);
+            if (!last && fate != GONE && fate != COME) continue;
+            if (count && (last || sides.pages[page][slot] >> shift != pack)) {
+                if (!append(rows, Py_BuildValue("Ki", pack, count))) Py_CLEAR(rows);
+                count = 0;
+            }
+            if (last) break;
+            pack = sides.pages[page][slot] >> shift;
+            count += fate == COME ? 1 : -1;
+        }
+    }
+    PyMem_Free(sides.pages);
+    return rows;
+}
+
+static PyMethodDef methods[] = {
+    {"top", top, METH_O, NULL},
+    {"tree", tree, METH_O, NULL},
+    {"changed_slots", changed_slots, METH_VARARGS, NULL},
+    {"changed_records", changed_records, METH_VARARGS, NULL},
+    {NULL},
+};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__pages(void) { return PyModule_Create(&definition); }
