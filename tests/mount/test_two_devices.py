@@ -255,3 +255,5 @@ def test_a_device_that_slept_through_its_lock_harms_nothing(here, there, journal
             database.execute("UPDATE t SET n = n + 1 WHERE id < 100")
             database.commit()
     assert summary(there) == summary(here) == "ok\n1000"
+    # What SQLite wrote to its shared memory meanwhile has no descriptor left through which to fail.
+    assert here.stop() == ("changes to 'db-shm' are lost" in here.log)
