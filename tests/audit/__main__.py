@@ -1,0 +1,118 @@
+"""An audit of the promises from outside, written apart from tests/history. docs/promises.md describes it."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.audit import checker, network, outside, recording
+from tests.audit.faults import Faults
+from tests.audit.record import Log, load
+
+
+def run(options):
+    """Does everything on one machine. Needs root. The folder is kept if the run fails."""
+    network.enter()
+    scratch = Path(tempfile.mkdtemp(prefix="tenfold-audit-", dir=options.scratch))
+    options.folder = folder = scratch / "record"
+    print(f"{options.servers} servers, seed {options.seed}, in {scratch}", flush=True)
+    with outside.Grid(scratch, options.servers, cuts=True) as grid, ThreadPoolExecutor(1) as thread:
+        recording.prepare(folder, grid.unused_home)
+        faults = thread.submit(_inject, grid, folder, options)
+        recording.record(folder, grid.unused_home, options.devices, options.seed, faults.done)
+        log = Log(folder, "grid")
+        if error := faults.exception():
+            log.finding(f"the faults ended early: {error!r}")
+        recording.finish(folder, grid.unused_home)
+        for server in grid.servers:
+            if not outside.is_alive(server["pid"]):
+                log.finding(f"server {server['index']} ended by itself")
+    for path in [*grid.path.glob("servers/*/server.log"), *folder.glob("*.log")]:
+        for sign in ("Traceback", "tf1w", "tf1d", "tf1r"):
+            if sign in path.read_text():
+                log.finding(f"{path} contains {sign}")
+    if not (failed := check(options)) and not options.keep:
+        shutil.rmtree(scratch)
+    return failed
+
+
+def _inject(grid, folder, options):
+    def has_worked():
+        return not any(violation.rule == "idle" for violation in checker.check(load(folder)))
+
+    outside.wait_until(has_worked, "every way of using the grid worked before the first fault")
+    Faults(grid, folder, options.seed).run(options.seconds)
+
+
+def prepare(options):
+    """Makes the files and FOLDER. Copy that to each machine that is to record."""
+    recording.prepare(options.folder, options.home)
+
+
+def record(options):
+    """Runs this machine's devices, and kills and pauses them. Faults on servers come from outside."""
+    deadline = time.monotonic() + options.seconds
+    recording.record(options.folder, options.home, options.devices, options.seed, lambda: time.monotonic() > deadline)
+
+
+def note(options):
+    """Notes that a server's disk was just swapped or emptied (forget), or had bits flipped (rot)."""
+    log = Log(options.folder, "faults")
+    log.end(log.begin(options.fault, server=options.server))
+
+
+def finish(options):
+    """Run it once, when every device has stopped and every server is back."""
+    recording.finish(options.folder, options.home)
+
+
+def check(options):
+    """Checks all records in and under FOLDER."""
+    operations = load(options.folder)
+    for (way, action), count in sorted(Counter((each.way, each.action) for each in operations).items()):
+        outcomes = Counter(each.outcome for each in operations if (each.way, each.action) == (way, action))
+        print(f"{way:9} {action:8} {count:6}  {dict(outcomes.most_common())}")
+    calm = [each for each in operations if each.calm]
+    print(f"the calm steps took {max((each.end for each in calm), default=0) - (calm[0].start if calm else 0):.0f} s")
+    violations = checker.check(operations, options.skew_s)
+    for rule, promise in checker.RULES.items():
+        broken = [violation for violation in violations if violation.rule == rule]
+        print(f"{f'BROKEN {len(broken)}' if broken else 'held':10} {rule:13} {promise}")
+        for violation in broken[:5]:
+            print(f"{'':10} {violation.operation}: {violation.detail.strip()}")
+    return bool(violations)
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m tests.audit", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    for function in (run, prepare, record, note, finish, check):
+        command = commands.add_parser(function.__name__, help=function.__doc__, description=function.__doc__)
+        command.set_defaults(function=function, skew_s=0.0)
+        if function is run:
+            command.add_argument("--servers", type=int, default=10)
+            command.add_argument("--scratch")
+            command.add_argument("--keep", action="store_true", help="keep the record and the logs")
+        else:
+            command.add_argument("folder", type=lambda text: Path(text).absolute())
+        if function in (run, record):
+            command.add_argument("--seconds", type=float, default=120)
+            command.add_argument("--devices", type=int, default=6, help="at least 4")
+            command.add_argument("--seed", type=int, default=0)
+        if function in (prepare, record, finish):
+            command.add_argument("--home", type=Path, required=True, help="a member's device folder; only copied")
+        if function is note:
+            command.add_argument("fault", choices=("forget", "rot"))
+            command.add_argument("server", help="its id as `tenfold check` gives it, or 'any'")
+        if function is check:
+            command.add_argument("--skew-s", type=float, default=0.0, help="how far the machines' clocks may differ")
+    options = parser.parse_args()
+    sys.exit(options.function(options))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,96 @@
+"""One device process, which uses the files in one way until it is killed: FOLDER HOME WAY SEED."""
+
+import asyncio
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+from random import Random
+
+import tenfold
+from tests.audit import contents, outside, ways
+from tests.audit.record import Log, files_of, kind_of
+
+ROOT = "root"
+TASKS = 4
+LIFE_S = 3600
+
+
+class Device:
+    def __init__(self, folder, label, way, random):
+        self.log, self.label, self.way, self.random = Log(folder, label), label, way, random
+        self.files = [file for file in files_of(folder) if file != ROOT]
+        self.ledgers = {}
+
+    async def do(self, action, file, cell=None, patience_s=None, calm=""):
+        name = self.log.begin(action, file=file, way=self.label, cell=cell, calm=calm)
+        arguments = {"write": (name, cell), "read": (cell,)}.get(action, ())
+        try:
+            async with asyncio.timeout(patience_s) as patience:
+                fields = {"outcome": "done", "settled": True, **await getattr(self.way, action)(file, *arguments)}
+        except Exception as error:
+            fields = {"outcome": "unknown", "note": "cancelled"} if patience.expired() else ways.ending_of(error)
+        ended = time.time()
+        if "data" in fields:
+            fields |= self._names(file, cell, fields.pop("data"))
+        self.log.end(name, end=ended, **fields)
+        return fields
+
+    async def work(self, pause_s):
+        while True:
+            file, writes = self.random.choice(self.files), self.random.random() < 0.5
+            in_cell = kind_of(file) == "sheet" and (writes or self.random.random() < 0.5)
+            cell = self.random.randrange(contents.CELLS) if in_cell else None
+            cancels = self.label == "api" and self.random.random() < 0.03
+            await self.do("write" if writes else "read", file, cell, self.random.random() / 20 if cancels else None)
+            await asyncio.sleep(self.random.expovariate(1 / pause_s))
+
+    async def observe(self):
+        while True:
+            await self.do("repair" if self.random.random() < 0.05 else "check", self.random.choice(self.files))
+
+    async def follow(self, grid, file, cap):
+        while True:
+            data, name = b"", self.log.begin("follow", file=file, way=self.label)
+            try:
+                async for part in (await grid.open(cap)).follow():
+                    data += part
+                    whole = data[: len(data) - len(data) % contents.RECORD_BYTES]
+                    self.log.end(name, **self._names(file, None, whole))
+                    await asyncio.sleep(0.2)
+                    name = self.log.begin("follow", file=file, way=self.label)
+            except Exception as error:
+                self.log.end(name, **ways.ending_of(error))
+                await asyncio.sleep(0.2)
+
+    def _names(self, file, cell, data):
+        if kind_of(file) != "ledger":
+            return {"names": contents.names_in(kind_of(file) if cell is None else "cell", data)}
+        last, self.ledgers[file] = self.ledgers.get(file, b""), data
+        same = len(last) // contents.RECORD_BYTES if data.startswith(last) else 0
+        return {"same": same, "names": contents.names_in("ledger", data[same * contents.RECORD_BYTES :])}
+
+
+async def main(folder, home, label, random):
+    caps = files_of(folder)
+    if label == "api":
+        async with tenfold.connect(home) as grid:
+            device = Device(folder, label, ways.Api(grid, caps, random), random)
+            ledger = random.choice([file for file in caps if kind_of(file) == "ledger"])
+            await asyncio.gather(*(device.work(0.08) for _ in range(TASKS)), device.follow(grid, ledger, caps[ledger]))
+    elif label == "mount":
+        (point := home.with_name("mount")).mkdir()
+        mount = subprocess.Popen([outside.TENFOLD, "mount", caps[ROOT], point, "--home", home])
+        outside.wait_until(lambda: mount.poll() is not None or os.path.ismount(point), "mounted")
+        if mount.returncode is None:
+            await Device(folder, label, ways.Mount(point), random).work(0.03)
+        sys.exit(0 if mount.returncode == 3 else "the mount failed")
+    else:
+        device = Device(folder, label, ways.Command(home, caps, random), random)
+        await (device.observe() if label == "observer" else device.work(0.03))
+
+
+if __name__ == "__main__":
+    folder, home, label, seed = sys.argv[1:]
+    asyncio.run(asyncio.wait_for(main(Path(folder), Path(home), label, Random(seed)), LIFE_S))

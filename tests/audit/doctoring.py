@@ -1,0 +1,146 @@
+"""Ways to falsify a true record, each named for the rule that must then object."""
+
+import dataclasses
+
+from tests.audit.contents import CORRUPT, FIRST
+
+DOCTORINGS = []
+
+
+def breaks(rule):
+    def register(function):
+        DOCTORINGS.append((rule, function))
+        return function
+
+    return register
+
+
+def last(operations, file, calm):
+    return next(each for each in reversed(operations) if (each.file, each.calm) == (file, calm))
+
+
+def earlier_read(operations, file, names):
+    """Adds a read, as late as the final one, that is not the final one."""
+    operations.append(dataclasses.replace(last(operations, file, "final"), name="added", calm="", names=names))
+
+
+def busiest_ledger(operations):
+    return max(
+        (each for each in operations if each.calm == "final" and "ledger" in each.file), key=lambda e: len(e.names)
+    )
+
+
+@breaks("lost")
+def drop_a_confirmed_record(operations):
+    last(operations, "ledger-0", "final").names.remove(last(operations, "ledger-0", "writable").name)
+
+
+@breaks("lost")
+def drop_a_confirmed_name(operations):
+    last(operations, "folder-0", "final").names.remove(last(operations, "folder-0", "writable").name)
+
+
+@breaks("lost")
+def undo_a_confirmed_cell(operations):
+    last(operations, "sheet-0", "final").names[0] = FIRST
+
+
+@breaks("twice")
+def repeat_a_record(operations):
+    names = last(operations, "ledger-0", "final").names
+    names.append(names[0])
+
+
+@breaks("reordered")
+def put_the_last_record_first(operations):
+    names = busiest_ledger(operations).names
+    names.insert(0, names.pop())
+
+
+@breaks("stale")
+def read_a_ledger_one_save_short(operations):
+    earlier_read(operations, "ledger-0", last(operations, "ledger-0", "final").names[:-1])
+
+
+@breaks("stale")
+def read_the_first_page_again(operations):
+    earlier_read(operations, "page-0", [FIRST])
+
+
+@breaks("stale")
+def read_under_an_old_number(operations):
+    save = next(each for each in operations if each.action == "write" and each.version)
+    operations.append(dataclasses.replace(last(operations, save.file, "final"), calm="", sequence=1, version="old"))
+
+
+@breaks("invented")
+def read_a_mixture(operations):
+    earlier_read(operations, "page-0", [CORRUPT])
+
+
+@breaks("invented")
+def read_one_cell_in_place_of_another(operations):
+    names = last(operations, "sheet-0", "final").names
+    names[1] = names[0]
+
+
+@breaks("invented")
+def read_a_record_before_it_was_sent(operations):
+    earlier_read(operations, "ledger-0", last(operations, "ledger-0", "final").names)
+    operations[-1].start = operations[-1].end = 0
+
+
+@breaks("applied")
+def call_a_kept_edit_unavailable(operations):
+    last(operations, "ledger-0", "writable").outcome = "unavailable"
+
+
+@breaks("taken-back")
+def follow_a_record_that_does_not_stay(operations):
+    earlier_read(operations, "ledger-0", ["other"])
+    operations[-1].action = "follow"
+
+
+@breaks("lowered")
+def lower_a_server(operations):
+    seen = last(operations, "page-0", "whole")
+    health = {**seen.health, "servers": [{**server, "sequence": 0} for server in seen.health["servers"]]}
+    operations.append(dataclasses.replace(seen, calm="", start=seen.end + 1, end=seen.end + 2, health=health))
+
+
+@breaks("two-contents")
+def give_a_version_two_numbers(operations):
+    last(operations, "page-0", "whole").health["servers"][0]["sequence"] += 1
+
+
+@breaks("two-contents")
+def give_a_version_two_contents(operations):
+    for names in ([FIRST], last(operations, "page-0", "final").names):
+        earlier_read(operations, "page-0", names)
+        operations[-1].version, operations[-1].sequence = "one", 1 << 62
+
+
+@breaks("not-restored")
+def leave_a_share_missing(operations):
+    del last(operations, "page-0", "restored").health["servers"][9:]
+
+
+@breaks("miscounted")
+def count_two_shares_on_one_server(operations):
+    for server in last(operations, "page-0", "whole").health["servers"]:
+        server["id"] = "one"
+
+
+@breaks("stuck")
+def fail_the_last_save(operations):
+    last(operations, "page-0", "writable").outcome = "unknown"
+
+
+@breaks("ending")
+def leak_a_cap(operations):
+    last(operations, "page-0", "writable").note = "cannot save tf1w-aaaa"
+
+
+@breaks("idle")
+def leave_the_mount_out(operations):
+    operations[:] = [each for each in operations if each.way != "mount"]

@@ -1,0 +1,131 @@
+"""Rounds of faults on a local grid, aimed at the holders of one file at a time.
+
+Disks forget as much as docs/membership.md allows, and no more: three amid any other faults, or four while all other
+servers stay up. (A fifth could take the third share of a save that seven acknowledged.) The count starts again only
+when every server is ready and every file has been repaired.
+"""
+
+import contextlib
+import time
+from random import Random
+
+from tests.audit import network, outside
+from tests.audit.record import Log, files_of
+
+
+class Faults:
+    def __init__(self, grid, folder, seed):
+        self.grid, self.random, self.log = grid, Random(f"faults {seed}"), Log(folder, "faults")
+        self.caps = list(files_of(folder).values())
+        self.backups, self.forgetful = {}, set()
+        self.prone_to_rot = self.random.sample(grid.everyone, len(grid.everyone) // 3)
+
+    def run(self, seconds):
+        deadline, rounds = time.monotonic() + seconds, []
+        while time.monotonic() < deadline:
+            rounds = rounds or self.random.sample(
+                [self._mixed] * 4 + [self._blackout, self._four_forget, self._long], 7
+            )
+            self.holders = self.grid.holders(self.random.choice(self.caps))
+            self.holders += self.random.sample(self.grid.others(self.holders), max(0, 10 - len(self.holders)))
+            rounds.pop()()
+            self._bring_back()
+            if self.forgetful:
+                self._mend()
+            time.sleep(self.random.uniform(0, 3))
+
+    def _mixed(self):
+        steps = [self._kill, self._pause, self._cut, self._forget, self._forget, self._rot, self._bring_back]
+        for _ in range(self.random.randint(3, 7)):
+            self.random.choice(steps)()
+            time.sleep(self.random.uniform(0.1, 2))
+
+    def _blackout(self):
+        self._kill(self.grid.everyone)
+        self._forget(self._some(3))
+        with self._noting("start some"):
+            self.grid.start(*self.random.sample(sorted(self.grid.stopped), len(self.grid.stopped) * 2 // 3))
+        time.sleep(self.random.uniform(0, 3))
+
+    def _four_forget(self):
+        self._mend()
+        self._forget(self._some(4), limit=4)
+        self._mend()
+
+    def _long(self):
+        """Long enough for stand-ins to take over. Then those that were away are all that devices can reach."""
+        away = self._some(self.random.randint(4, 6))
+        self.random.choice([self._kill, self._pause, self._cut])(away)
+        time.sleep(16 if len(self.grid.everyone) > 10 else 5)
+        with self._noting(f"only {away} return"):
+            network.heal()
+            self.grid.cut([*away, network.DEVICES], self.grid.others(away))
+            self.grid.resume(*away)
+            self.grid.start(*self.grid.stopped)
+        time.sleep(6)
+
+    def _kill(self, indexes=None):
+        indexes = indexes or self._some()
+        with self._noting(f"kill {indexes}"):
+            self.grid.kill(*indexes)
+        for index in indexes:
+            if index in self.holders and index not in self.forgetful and self.random.random() < 0.5:
+                self.backups.setdefault(index, []).append(self.grid.back_up(index))
+
+    def _pause(self, indexes=None):
+        indexes = indexes or self._some()
+        with self._noting(f"pause {indexes}"):
+            self.grid.pause(*indexes)
+
+    def _cut(self, indexes=None):
+        indexes = indexes or self._some()
+        others = self.grid.others(indexes)
+        sides = [indexes, self.random.choice([others, [network.DEVICES], [*others, network.DEVICES]])]
+        self.random.shuffle(sides)
+        how = self.random.choice(network.WAYS)
+        with self._noting(f"cut {how}: {sides[0]} to {sides[1]}"):
+            self.grid.cut(*sides, how)
+
+    def _forget(self, indexes=None, limit=3):
+        indexes = [index for index in indexes or self._some() if self._may_forget(index, limit)]
+        self.grid.kill(*indexes)
+        for index in indexes:
+            old = index in self.backups and self.random.random() < 0.7
+            with self._noting(f"{'roll back' if old else 'wipe'} {index}", "forget", index):
+                self.grid.restore(index, self.random.choice(self.backups[index])) if old else self.grid.wipe(index)
+        self.grid.start(*indexes)
+
+    def _rot(self):
+        index = self.random.choice([index for index in self.prone_to_rot if index in self.holders] or self.prone_to_rot)
+        if self._may_forget(index, 3):
+            with self._noting(f"flip bits on {index}", "rot", index):
+                self.grid.flip_bits(index, self.random.choice([1, 20, 300]), self.random)
+
+    def _may_forget(self, index, limit):
+        if len(self.forgetful) < limit:
+            self.forgetful.add(index)
+        return index in self.forgetful
+
+    def _bring_back(self):
+        with self._noting("bring all back"):
+            network.heal()
+            self.grid.resume(*self.grid.paused)
+            self.grid.start(*self.grid.stopped)
+
+    def _mend(self):
+        with self._noting("wait until mended"):
+            self.grid.wait_until_ready()
+            outside.each(self._repair, self.caps)
+        self.forgetful.clear()
+
+    def _repair(self, cap):
+        outside.wait_until(lambda: self.grid.run("repair", cap).returncode == 0, "a repair with every server up", 120)
+
+    def _some(self, count=None):
+        return sorted(self.random.sample(self.holders, count or self.random.choice([1, 2, 3, 3, 4, 6])))
+
+    @contextlib.contextmanager
+    def _noting(self, note, action="fault", index=None):
+        name = self.log.begin(action, note=note, server="" if index is None else self.grid.servers[index]["id"])
+        yield
+        self.log.end(name)

@@ -1,0 +1,178 @@
+"""The product as an outsider has it: the `tenfold` command, grid.json, signals and the servers' folders."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.audit import network
+
+TENFOLD = str(Path(sys.executable).with_name("tenfold"))
+HUNG_S = 240
+
+
+def tenfold(*arguments, home=None, data=b"", group=None):
+    command = [TENFOLD, *map(str, arguments)]
+    environment = {**os.environ, "TENFOLD_HOME": str(home or "/nonexistent")}
+    return subprocess.run(command, input=data, capture_output=True, env=environment, timeout=HUNG_S, group=group)
+
+
+def output(result):
+    assert result.returncode == 0, f"{result.args[1]} exited with {result.returncode}: {result.stderr.decode()}"
+    return result.stdout
+
+
+def each(function, items):
+    with ThreadPoolExecutor(8) as threads:
+        return list(threads.map(function, items))
+
+
+def wait_until(condition, what, limit_s=HUNG_S):
+    deadline = time.monotonic() + limit_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"never happened: {what}"
+        time.sleep(0.2)
+    return result
+
+
+def is_alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Grid:
+    """A local grid. Each command runs on a device that has seen nothing, so its memory cannot cover for the servers."""
+
+    def __init__(self, folder, count, cuts=False):
+        self.folder, self.path, self.cuts = folder, folder / "grid", cuts
+        self.stopped, self.paused = set(), set()
+        self.manage("up", "--servers", count)
+        self.unused_home = folder / "unused-home"
+        shutil.copytree(self.listing()["home"], self.unused_home)
+        if cuts:
+            self.manage("down")
+            self.start(*self.everyone)
+            self.wait_until_ready()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.manage("down")
+
+    def manage(self, verb, *arguments, group=None):
+        return output(tenfold("grid", verb, "--dir", self.path, *arguments, group=group))
+
+    def listing(self):
+        return json.loads((self.path / "grid.json").read_text())
+
+    @property
+    def servers(self):
+        return self.listing()["servers"]
+
+    @property
+    def everyone(self):
+        return list(range(len(self.servers)))
+
+    def others(self, indexes):
+        return [index for index in self.everyone if index not in indexes]
+
+    def new_home(self):
+        return shutil.copytree(self.unused_home, self.folder / "homes" / os.urandom(6).hex())
+
+    def run(self, *arguments, data=b"", home=None):
+        return tenfold(*arguments, data=data, home=home or self.new_home())
+
+    def do(self, *arguments, **options):
+        return output(self.run(*arguments, **options))
+
+    def put(self, data):
+        return self.do("put", "-", data=data).decode().strip()
+
+    def stat(self, cap):
+        return json.loads(self.do("stat", cap, "--json"))
+
+    def check(self, cap):
+        return json.loads(self.run("check", cap, "--json").stdout)
+
+    def holders(self, cap):
+        indexes = {server["id"]: server["index"] for server in self.servers}
+        return [indexes[server["id"]] for server in self.check(cap)["servers"]]
+
+    def is_whole(self, cap, version, count=10):
+        found = self.check(cap)
+        shares = {server["share"] for server in found["servers"] if server["version"] == version}
+        return found["shares"] == count == len(shares)
+
+    def are_ready(self, indexes):
+        servers = json.loads(tenfold("grid", "status", "--dir", self.path, "--json").stdout)["servers"]
+        return all(servers[index]["state"] == "ready" for index in indexes)
+
+    def wait_until_ready(self):
+        wait_until(lambda: self.are_ready(self.others(self.stopped)), "every running server ready")
+
+    def kill(self, *indexes):
+        pids = self._signal(set(indexes) - self.stopped, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, pids)), "killed servers gone")
+        self.stopped.update(indexes)
+        self.paused.difference_update(indexes)
+
+    def pause(self, *indexes):
+        self._signal(set(indexes) - self.stopped, signal.SIGSTOP)
+        self.paused.update(set(indexes) - self.stopped)
+
+    def resume(self, *indexes):
+        self._signal(set(indexes) - self.stopped, signal.SIGCONT)
+        self.paused.difference_update(indexes)
+
+    def start(self, *indexes):
+        if self.cuts:
+            each(lambda index: self.manage("start", index, group=network.group_of(index)), indexes)
+        elif indexes:
+            self.manage("start", *indexes)
+        self.stopped.difference_update(indexes)
+
+    def cut(self, senders, receivers, how="both"):
+        ports = {server["index"]: int(server["address"].rpartition(":")[2]) for server in self.servers}
+        network.cut(ports, senders, receivers, how)
+
+    def disk(self, index):
+        return Path(self.servers[index]["dir"])
+
+    def back_up(self, index):
+        assert index in self.stopped
+        return shutil.copytree(self.disk(index), self.folder / "backups" / f"{index}-{os.urandom(6).hex()}")
+
+    def wipe(self, index):
+        assert index in self.stopped
+        shutil.rmtree(self.disk(index))
+        self.disk(index).mkdir()
+
+    def restore(self, index, backup):
+        self.wipe(index)
+        shutil.copytree(backup, self.disk(index), dirs_exist_ok=True)
+
+    def flip_bits(self, index, count, random):
+        """Anywhere in the folder, whether or not the server runs."""
+        for _ in range(count):
+            with contextlib.suppress(FileNotFoundError):
+                paths = sorted(path for path in self.disk(index).rglob("*") if path.is_file())
+                [path] = random.choices(paths, [path.stat().st_size for path in paths])
+                with path.open("r+b", buffering=0) as file:
+                    offset = random.randrange(path.stat().st_size or 1)
+                    if byte := os.pread(file.fileno(), 1, offset):
+                        os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
+
+    def _signal(self, indexes, number):
+        pids = [server["pid"] for server in self.servers if server["index"] in indexes]
+        for pid in pids:
+            os.kill(pid, number)
+        return pids

@@ -1,0 +1,394 @@
+"""The promised behaviours under faults, and their time bounds. timed.py runs them."""
+
+import shutil
+import time
+
+from tests.audit import network
+from tests.audit.outside import each, wait_until
+
+MIB = 1 << 20
+
+
+def script(servers, cuts=False):
+    def mark(function):
+        function.servers, function.cuts = servers, cuts
+        return function
+
+    return mark
+
+
+class File:
+    """A file, and the contents that a read may give: the saved one, and any of unknown outcome."""
+
+    def __init__(self, grid, random, size=3 * MIB):
+        self.grid, self.random = grid, random
+        self.allowed = [random.randbytes(size)]
+        self.cap = grid.put(self.allowed[0])
+        self.version = grid.stat(self.cap)["version"]
+        wait_until(self.is_whole, "ten shares of a new file")
+        self.holders = random.sample(grid.holders(self.cap), 10)
+
+    def write(self, home=None):
+        data, offset = self.random.randbytes(4096), self.random.randrange(len(self.allowed[0]) - 4096)
+        result = self.grid.run("write", self.cap, "-", "--offset", offset, data=data, home=home)
+        assert result.returncode in (0, 3, 5), result
+        changed = [old[:offset] + data + old[offset + len(data) :] for old in self.allowed]
+        self.allowed = {0: changed, 3: self.allowed, 5: self.allowed + changed}[result.returncode]
+        return result.returncode == 0
+
+    def save(self):
+        assert self.write(), "a save failed"
+        self.version = self.grid.stat(self.cap)["version"]
+
+    def reads(self, home=None):
+        result = self.grid.run("get", self.cap, home=home)
+        assert result.returncode in (0, 3), result.stderr
+        assert result.returncode or result.stdout in self.allowed, "a read gave old or wrong data"
+        return result.returncode == 0
+
+    def is_whole(self, count=10):
+        return self.grid.is_whole(self.cap, self.version, count)
+
+    def never_old(self, for_s):
+        """Returns how many reads succeeded."""
+        deadline, count = time.monotonic() + for_s, 0
+        while time.monotonic() < deadline:
+            count += self.reads()
+        return count
+
+
+def back_up(grid, indexes):
+    grid.kill(*indexes)
+    backups = {index: grid.back_up(index) for index in indexes}
+    grid.start(*indexes)
+    grid.wait_until_ready()
+    return backups
+
+
+def forget(grid, index, backups):
+    grid.restore(index, backups[index]) if index in backups else grid.wipe(index)
+
+
+@script(10)
+def three_away(grid, watch, random):
+    """Saves succeed with three dead or paused and never with four, and all ten have them in the end."""
+    file = File(grid, random)
+    watch.start()
+    file.save()
+    watch.within(20, "ten holders after the command exited", file.is_whole)
+    for away, back in ((grid.kill, grid.start), (grid.pause, grid.resume)):
+        four = random.sample(file.holders, 4)
+        away(*four[:3])
+        file.save()
+        large = random.randbytes(5 * MIB)
+        large_cap = grid.put(large)
+        assert file.reads() and grid.do("get", large_cap) == large
+        away(four[3])
+        assert not file.write(), "six servers confirmed a save"
+        assert grid.run("put", "-", data=b"new").returncode in (3, 5)
+        assert file.reads()
+        back(*four)
+        watch.start()
+        watch.within(20, f"a save after {back.__name__}", file.write)
+        file.version, large_version = grid.stat(file.cap)["version"], grid.stat(large_cap)["version"]
+        watch.within(20, "caught up", lambda c=large_cap, v=large_version: file.is_whole() and grid.is_whole(c, v))
+
+
+@script(10, cuts=True)
+def any_four(grid, watch, random):
+    """Any four servers give the saved version, and three never answer."""
+    file = File(grid, random, 50_000)
+    for count in [4] * 8 + [3] * 2:
+        file.save()
+        wait_until(file.is_whole, "ten shares")
+        grid.cut([network.DEVICES], grid.others(random.sample(grid.everyone, count)), "both")
+        assert file.reads() == (count == 4)
+        network.heal()
+
+
+@script(10)
+def six_down(grid, watch, random):
+    """A grid of ten reads with six down, for as long as that lasts. `check` counts what is left."""
+    file = File(grid, random)
+    file.save()
+    wait_until(file.is_whole, "ten shares")
+    grid.kill(*file.holders[:6])
+    for _ in range(25):
+        assert file.reads()
+        time.sleep(1)
+    assert grid.check(file.cap)["shares"] == 4
+    grid.kill(file.holders[6])
+    assert not file.reads() and grid.check(file.cap)["shares"] == 3
+    grid.kill(file.holders[7])
+    assert not file.reads() and grid.check(file.cap)["shares"] == 2
+    grid.start(*grid.stopped)
+    watch.start()
+    watch.within(20, "readable and whole", lambda: file.reads() and file.is_whole())
+
+
+@script(10)
+def four_with_one_acknowledger(grid, watch, random):
+    """Three that missed a save and one that has it never give the old version."""
+    file = File(grid, random)
+    grid.pause(*file.holders[:3])
+    file.save()
+    grid.kill(*file.holders[4:])
+    grid.resume(*file.holders[:3])
+    file.never_old(12)
+    grid.start(*grid.stopped)
+    watch.start()
+    watch.within(20, "readable and whole", lambda: file.reads() and file.is_whole())
+
+
+def _fourth_forgets(grid, watch, random):
+    for old, stay_up in ((True, True), (False, True), (True, False), (False, False)):
+        file = File(grid, random)
+        three, fourth = file.holders[:3], file.holders[3]
+        backups = back_up(grid, [fourth]) if old else {}
+        grid.cut(three, [network.DEVICES, *grid.others(three)]) if stay_up else grid.kill(*three)
+        file.save()
+        grid.kill(*file.holders[3:]) if stay_up else grid.kill(*grid.everyone)
+        forget(grid, fourth, backups)
+        network.heal()
+        grid.start(fourth, *([] if stay_up else three))
+        assert file.never_old(12) == 0
+        grid.start(*grid.stopped)
+        watch.start()
+        watch.within(20, f"readable again (old disk: {old}, three stayed up: {stay_up})", file.reads)
+        watch.within(60, "whole", file.is_whole)
+        grid.wait_until_ready()
+
+
+@script(10, cuts=True)
+def fourth_forgets(grid, watch, random):
+    """Three miss a save, and a fourth that acknowledged it restarts on an old or empty disk."""
+    _fourth_forgets(grid, watch, random)
+
+
+@script(40, cuts=True)
+def fourth_forgets_of_forty(grid, watch, random):
+    """The same on forty servers."""
+    _fourth_forgets(grid, watch, random)
+
+
+def _power_cuts(grid, watch, random):
+    files = [File(grid, random) for _ in range(3)]
+    for forgetful in (0, 3):
+        backups = back_up(grid, files[0].holders[:2])
+        each(File.save, files)
+        grid.kill(*grid.everyone)
+        for index in files[0].holders[:forgetful]:
+            forget(grid, index, backups)
+        grid.start(*grid.everyone)
+        watch.start()
+        watch.within(20, f"every save is back ({forgetful} disks forgot)", lambda: all(each(File.reads, files)))
+        watch.within(20, "whole", lambda: all(each(File.is_whole, files)))
+        watch.within(20, "ready", lambda: grid.are_ready(grid.everyone))
+
+
+@script(10)
+def power_cuts(grid, watch, random):
+    """All are killed and restarted, then again with three old or empty disks."""
+    _power_cuts(grid, watch, random)
+
+
+@script(40)
+def power_cuts_of_forty(grid, watch, random):
+    """The same on forty servers."""
+    _power_cuts(grid, watch, random)
+
+
+@script(10)
+def restarts_while_others_are_down(grid, watch, random):
+    """With three down for good the others restart: singly, wiped, and all at once."""
+    file = File(grid, random)
+    grid.kill(*file.holders[:3])
+    for indexes, wiped in ((file.holders[3:4], False), (file.holders[4:5], True), (file.holders[3:], False)):
+        file.save()
+        grid.kill(*indexes)
+        if wiped:
+            grid.wipe(indexes[0])
+        grid.start(*indexes)
+        watch.start()
+        watch.within(20, f"{len(indexes)} caught up (wiped: {wiped})", lambda: file.reads() and file.is_whole(7))
+        watch.within(20, "a save", file.write)
+
+
+@script(10)
+def old_ones_complete_the_seven(grid, watch, random):
+    """Three miss a save and return as three others die; then the same with only four left up."""
+    file = File(grid, random)
+    grid.kill(*file.holders[:3])
+    file.save()
+    grid.kill(*file.holders[3:6])
+    grid.start(*file.holders[:3])
+    watch.start()
+    watch.within(20, "caught up from four", lambda: file.reads() and file.is_whole(7))
+    file.save()
+    grid.kill(*file.holders[7:])
+    assert file.reads()
+    grid.start(*file.holders[3:6])
+    watch.start()
+    watch.within(20, "a save", file.write)
+
+
+@script(10)
+def six_forget(grid, watch, random):
+    """While four stay up, the other six return with old or empty disks."""
+    file = File(grid, random)
+    for old in (6, 3, 0):
+        backups = back_up(grid, file.holders[:old])
+        file.save()
+        wait_until(file.is_whole, "ten shares")
+        grid.kill(*file.holders[:6])
+        for index in file.holders[:6]:
+            forget(grid, index, backups)
+        grid.start(*file.holders[:6])
+        watch.start()
+        watch.within(20, f"whole after {old} old and {6 - old} empty", lambda: file.reads() and file.is_whole())
+
+
+@script(10)
+def seven_wiped(grid, watch, random):
+    """Three shares are enough: seven wiped servers are refilled by `repair`."""
+    file = File(grid, random)
+    grid.kill(*file.holders[:7])
+    for index in file.holders[:7]:
+        grid.wipe(index)
+    grid.start(*file.holders[:7])
+    watch.start()
+    watch.within(40, "whole", lambda: grid.run("repair", file.cap).returncode == 0 and file.is_whole())
+    file.never_old(3)
+
+
+@script(40, cuts=True)
+def four_return_alone(grid, watch, random):
+    """Four holders go, saves resume unaided, and those four alone never give the old version."""
+    for away in (grid.kill, grid.pause):
+        file = File(grid, random, 8 * MIB)
+        four = file.holders[:4]
+        watch.start()
+        away(*four)
+        watch.within(30, f"saves resume after {away.__name__}", file.write)
+        file.save()
+        watch.start()
+        watch.within(20, "ten holders again", file.is_whole)
+        grid.cut([network.DEVICES, *four], grid.others(four))
+        grid.resume(*four)
+        grid.start(*grid.stopped)
+        assert file.never_old(20) == 0
+        network.heal()
+        watch.start()
+        watch.within(20, "readable after the cut", file.reads)
+        watch.within(60, "whole", file.is_whole)
+        grid.wait_until_ready()
+
+
+@script(40)
+def repair_with_a_verify_cap(grid, watch, random):
+    """Repair replaces absent holders at once, keeps the version, and can be repeated until none of the ten is left."""
+    file = File(grid, random)
+    verify_cap = grid.do("cap", "verify", file.cap).decode().strip()
+    for away, gone in ((grid.kill, file.holders[:1]), (grid.pause, file.holders[1:4]), (grid.kill, file.holders[4:])):
+        away(*gone)
+        watch.start()
+        grid.do("repair", verify_cap)
+        watch.stop(f"repair after {away.__name__} of {len(gone)}", 40)
+        assert file.is_whole() and file.reads()
+    file.save()
+
+
+@script(10)
+def repair_onto_added_servers(grid, watch, random):
+    """Three of ten die and three are added. Devices with the old roster go on working."""
+    file = File(grid, random)
+    grid.kill(*file.holders[:3])
+    file.save()
+    grid.manage("add", "--servers", 3)
+    watch.start()
+    grid.do("repair", file.cap, home=grid.listing()["home"])
+    watch.stop("repair", 40)
+    assert file.is_whole() and file.reads()
+    grid.kill(*file.holders[3:6])
+    watch.start()
+    watch.within(20, "a save on seven, three of them new", file.write)
+    assert file.reads()
+
+
+@script(10)
+def growth(grid, watch, random):
+    """A grid grows from ten to forty under saves. Devices that know only the first ten are never misled."""
+    files = [File(grid, random, MIB) for _ in range(4)]
+    grid.manage("add", "--servers", 30)
+    assert [server["index"] for server in grid.servers] == list(range(40))
+    deadline, failed = time.monotonic() + 40, 0
+    while time.monotonic() < deadline:
+        failed += sum(each(lambda file: (not file.write()) + (not file.reads()), files))
+    watch.lines.append(f"operations that failed meanwhile: {failed}")
+    each(File.save, files)
+    watch.start()
+    watch.within(20, "whole", lambda: all(each(File.is_whole, files)))
+    assert any(index >= 10 for file in files for index in grid.holders(file.cap))
+    grid.kill(*random.sample(range(10), 3))
+    each(File.save, files)
+    assert all(each(File.reads, files))
+
+
+@script(10)
+def rot(grid, watch, random):
+    """Flipped bits never reach a reader or an edit, and repair mends them."""
+    file = File(grid, random)
+    for running in (True, False):
+        three = random.sample(grid.everyone, 3)
+        if not running:
+            grid.kill(*three)
+        for index in three:
+            grid.flip_bits(index, 2000, random)
+        grid.start(*grid.stopped)
+        for _ in range(5):
+            assert file.reads()
+            file.save()
+        watch.start()
+        grid.do("repair", file.cap)
+        watch.stop(f"repair (flipped while running: {running})", 40)
+        watch.within(40, "whole", file.is_whole)
+        grid.wait_until_ready()
+    grid.kill(*grid.others(three)[1:])
+    assert file.reads()
+
+
+@script(10)
+def swapped_disks(grid, watch, random):
+    """Servers that start on each other's folders, or with none, end up with their own shares."""
+    file = File(grid, random)
+    one, two, three = file.holders[:3]
+    grid.kill(one, two, three)
+    backups = {one: grid.back_up(two), two: grid.back_up(one)}
+    file.save()
+    for index in backups:
+        grid.restore(index, backups[index])
+    shutil.rmtree(grid.disk(three))
+    grid.start(one, two, three)
+    watch.start()
+    watch.within(20, "whole", lambda: file.reads() and file.is_whole())
+    grid.kill(*file.holders[4:])
+    assert file.reads()
+
+
+@script(10)
+def deletion(grid, watch, random):
+    """A deleted file stays deleted when absent servers return, and its space comes back."""
+
+    def used_bytes():
+        return max(sum(path.stat().st_size for path in grid.disk(index).glob("pack-*")) for index in grid.everyone)
+
+    file = File(grid, random, 24 * MIB)
+    assert used_bytes() > 8 * MIB
+    grid.kill(*file.holders[:3])
+    grid.do("rm", file.cap)
+    grid.kill(*file.holders[3:6])
+    grid.start(*file.holders[:3])
+    assert file.never_old(5) == 0
+    grid.start(*grid.stopped)
+    watch.start()
+    watch.within(40, "space is freed", lambda: not file.reads() and used_bytes() < MIB)
