@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Uploading, downloading and replacing one large file through the command line. Prints JSON.
 
-Times include start-up. The download is compared with what was uploaded.
+Times include start-up. The download to a file is compared with what was uploaded.
 """
 
 import argparse
@@ -51,7 +51,8 @@ def main() -> None:
         with source.open("ab") as file:
             file.write(b"one more line\n")
         timed("replace", "put", source, cap)
-        timed("down", "get", cap, copy)
+        timed("down", "get", cap, os.devnull)
+        timed("down_to_file", "get", cap, copy)
         if not filecmp.cmp(source, copy, shallow=False):
             raise SystemExit("the download differs from the upload")
     print(json.dumps(report))

@@ -1,20 +1,25 @@
 """The local files that commands read and write. `-` is standard input or output."""
 
+import asyncio
 import io
 import os
 import select
 import stat
 import sys
+from collections import deque
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import BinaryIO
 
+from tenfold.client.source import WINDOW_BYTES
+from tenfold.client.waiting import abandon
 from tenfold.threads import Threads
 
 STANDARD = "-"
 POLL_S = 0.1
 PIPE_BYTES = 1 << 16
+_WRITES_BEHIND = 16
 
 
 class _Pipe(io.FileIO):
@@ -71,16 +76,28 @@ async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
     """
 
     def write(descriptor: int, part: bytes) -> None:
+        nonlocal whole
         with open(descriptor, "wb") as own:
-            own.write(part)
+            if whole:  # Nothing may follow a part that failed.
+                whole = False
+                own.write(part)
+                own.flush()
+                whole = True
 
     out.flush()
     thread = Threads(1)
+    whole = True
+    writes: deque[asyncio.Future[None]] = deque()
     try:
         async with aclosing(parts):
             async for part in parts:
-                await thread.run(partial(write, os.dup(out.fileno()), part))
+                writes.append(thread.run(partial(write, os.dup(out.fileno()), part)))
+                while len(writes) > (_WRITES_BEHIND if len(part) == WINDOW_BYTES else 0):
+                    await writes.popleft()
+        while writes:
+            await writes.popleft()
     finally:
+        abandon(writes)
         thread.close(wait=False)
 
 
