@@ -75,6 +75,8 @@ async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
     Each runs on a thread that nothing joins, with a descriptor of its own and none of the stream's locks.
     """
 
+    whole = True
+
     def write(descriptor: int, part: bytes) -> None:
         nonlocal whole
         with open(descriptor, "wb") as own:
@@ -86,7 +88,6 @@ async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
 
     out.flush()
     thread = Threads(1)
-    whole = True
     writes: deque[asyncio.Future[None]] = deque()
     try:
         async with aclosing(parts):
