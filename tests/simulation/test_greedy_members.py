@@ -3,10 +3,10 @@
 import asyncio
 
 from tenfold.format import tree
-from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES, RECORD_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.statements import MAX_EDITORS, Claim, Header
-from tenfold.protocol.messages import Done, Fetch, Part, Propose, Withdraw
+from tenfold.protocol.messages import Done, Fetch, Part, Pin, Propose, Withdraw
 from tests.operations.test_quotas import set_quota
 from tests.simulation.by_hand import Draft, Hand
 from tests.simulation.machines import SimDevice
@@ -81,3 +81,23 @@ async def test_only_its_own_member_can_give_up_a_sessions_turn(world):
     await asyncio.sleep(0.1)
     assert await stranger.ask(server, Withdraw(file.cap.index, second.session)) == Done()
     assert (await waiting).granted
+
+
+@simulated(converges=False)
+async def test_a_member_keeps_only_so_much_superseded_data_pinned(world):
+    """Nobody is charged for it. Another member's long read is not affected."""
+    file = await world.device().create()
+    hand, reader = Hand(world, file), Hand(world, file, another_member(world))
+    server, pins = hand.holders[0], []
+    for _ in range(7):
+        await file.truncate(MAX_FILE_BYTES - len(pins))
+        await asyncio.sleep(0.1)
+        pins.append(Pin(file.cap.index, (await hand.look(server)).head.id))
+        await hand.ask(server, pins[-1])
+    await file.truncate(0)
+    world.history.calls.clear()  # The checker would build the content.
+    for _ in range(9):
+        await asyncio.sleep(10)
+        kept = [bool((await hand.ask(server, pin)).shares) for pin in pins[:-1]]
+        assert (await reader.ask(server, pins[-1])).shares
+    assert kept == [True] * 4 + [False] * 2

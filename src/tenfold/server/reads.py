@@ -79,10 +79,11 @@ class Reads:
         return Hashes(b"".join(hashes))
 
     async def pin(self, peer: Connection, request: Pin) -> Pinned:
-        await self._store.load(request.index)
+        state = await self._store.load(request.index)
         shares = [share for share in range(TOTAL_SHARES) if self._store.has(request.index, request.version, share)]
         if shares:
-            self._shares.pin(await self._shares.readable(request.index, request.version, shares[0]))
+            header = await self._shares.readable(request.index, request.version, shares[0])
+            self._shares.pin(header, peer.admission.key, state)
             await self._store.durable(request.index)
         return Pinned(shares)
 

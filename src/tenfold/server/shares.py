@@ -16,13 +16,11 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.protocol import accept
 from tenfold.protocol.state import Copy, FileState
+from tenfold.server.pins import PIN_S, Pins
 from tenfold.store.errors import DamagedError
 from tenfold.store.store import Delta, Extent, Run, Store
 
-PIN_S = 30.0
-MAX_PINS = 8192
 _GRACE_S = 6.0
-_LONGEST_PIN_S = 12 * 3600.0
 
 
 def _wake(waiter: asyncio.Future[None]) -> None:
@@ -42,7 +40,7 @@ class Shares:
         self._superseded: dict[bytes, tuple[Header, float]] = {}
         self._fetched: deque[bytes] = deque(maxlen=16)
         self._preparing: asyncio.Task[None] | None = None
-        self._pins: dict[bytes, tuple[Header, float, float]] = {}
+        self._pins = Pins()
 
     # ---- In ----
 
@@ -114,21 +112,17 @@ class Shares:
         """The header of a copy that can be read: one that is held, pinned or only just superseded."""
         header = (await self.store.load(index)).find(version, share)
         if not header and self.store.has(index, version, share):
-            remembered = self._pins.get(version) or self._superseded.get(version)
-            header = remembered[0] if remembered else None
+            remembered = self._superseded.get(version)
+            header = remembered[0] if remembered else self._pins.header(version)
         if not header:
             raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
         return header
 
-    def pin(self, header: Header) -> None:
-        now = self.peers.host.now()
-        pins = self._pins
-        while pins and (oldest := next(iter(pins.values())))[2] < now:
-            del pins[oldest[0].id]
-        _, since, _ = pins.get(header.id, (header, now, now))
-        if now - since < _LONGEST_PIN_S and (header.id in pins or len(pins) < MAX_PINS):
-            pins.pop(header.id, None)
-            pins[header.id] = header, since, now + PIN_S
+    def pin(self, header: Header, reader: bytes, state: FileState) -> None:
+        now, superseded = self.peers.host.now(), self._superseded.get(header.id)
+        held = any(copy.header.id == header.id for copy in state.copies)
+        outlived = not held and not (superseded and now - superseded[1] < _GRACE_S)
+        if self._pins.take(header, reader, now, outlived=outlived):
             self.store.pin(header.index, header.id, PIN_S)
 
     async def records(self, header: Header, share: int, first: int, count: int) -> tuple[bytes, bytes]:
