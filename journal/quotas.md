@@ -36,9 +36,11 @@ limit. The audit keeps nothing on disk, and sends nothing for a member who is un
   again, so deleting takes effect within a second. The price is that each server lets one save through late. I first
   guessed that 25 simulated servers would stop a quota of 8 files by 11. They stopped it at 12, which is the bound: 8,
   one that cutting down the three highest reports can hide, and 25 / 7 late ones.
-- Repair is not checked, since it must work for a member who is over quota or revoked. Three servers in league with a
-  member can therefore offer versions that their peers then fetch.
-- Uploads in progress are not charged until they commit. New data cannot enter the last fifth of the disk.
+- Repair must work for a member who is over quota or revoked, so it is checked only for a version that seven witnesses
+  deny. Without that, one server in league with a member could have its peers fetch any amount.
+- A creation that was refused still left shares on the servers that had let it through, charged for good under a key
+  that nobody had: 12.7 files' worth for 9 files made, on 25 servers. The device now deletes them, which leaves 9.3.
+- Uploads in progress are not charged until they commit, but one sender's may take only twice the quota. New data cannot enter the last fifth of the disk.
 
 ## Over quota must not mean stuck
 
