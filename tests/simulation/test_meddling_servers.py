@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason
-from tenfold.protocol.messages import Done, Look, Propose, Refused, Watch, Write
+from tenfold.protocol.messages import Done, Look, Pin, Pinned, Propose, Refused, Watch, Write
 from tenfold.protocol.repair_messages import Mend
 from tests.repair.scripts import check, head, restored
 from tests.simulation.by_hand import Hand
@@ -108,3 +108,20 @@ async def test_a_server_that_always_pleads_overload_holds_up_neither_repair_nor_
     await restored(world, file, limit_s=8)
     assert (await check(world, file)).shares == 9
     liar.kill()
+
+
+@pytest.mark.parametrize("others_s", [0.0005, 0.05])
+@simulated(converges=False)
+async def test_one_server_cannot_pass_off_an_edit_that_needs_no_data_as_three_shares(world, others_s):
+    """Everyone refused it. The liar's answer is among the first seven, and the last three may be much later."""
+    file = await world.device().create(b"precious")
+    hand = Hand(world, file)
+    liar = hand.holders[0]
+    refused = hand.sign(await head(liar, file), b"").header
+    world.history.calls.pop()
+    offer(liar, refused, range(3))
+    always(liar, Pin, Pinned([0, 1, 2]))
+    liar.latency_s /= 10
+    for server in hand.holders[7:]:
+        server.latency_s = others_s
+    assert await (await world.device().open(file.cap)).read() == b"precious"

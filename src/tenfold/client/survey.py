@@ -141,7 +141,7 @@ class Survey(Round):
         fetcher = Fetcher(self.peers, header, self.sources(header))
         await fetcher.find_sources(hurry=hurry)
         fetcher.sources = [source for source in fetcher.sources if (source[0], header.id) not in self._let_down]
-        if not fetcher.recoverable:
+        if not (reading.is_spread(fetcher.sources) if hurry else fetcher.recoverable):
             return False
         self._found = fetcher
         self.choice = Choice(Verdict.FOUND, header, self.choice.floor)

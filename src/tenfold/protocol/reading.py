@@ -3,7 +3,7 @@
 Once a version is saved, at most three witnesses are ignorant of it. So among four or more witnesses, take the
 versions that they name, newest first:
 
-- three distinct shares are within reach: that is the one;
+- three servers offer three distinct shares: that is the one;
 - seven witnesses deny it: it was not saved, try the next;
 - more answers may still come: wait;
 - four witnesses deny it, and nothing shows it saved: try the next;
@@ -65,7 +65,7 @@ class Verdict(enum.Enum):
     WAIT = enum.auto()
     FOUND = enum.auto()
     SHORT = enum.auto()
-    """The version cannot be passed over, but these answers do not show three shares of it."""
+    """The version cannot be passed over, but these answers do not show three shares of it on three servers."""
     ABSENT = enum.auto()
     UNAVAILABLE = enum.auto()
 
@@ -80,6 +80,11 @@ class Choice(msgspec.Struct, gc=False):
 def sources(answers: Sequence[Answer], version: Version) -> list[tuple[bytes, int]]:
     """Each (server, share number) that offers a version."""
     return [(answer.server, share) for answer in answers for header, share in answer.copies if header.id == version.id]
+
+
+def is_spread(offers: Sequence[tuple[bytes, int]]) -> bool:
+    """One liar can offer three shares of an edit that needs no data, even if every server refused it."""
+    return min(len({server for server, _ in offers}), len({share for _, share in offers})) >= NEEDED_SHARES
 
 
 def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION, writing: bool = False) -> Choice:
@@ -100,7 +105,7 @@ def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION
         denials = 0 if version == floor else sum(version not in witness.known for witness in witnesses)
         if writing and denials >= WRITE_QUORUM:
             continue
-        if len({share for _, share in sources(answers, version)}) >= NEEDED_SHARES:
+        if is_spread(sources(answers, version)):
             return Choice(Verdict.FOUND, known[version], floor)
         if denials >= WRITE_QUORUM:
             continue

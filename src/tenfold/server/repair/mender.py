@@ -15,7 +15,7 @@ from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol import accept, danger, recovery
 from tenfold.protocol.messages import Done
 from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.repair_messages import Mend, Mending
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import Membership
@@ -147,7 +147,7 @@ class Mender:
         state = await self._store.load(header.index)
         if header in state.headers():
             return True
-        if len({key for key, _ in inquiry.sources(header)}) >= NEEDED_SHARES:
+        if is_spread(inquiry.sources(header)):
             with suppress(Refusal):
                 self._writes.admit(state, header, header.chunks, 0)
                 return True
