@@ -1,0 +1,31 @@
+# What one liar could still do
+
+## The problem
+
+The quorums were designed for three liars, and the simulator's liars replay, deny, pretend, stall and garble. Reading every
+handler against [the threat model](../docs/threat-model.md) found no fault in the cryptography. The faults were all where
+something had been believed because it was cheap to check. Each was first shown by a script, now in
+`tests/simulation/test_{false_lists,meddling_servers,greedy_members}.py`.
+
+| One server or member could | Because | Now |
+|---|---|---|
+| Hide every file from a joiner | A listing that added up to the digest spoke for all sources. Fingerprints cover neither index nor signature, and sums can be made to add up | Four sources must agree |
+| Bar all joins to a group | A source that needed more than 64 pages was dropped, and a state could outgrow a frame | The range is split; a state has a limit in bytes |
+| Make a refused truncation or deletion happen | It needs no data, so one server could offer three shares | Three shares count only on three servers |
+| Stop every save | The nearest server handed the writer its own claim back as a rival's | Only a higher signed number cuts a round short |
+| Fill a disk | Parts and pins were charged to nobody | Both have a limit for each sender |
+
+## Who may sign a warrant
+
+Any four keys in the roster could sign for any group, so one volunteer with four servers could take the whole grid.
+A device meets a view without its history, which rules out a chain of councils signing for each other. Allowing only the
+present council would void old warrants whenever the grid grew. Working out past councils from the order of admission fails
+when a capacity changes. So the cooperative, which has every roster, records one number for each server: how far its
+councils have ever reached. Keys that were once entitled stay so. Ending that would need warrants to be renewed, and a
+group that had missed its renewal could not be opened.
+
+## A wrong first fix
+
+To keep a state within a frame I first forgot the middle of any run of more than 128 unconfirmed versions. The history
+checker reported it at once as early pruning, and rightly: one of them may be saved without the server knowing. A server now
+refuses a version only where its reports would soon not fit, which left the file unreadable as well.
