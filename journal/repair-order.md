@@ -34,13 +34,13 @@ request. A server can lie about its rank, but it could lie about "pressing" too,
 ## Checking the model
 
 `bench/repair.py storm` killed 9 of 40 real servers that held 640 files of 512 KiB, with every server limited to
-100 kB/s. `real_size.py` was given the same grid and the same nine. Real times are those of the first look, at 40 s
+100 kB/s. `real_size.py` was given the same grid and the same nine. Times are those of the first look, at 40 s
 intervals, that found at most two such files.
 
 | | Model | First real run | After `8e58f3f` |
 |---|---|---|---|
-| No file has 3 shares | about 135 s | 365 s | 165 s |
-| No file has 4 | about 215 s | not within 365 s | 325 s |
+| No file has 3 shares | 165 s | 365 s | 165 s |
+| No file has 4 | 245 s | not within 365 s | 325 s |
 | Fetched in 365 s | 428 MB | 313 MB | 308 MB |
 
 The first run exposed a bug that no test had. A job that started replaced its rank by the plain share count that it
@@ -49,7 +49,7 @@ evenly, so none finished early.
 
 The product still moves about 70% of what the model does. Our reading, from the queues in a simulated run, is that a
 server's window stays taken by requests to busy sources while it could fetch less urgent files from idle ones. So read
-the hours above as optimistic by a factor of up to about 1.5.
+the hours above as optimistic by a factor of about 1.4.
 
 ## What else the model says
 
