@@ -1,0 +1,52 @@
+# Racing devices
+
+## The problem
+
+The tie-break makes servers agree, but lets a confirmed edit lose to a sibling. The starting design cured that with
+single-register Paxos, the sequence number as ballot, and settled contention by random backoff. Safety was kept as it
+was. The question was throughput and fairness: eight devices on one ledger must total 500 appends a second, and a
+distant one must not starve.
+
+## Options
+
+**Backoff (not built).** A takeover costs a claim, about 3 ms, and spoils the write in flight. Seven waiters that each
+back off for 1 to 16 attempts come back every 3.5 ms between them, so most of the time goes on takeovers: about 250 a
+second on paper. That estimate was never measured.
+
+**A queue of claims on the servers.** A server delays a rival claim until the current claimant has written, and serves
+claims in number order. Numbers are microseconds of a clock that is moved up to the highest number seen, so the order is
+about first come, first served, and the same on all ten. Delaying is always safe, so the queue is outside the safety
+argument. It also makes a cold save two round trips in place of three, since a first claim is usually high enough.
+
+`bench/rivals.py`, eight processes on loopback. "Quiet" is a machine that ran nothing else, with a floor of 1.3 to 1.6 ms;
+"shared" is a faster processor under other load.
+
+| Design | Appends/s, shared | Appends/s, quiet | Slowest device's p99, quiet |
+|---|---|---|---|
+| Queue, one write a turn | 306 | | |
+| The same, with the base shown saved by the claim (last at `b477f22`) | 408 | 298, 299, 300 | 43 to 71 ms |
+| The same, and a busy session keeps its turn for 12 ms | 388, 683 | 375, 388, 410 | 103 to 107 ms |
+
+Bursts stayed. They buy 30% more appends with twice the p99, and only for sessions that edit again within 2 ms; a device
+on a real link never bursts. On the quiet machine a lone appender takes about 2 ms, so no turn length reaches 500 there.
+
+## What went wrong
+
+- **The floor lagged by one version per rival.** A writer knew only its own last save to be saved, so servers kept eight
+  versions and every claimant verified seven new signatures. A grant now reports the state just before it. If seven would
+  have acknowledged the base, it is saved, and the next header says so.
+- **A distant device starved twice.** Its number was out of date on arrival, so claims lead the clock by a round trip,
+  doubled at each loss. Then the simulator found a new device that only ever claimed, and so never measured a round trip.
+- **An append was applied twice** when liars stored an attempt and answered "refused". Attempts that eight refuse were
+  forgotten; they are now still looked for in the base.
+- **Anyone who could read a claim could replay it** and hold the turn for ever. A claim now gets one turn.
+- **An unused claim hid a saved version from watchers**, because they could no longer see that it was settled.
+
+## What was dropped from the starting design
+
+- *The "held" statement.* It only bounds old versions while nobody ever saves, and with the queue somebody does.
+- *Encrypted edit ids.* A session has one version in flight, so "this session's last number among the ancestors" answers
+  the same question. It takes one entry for each session in place of one for each edit, so eight rivals never evict one
+  another, and it reveals nothing that a server has not seen in earlier headers.
+- *Catch-up by the writer.* A server that lacks the base pulls it with the repair code, so the logic exists once and a
+  member's uplink never carries it.
