@@ -46,7 +46,7 @@ A 1 GiB upload took 10.2 s, on a disk that takes 4.6 GB/s.
 |---|---|
 | The ten uploads share one read of the spool | 7.9 |
 | One system call for a frame, and a thread pool without `concurrent.futures` | 7.0 |
-| Freeing one large block first, so that glibc stops mapping each buffer afresh | 6.4 |
+| glibc told not to map each buffer afresh, which the spool now causes by freeing one large block | 6.4 |
 
-The last change with 16 threads took the peak to 179 to 224 MiB, because each thread's arena kept its own free memory.
+The last change with 16 threads took the peak as high as 224 MiB, probably because each thread's arena kept its own free memory.
 With 8 threads and a smaller block it is about 105.
