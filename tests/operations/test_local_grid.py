@@ -127,15 +127,17 @@ def test_a_running_server_starts_afresh_if_its_files_vanish_and_stops_if_their_f
     grid = make_grid()
     cap = grid.cli("put", "-", stdin=b"first").text
     emptied, removed = grid.servers[:2]
-    grid.pause(0, 1)
+    grid.pause(0, 1, 2)
     for path in emptied.dir.iterdir():
         path.unlink()
     shutil.rmtree(removed.dir)
-    grid.resume(0, 1)
+    grid.wipe(2)  # Another folder under the same name.
+    grid.resume(0, 1, 2)
     grid.cli("append", cap, "-", stdin=b" and second")
     wait_for(lambda: "reopening" in grid.log(0))
-    wait_for(lambda: states(grid)[:2] == ["ready", "stopped"] and 0 in grid.holders(cap))
+    wait_for(lambda: states(grid)[:3] == ["ready", "stopped", "stopped"] and 0 in grid.holders(cap))
     assert is_alive(emptied.pid)
+    assert any(emptied.dir.iterdir())
     assert "data folder" in json.loads(grid.log(1).splitlines()[-1])["cause"]
 
 
