@@ -17,6 +17,7 @@ from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
 from tenfold.client.fetch import FetchError
 from tenfold.client.finder import Finder, check_exists
+from tenfold.client.lookahead import Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.spool import Spool
@@ -92,6 +93,7 @@ class Saver:
         self._session = self._peers.host.random.randbytes(SESSION_BYTES)
         self._claims = Claims(finder, signer, self._session)
         self._queue: deque[Edit] = deque()
+        self._lookahead = Lookahead()
         self._running: list[Edit] = []
         self._worker: asyncio.Task[object] | None = None
         self._claimed: tuple[Snapshot | None, int] | None = None
@@ -133,6 +135,7 @@ class Saver:
                 self._next_worker()
             return edit.done.result()
         self._queue.append(edit)
+        self._lookahead.start(self._finder.latest, edit.hint)
         try:
             return await edit.done
         except asyncio.CancelledError:
@@ -144,6 +147,8 @@ class Saver:
         self._worker = asyncio.create_task(self._work()) if self._queue else None
         if self._worker:
             self._worker.add_done_callback(self._next_worker)
+        else:
+            self._lookahead.drop()
 
     async def _work(self) -> None:
         while edits := self._next_batch():
@@ -234,6 +239,8 @@ class Saver:
             save.edits[0].hint, save.losses, save.work_s, creating=save.edits[0].creates
         )
         started_at = self._peers.host.now()
+        if claimed and base:
+            await self._lookahead.hand_to(base)
         draft = Draft(base, save.spool)
         try:
             results = self._earlier_results(save, base) or await self._apply(save.edits, draft)

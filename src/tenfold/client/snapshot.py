@@ -12,6 +12,7 @@ from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SEGMENT_CHUNKS, chunk_count
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
+from tenfold.format.tree import Node
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Records
 
 _CACHED_CHUNKS = 128
@@ -49,6 +50,8 @@ class Snapshot:
         self.size = self.header.size
         self.cache: dict[int, bytes] = {}
         """The plaintext of chunks recently read or written, so that editing them needs no fetch."""
+        self.changes: dict[Node, bytes] = {}
+        """After a small save from here: a tiling, with every node that differs from the parent's."""
         self._key = read_key
 
     @property
@@ -115,6 +118,17 @@ class Snapshot:
             if len(shares) == NEEDED_SHARES:
                 self._keep(offer.first, self._open(offer.first, list(shares.items())))
                 return
+
+    def twin(self) -> "Snapshot":
+        """The same version, with caches of its own."""
+        return Snapshot(Fetcher(self.fetcher.peers, self.header, self.fetcher.sources), self._key)
+
+    def inherit(self, parent: "Snapshot") -> None:
+        """Add what is cached of the parent and still holds. Needs `changes`."""
+        nodes = parent.fetcher.nodes | self.changes
+        self.fetcher.remember(nodes)
+        self.cache |= {at: chunk for at, chunk in parent.cache.items() if (0, at) not in self.changes}
+        self.trim_cache()
 
     def trim_cache(self) -> None:
         while len(self.cache) > _CACHED_CHUNKS:

@@ -150,6 +150,7 @@ class Upload:
         snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
         base = self._base
         if base and not self._parts and self._draft.kept_chunks == base.header.chunks:
+            snapshot.changes = self._tiling
             snapshot.cache, base.cache = base.cache, {}
             snapshot.fetcher.nodes, base.fetcher.nodes = base.fetcher.nodes, {}
         snapshot.fetcher.remember(self._tiling)

@@ -1,0 +1,52 @@
+"""Fetching what a queued edit will need while the save ahead of it is still on its way."""
+
+import asyncio
+import contextlib
+
+from tenfold.client.snapshot import Snapshot
+from tenfold.client.survey import Hint
+from tenfold.client.waiting import abandon
+from tenfold.errors import TenfoldError
+
+_MAX_CHUNKS = 3
+_MAX_FETCHES = 64
+
+
+class Lookahead:
+    """It reads the base of the save in flight. Whatever that save did not change holds for the next base too."""
+
+    def __init__(self) -> None:
+        self._older: Snapshot | None = None
+        self._fetches: list[asyncio.Task[None]] = []
+
+    def start(self, latest: Snapshot | None, hint: Hint) -> None:
+        first, count = hint
+        if not latest or first is None or not 0 < count <= min(_MAX_CHUNKS, latest.header.chunks - first):
+            return
+        if not self._older or self._older.header.id != latest.header.id:
+            self.drop()
+            self._older = latest.twin()
+        if len(self._fetches) < _MAX_FETCHES and not all(at in latest.cache for at in range(first, first + count)):
+            self._fetches.append(asyncio.create_task(_fetch(self._older, first, count)))
+
+    async def hand_to(self, base: Snapshot) -> None:
+        """Wait for the fetches, which began before any new ones could, and let the base inherit them."""
+        older, fetches = self._older, self._fetches
+        if not (older and base.changes and base.header.parent == older.header.id):
+            return
+        self._older, self._fetches = None, []
+        try:
+            for fetch in fetches:
+                await fetch
+        finally:
+            abandon(fetches)
+        base.inherit(older)
+
+    def drop(self) -> None:
+        abandon(self._fetches)
+        self._older, self._fetches = None, []
+
+
+async def _fetch(snapshot: Snapshot, first: int, count: int) -> None:
+    with contextlib.suppress(TenfoldError):
+        await snapshot.chunks(first, count)
