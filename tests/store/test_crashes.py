@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import pytest
 
+from tenfold.store.checkpoint import Checkpoint
 from tenfold.store.store import StoreError
 from tests.simulation.loop import KilledError
 from tests.store.machine import Workload, check_live_bytes, simulate
@@ -92,6 +93,34 @@ def test_what_recovery_shows_after_a_kill_survives_a_power_cut():
 
     for change in range(1, 60):
         simulate(lambda machine, change=change: scenario(machine, change), seed=change)
+
+
+def test_a_checkpoint_waits_for_the_log_frames_before_it():
+    """Otherwise its manifest can point past the end of the log, which the next start takes for damage."""
+
+    async def cut_off_in_a_checkpoint(store):
+        store.put_meta(b"key", b"before")
+        Checkpoint(store._parts)
+        store.put_meta(b"key", b"during")
+        await store.sync()
+
+    async def outrun_the_log(store):
+        await logged.edit(store, 30, runs=[(0, 30)])
+        await staged.edit(store, 1, staged=[(0, 1)])
+        await store.durable(staged.index)
+
+    async def scenario(machine):
+        await machine.run(cut_off_in_a_checkpoint(await machine.start()))
+        machine.cut_power()
+        await machine.run(outrun_the_log(await machine.start()))
+        machine.cut_power()
+        store = await machine.start()
+        assert store.get_meta(b"key") == b"during"
+        for file in logged, staged:
+            await machine.run(file.check(store, file.head.header.id))
+
+    logged, staged = ModelFile(0), ModelFile(1)
+    simulate(scenario)
 
 
 @pytest.mark.parametrize("seed", range(4))

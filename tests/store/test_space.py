@@ -62,6 +62,30 @@ def test_a_full_store_reads_restarts_and_deletes(limit, staged, disk_bytes):
     simulate(scenario)
 
 
+@pytest.mark.parametrize("staged", [False, True])
+@pytest.mark.parametrize("limit", ["disk", "capacity"])
+@pytest.mark.parametrize("limit_bytes", [12 << 20, 24 << 20])
+def test_a_busy_store_does_not_refuse_early(limit, staged, limit_bytes):
+    """`fill` waits out refusals, so it would not notice early ones."""
+
+    async def work(store):
+        count = 0
+        with pytest.raises(DiskFullError):
+            while True:
+                file = ModelFile(count)
+                await file.edit(store, 64, **{"staged" if staged else "runs": [(0, 64)]})
+                await store.durable(file.index)
+                count += 1
+        # On the disk, a save that is not yet in a pack counts three times: in the log, and twice for its checkpoint.
+        assert count * 64 * RECORD_BYTES > limit_bytes * (1 / 5 if limit == "disk" and not staged else 2 / 3)
+
+    async def scenario(machine):
+        machine.drive.capacity_bytes = limit_bytes if limit == "disk" else 1 << 30
+        await machine.run(work(await machine.start(limit_bytes if limit == "capacity" else None)))
+
+    simulate(scenario)
+
+
 @pytest.mark.usefixtures("small_limits")
 @pytest.mark.parametrize("seed", range(6))
 def test_space_that_comes_and_goes_costs_only_time(seed):
