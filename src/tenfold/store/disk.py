@@ -19,6 +19,7 @@ QUICK_SYNC_S = 0.002
 QUICK_SYNCS = 4
 WARY_FACTOR = 100
 MAX_WARY_S = 60.0
+STALL_S = 0.5
 
 
 class Disk(Protocol):
@@ -129,10 +130,11 @@ class FolderDisk:
             return None
 
     def write(self, name: str, offset: int, data: bytes) -> None:
-        descriptor = self._descriptor(name, os.O_CREAT)
+        descriptor, started = self._descriptor(name, os.O_CREAT), time.monotonic()
         done = os.pwrite(descriptor.number, data, offset)
         while done < len(data):
             done += os.pwrite(descriptor.number, data[done:], offset + done)
+        self._note_wait(started)
 
     def truncate(self, name: str, size: int) -> None:
         descriptor = self._descriptor(name)
@@ -141,11 +143,14 @@ class FolderDisk:
     def sync(self, name: str) -> None:
         descriptor, started = self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
+        self._quick_syncs = self._quick_syncs + 1 if self._note_wait(started) < QUICK_SYNC_S else 0
+
+    def _note_wait(self, started: float) -> float:
+        """A throttled or failing disk is quick until it stalls, again and again. In a thread, large jobs take time."""
         took_s = time.monotonic() - started
-        self._quick_syncs = self._quick_syncs + 1 if took_s < QUICK_SYNC_S else 0
-        if took_s >= QUICK_SYNC_S and threading.get_ident() == self._owner:
-            # A throttled disk is quick until it stalls, again and again.
-            self._wary_until = started + took_s + min(took_s * WARY_FACTOR, MAX_WARY_S)
+        if took_s >= (QUICK_SYNC_S if threading.get_ident() == self._owner else STALL_S):
+            self._wary_until = max(self._wary_until, started + took_s + min(took_s * WARY_FACTOR, MAX_WARY_S))
+        return took_s
 
     def remove(self, name: str) -> None:
         os.unlink(name, dir_fd=self._folder)
