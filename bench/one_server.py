@@ -7,6 +7,7 @@ Then the nine are paused, and the tenth gets all of it over TLS. Every write mus
 
 import argparse
 import asyncio
+import itertools
 import json
 import os
 import random
@@ -26,7 +27,12 @@ from tenfold.protocol import messages
 IN_FLIGHT = 64
 
 
-async def record(home: str, cap: str, key: bytes, options: argparse.Namespace, file_bytes: int) -> list[bytes]:
+async def create(home: str, files: int, file_bytes: int) -> list[str]:
+    async with tenfold.connect(home) as grid:
+        return [str((await grid.create(os.urandom(file_bytes))).cap) for _ in range(files)]
+
+
+async def record(home: str, caps: list[str], key: bytes, options: argparse.Namespace, file_bytes: int) -> list[bytes]:
     writes = []
 
     def keep(request, on_reply, *, patient=False):
@@ -36,8 +42,8 @@ async def record(home: str, cap: str, key: bytes, options: argparse.Namespace, f
 
     async with tenfold.connect(home) as grid:
         grid.peers.link(key).send = keep
-        file = await grid.open(cap)
-        for _ in range(options.writes):
+        files = [await grid.open(cap) for cap in caps]
+        for file in itertools.islice(itertools.cycle(files), options.writes):
             await file.write(random.randrange(file_bytes // options.edit) * options.edit, os.urandom(options.edit))
     return writes
 
@@ -80,17 +86,19 @@ async def replay(home: str, key: bytes, pid: int, writes: list[bytes], rate: flo
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", default="2G", help="of the file")
+    parser.add_argument("--files", type=int, default=1, help="edited in turn; over 4,096, each is cold when written")
     parser.add_argument("--edit", type=size, default="4K")
     parser.add_argument("--writes", type=int, default=10_000)
     parser.add_argument("--rate", type=float, default=0, help="an open loop at this rate, in place of flat out")
     parser.add_argument("--scratch", type=Path, help="where the grid and the file go")
     options = parser.parse_args()
     with localgrid.fresh_grid(10, options.scratch) as grid:
-        cap = upload(options.size, grid.home, options.scratch).cap
-        localgrid.tenfold("repair", cap, "--home", grid.home)
+        caps = asyncio.run(create(grid.home, options.files - 1, size(options.size)))
+        caps.append(upload(options.size, grid.home, options.scratch).cap)
+        localgrid.tenfold("repair", caps[-1], "--home", grid.home)
         key, pid = bytes.fromhex(grid.servers[0]["id"]), grid.servers[0]["pid"]
         grid.signal([0], signal.SIGSTOP)
-        writes = asyncio.run(record(grid.home, cap, key, options, size(options.size)))
+        writes = asyncio.run(record(grid.home, caps, key, options, size(options.size)))
         grid.signal(range(1, 10), signal.SIGSTOP)
         for thread in os.listdir(f"/proc/{pid}/task"):
             os.sched_setaffinity(int(thread), {max(os.sched_getaffinity(0))})
