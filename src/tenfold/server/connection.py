@@ -16,6 +16,7 @@ from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
 from tenfold.protocol.roster import Roster
 from tenfold.server.overload import Overload
+from tenfold.server.pacing import Pacer
 from tenfold.server.pool import Pool
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 
@@ -46,6 +47,7 @@ class Connections:
     def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster]) -> None:
         self.now = host.now
         self.overload = Overload(host)
+        self.pacer = Pacer(host.now)
         self.key = key
         self.roster = roster
         self.handlers: dict[type[Message], Handler] = {}
@@ -190,6 +192,8 @@ class Connection:
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
             if self.admission.role == Role.MEMBER:
                 self._all.overload.admit(request, self)
+                if delay_s := self._all.pacer.delay_s(request, self):
+                    await asyncio.sleep(delay_s)
             reply = await handler(self, request)
             self._all.overload.answered(request, self, arrived_at)
         except Refusal as refusal:

@@ -27,6 +27,17 @@ LEAST_ARC = 0.02
 _SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
 
 
+def is_small(request: Message) -> bool:
+    match request:
+        case Look() | GetHashes():
+            return True
+        case Fetch():
+            return request.count <= _SMALL_CHUNKS
+        case Write() if request.runs:
+            return len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES
+    return False
+
+
 class Overload:
     def __init__(self, host: Host) -> None:
         self.arc = 1.0
@@ -59,15 +70,8 @@ class Overload:
 
     def answered(self, request: Message, peer: object, arrived_at: float) -> None:
         """Only small requests that never wait their turn show how long the queue is."""
-        match request:
-            case Look() | GetHashes():
-                pass
-            case Fetch() if request.count <= _SMALL_CHUNKS:
-                pass
-            case Write() if request.runs and len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES:
-                pass
-            case _:
-                return
+        if not is_small(request):
+            return
         now = self._host.now()
         if now - arrived_at < LATE_S:
             self._prompt += 1
