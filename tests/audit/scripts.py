@@ -316,6 +316,22 @@ def repair_onto_added_servers(grid, watch, random):
 
 
 @script(10)
+def repair_with_too_few_to_admit_anyone(grid, watch, random):
+    """Four of ten die and four are added. Repair makes ten shares, and saves resume when one of the four is back."""
+    file = File(grid, random)
+    grid.kill(*file.holders[:4])
+    grid.manage("add", "--servers", 4)
+    watch.start()
+    grid.do("repair", file.cap)
+    watch.stop("repair", 40)
+    assert file.is_whole() and file.reads()
+    grid.start(file.holders[0])
+    watch.start()
+    watch.within(30, "a save", file.write)
+    assert file.reads()
+
+
+@script(10)
 def growth(grid, watch, random):
     """A grid grows from ten to forty under saves. Devices that know only the first ten are never misled."""
     files = [File(grid, random, MIB) for _ in range(4)]

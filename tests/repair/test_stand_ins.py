@@ -210,3 +210,14 @@ async def test_a_rebuild_that_has_begun_moves_to_the_front_when_a_save_needs_it(
     last = max(files, key=lambda file: file.cap.index)
     await (await world.device().open(last.cap)).append(b"needs the seventh")
     assert slow.server.repair.stats().done < WORKERS // 3
+
+
+@simulated(servers=10)
+async def test_repair_gives_spare_copies_to_newcomers_that_have_bid_and_cannot_be_admitted(world):
+    file = await world.device().create(world.random.randbytes(SIZE))
+    await restored(world, file)
+    for server in world.holders(file)[:4]:
+        server.kill()
+    world.add_servers(4)
+    await asyncio.sleep(1)
+    assert (await repair(world, file)).shares == 10

@@ -19,6 +19,7 @@ from tenfold.protocol import recovery
 from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.reading import WRITE_QUORUM
 from tenfold.protocol.repair_messages import Hurry, Mend, Mending
+from tenfold.protocol.view import NO_SLOT
 
 STALL_S = 25.0
 """A repair gives up after this long without progress."""
@@ -191,7 +192,10 @@ def _tasks(inspection: _Inspection) -> list[tuple[bytes, int]]:
         if slot_of(key) == share and accepts(key) and (key, share) not in inspection.offers
     ]
     busy = {*placed.values(), *(key for key, _ in tasks)}
-    free = [key for key in inquiry.peers.groups.stand_ins(inquiry.index) if accepts(key) and key not in busy]
+    # A bidder that too few are left to admit has no slot, and can keep a spare copy like any stand-in.
+    bidders = [key for key in holders if slot_of(key) == NO_SLOT]
+    others = dict.fromkeys((*bidders, *inquiry.peers.groups.stand_ins(inquiry.index)))
+    free = [key for key in others if accepts(key) and key not in busy]
     orphans = [share for share in range(TOTAL_SHARES) if share not in placed and all(share != s for _, s in tasks)]
     return tasks + list(zip(free, orphans, strict=False))
 
