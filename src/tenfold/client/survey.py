@@ -27,6 +27,7 @@ class Survey(Round):
         super().__init__(peers, index)
         self.answers: dict[bytes, Answer] = {}
         self.choice = Choice(Verdict.WAIT)
+        self.unconfirmed = False
         self._let_down = let_down
         self._floor = NO_VERSION
         self._found: Fetcher | None = None
@@ -81,7 +82,7 @@ class Survey(Round):
         if not self.complete and (
             len(self.counted) < READ_QUORUM or not await self.peers.groups.confirm(self.index, dict(self.counted))
         ):
-            self.choice = Choice(Verdict.UNAVAILABLE)
+            self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
             return None
         if self.choice.verdict is Verdict.SHORT and header and not await self._seek(header, hurry=False):
             return None
