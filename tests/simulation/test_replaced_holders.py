@@ -21,3 +21,16 @@ async def test_a_stale_device_does_not_wait_for_replaced_holders(world, first_us
     began_s = world.clock()
     await (file.read() if first_use == "read" else file.append(b"new"))
     assert world.clock() - began_s < LATE_S / 3
+
+
+@simulated(servers=21, seeds=range(2))
+async def test_a_bare_majority_of_a_council_that_started_lately_replaces_six_holders(world):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(3)
+    holders = world.holders(file)
+    for server in [*holders[:6], *[server for server in world.servers if server not in holders][:4]]:
+        server.kill()
+    await asyncio.sleep(30)
+    file = await world.device().open(file.cap)
+    await file.append(b"er")
+    assert await file.read() == b"older"

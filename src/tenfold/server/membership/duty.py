@@ -20,7 +20,7 @@ log = logging.getLogger(__name__)
 Copier = Callable[[Group, int, tuple[bytes, ...]], Awaitable[None]]
 
 RETRY_S = (0.1, 5.0)
-COUNCILLOR_S = (10.0, 60.0)
+COUNCILLOR_S = (0.5, 2.0)
 _LEAST_REST_S = 0.02
 """However often peers wake it."""
 LATE_S = 1.0
@@ -54,7 +54,8 @@ class Duty:
 
     async def _run(self) -> None:
         seat = self.seat
-        # A councillor's own poll makes its answers count for more. A full council rarely needs that, so it can wait.
+        # A councillor's own poll makes its answers count for more. It lets the joins go first, but no longer: once a
+        # third of the council is gone, the poll cannot succeed, and a bare majority could then not even be read from.
         if seat.slot == NO_SLOT and len(seat.view.councils[0].members) == COUNCIL_SIZE:
             await wait(seat.wake, self._local.host.random.uniform(*COUNCILLOR_S))
         while True:
