@@ -218,6 +218,6 @@ async def test_repair_gives_spare_copies_to_newcomers_that_have_bid_and_cannot_b
     await restored(world, file)
     for server in world.holders(file)[:4]:
         server.kill()
-    world.add_servers(4)
+    await world.add_servers(4, wait=False)
     await asyncio.sleep(1)
     assert (await repair(world, file)).shares == 10
