@@ -5,6 +5,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
+from tenfold.client.waiting import wait
 from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links, OnReply
@@ -127,12 +128,3 @@ class Contacts:
             pass
         finally:
             del self._swaps[key]
-
-
-async def wait(event: asyncio.Event, timeout_s: float) -> None:
-    """Set the event after a while, unless something else does."""
-    timer = asyncio.get_running_loop().call_later(timeout_s, event.set)
-    try:
-        await event.wait()
-    finally:
-        timer.cancel()

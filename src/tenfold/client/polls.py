@@ -5,7 +5,8 @@ import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from tenfold.client.contacts import Contacts, wait
+from tenfold.client.contacts import Contacts
+from tenfold.client.waiting import wait
 from tenfold.errors import TenfoldError
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum

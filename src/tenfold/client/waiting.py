@@ -70,7 +70,16 @@ class Patience:
         self._pause_s = min(2 * self._pause_s, 0.5)
 
 
-async def together(jobs: Iterable[Awaitable[T]], limit: int = 16) -> list[T]:
+async def wait(event: asyncio.Event, timeout_s: float) -> None:
+    """Set the event after a while, unless something else does."""
+    timer = asyncio.get_running_loop().call_later(timeout_s, event.set)
+    try:
+        await event.wait()
+    finally:
+        timer.cancel()
+
+
+async def together(jobs: Iterable[Awaitable[T]], limit: int) -> list[T]:
     """Await jobs, at most `limit` at once, and keep their order. The first failure cancels the rest."""
     results: dict[int, T] = {}
     numbered = enumerate(jobs)

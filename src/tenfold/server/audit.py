@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from tenfold.client.peers import Peers
+from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.roster import Roster
@@ -52,7 +53,7 @@ class Audits:
         self._roster = roster
         self._sample = Sample(-1, [], 1, 1)
         self._findings: dict[bytes, Finding] = {}
-        self._running: dict[bytes, asyncio.Task[None]] = {}
+        self._running: Tasks[bytes] = Tasks()
 
     def check(self, member: bytes, growth: int, limit: int) -> None:
         """`growth` and `limit` are in bytes of one share."""
@@ -75,14 +76,11 @@ class Audits:
             raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
 
     async def close(self) -> None:
-        for task in self._running.values():
-            task.cancel()
-        await asyncio.gather(*self._running.values(), return_exceptions=True)
+        await self._running.close()
 
     def _start(self, member: bytes) -> None:
-        if member not in self._running and len(self._running) < MAX_AUDITS:
-            task = self._running[member] = asyncio.create_task(self._audit(member))
-            task.add_done_callback(lambda _: self._running.pop(member))
+        if len(self._running) < MAX_AUDITS:
+            self._running.start(member, self._audit(member))
 
     async def _audit(self, member: bytes) -> None:
         sample, own = self._current_sample(), self._usage(member)

@@ -7,6 +7,7 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Any
 
+from tenfold.client.tasks import stop
 from tenfold.format import crypto
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
@@ -80,9 +81,7 @@ class Connections:
     async def close(self) -> None:
         for connection in (*self.admitted, *self.strangers):
             connection.channel.close()
-        for task in self.tasks:
-            task.cancel()
-        await asyncio.gather(*self.tasks, return_exceptions=True)
+        await stop(self.tasks)
 
 
 class Connection:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from tenfold.client.polls import Answers
+from tenfold.client.waiting import together
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import adoption, quorum
 from tenfold.protocol.adoption import Source
@@ -93,18 +94,12 @@ class Adoption:
         if not await self._differing(group.lo, group.hi, parts=1):
             return
         spans = await self._differing(group.lo, group.hi)
-        queue = iter(spans.items())
 
-        async def work() -> None:
-            for (lo, hi), sums in queue:
-                await self._adopt({(lo, hi): sums} if hi - lo == 1 else await self._differing(lo, hi))
+        async def adopt(span: tuple[int, int]) -> None:
+            lo, hi = span
+            await self._adopt({span: spans[span]} if hi - lo == 1 else await self._differing(lo, hi))
 
-        workers = [asyncio.create_task(work()) for _ in range(min(WORKERS, len(spans)))]
-        try:
-            await asyncio.gather(*workers)
-        finally:
-            for worker in workers:
-                worker.cancel()
+        await together(map(adopt, spans), min(WORKERS, len(spans)))
 
     @property
     def _sources(self) -> Answers:

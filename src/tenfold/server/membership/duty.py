@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 
-from tenfold.client.contacts import wait
+from tenfold.client.waiting import wait
 from tenfold.protocol.group_messages import Invite
 from tenfold.protocol.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.view import NO_SLOT

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from tenfold.client.contacts import wait
+from tenfold.client.waiting import wait
 from tenfold.protocol.messages import Commit, Look, Message, Propose, Write
 
 Handler = Callable[[Any, Any], Awaitable[Message]]

@@ -5,13 +5,11 @@ Writes in flight make digests differ all the time, but never by the same amount 
 So a difference is looked into only once it has repeated, and then only once.
 """
 
-import asyncio
-from collections.abc import Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
-from typing import Any
 
+from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import danger
@@ -73,7 +71,7 @@ class Comparer:
         self._jobs = jobs
         self._gaps = gaps
         self._partners: dict[Group, dict[bytes, _Partner]] = {}
-        self._tasks: dict[bytes | Group, asyncio.Task[None]] = {}
+        self._tasks: Tasks[bytes | Group] = Tasks()
 
     def forget(self, group: Group) -> None:
         self._partners.pop(group, None)
@@ -91,8 +89,7 @@ class Comparer:
                 if partner.agreed != tally.digest or now - partner.compared_at > IDLE_S:
                     due.setdefault(key, []).append(_wire(seat.group, tally))
         for key, tallies in due.items():
-            if key not in self._tasks:
-                self._spawn(key, self._compare(key, tallies[:MAX_TALLIES]))
+            self._tasks.start(key, self._compare(key, tallies[:MAX_TALLIES]))
 
     def answer(self, key: bytes, request: Compare) -> Compare:
         tallies = []
@@ -117,19 +114,13 @@ class Comparer:
         return counts
 
     async def close(self) -> None:
-        for task in self._tasks.values():
-            task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        await self._tasks.close()
 
     def _seat(self, group: Group) -> Seat:
         return self._membership.seat(group.lo.to_bytes(2))
 
     def _tally(self, group: Group) -> Totals:
         return self._store.totals(group.lo, group.hi)
-
-    def _spawn(self, name: bytes | Group, work: Coroutine[Any, Any, None]) -> None:
-        task = self._tasks[name] = asyncio.create_task(work)
-        task.add_done_callback(lambda _: self._tasks.pop(name))
 
     def _keeps_count(self, seat: Seat) -> bool:
         turn = seat.group.prefix % TOTAL_SHARES
@@ -178,8 +169,8 @@ class Comparer:
             # A holder that is rebuilding has little to teach, and listing it would mean listing everything.
             rebuilding = partner.far_behind_at is not None and now - partner.far_behind_at < IDLE_S
             partner.look = None if rebuilding or not before else difference == before
-            if partner.look is not None and group not in self._tasks:
-                self._spawn(group, self._look_into_all(group))
+            if partner.look is not None:
+                self._tasks.start(group, self._look_into_all(group))
 
     async def _look_into_all(self, group: Group) -> None:
         """One at a time, since what the first partner shows is usually all there is.

@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
+from tenfold.client.tasks import stop
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
 from tenfold.net.host import Host
@@ -148,10 +149,7 @@ class Jobs:
         self._closed = True
         if self._timer:
             self._timer.cancel()
-        tasks = [*self._workers.values(), *self._express.values()]
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        await stop([*self._workers.values(), *self._express.values()])
 
     def _is_awaited(self, job: Job) -> bool:
         return self._now() - job.waited_at < CATCH_UP_S

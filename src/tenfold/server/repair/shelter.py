@@ -1,11 +1,9 @@
 """Spare copies of a whole group's shares, while it has too few witnesses to replace its absent holders."""
 
-import asyncio
-from collections.abc import Coroutine
 from contextlib import suppress
-from typing import Any
 
 from tenfold.client.round import LATE_S
+from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.messages import Done
@@ -31,7 +29,7 @@ class Shelters:
         self._gaps = gaps
         self._due_at: dict[Group, float] = {}
         self._kept: dict[Group, tuple[int, float]] = {}
-        self._tasks: dict[Group, asyncio.Task[None]] = {}
+        self._tasks: Tasks[Group] = Tasks()
 
     def tick(self) -> None:
         """The lowest holder that is left asks."""
@@ -43,7 +41,7 @@ class Shelters:
             due_at[seat.group] = self._due_at.get(seat.group, now + STUCK_S)
             if due_at[seat.group] <= now and self._store.totals(seat.group.lo, seat.group.hi).current:
                 due_at[seat.group] = now + REPEAT_S
-                self._spawn(seat.group, self._ask(seat, [*present, seat.slot]))
+                self._tasks.start(seat.group, self._ask(seat, [*present, seat.slot]))
         self._due_at = due_at
 
     def answer(self, sender: bytes, request: Shelter) -> Done:
@@ -56,20 +54,11 @@ class Shelters:
         if self._membership.leaving or (share != request.share and now - since < 2 * REPEAT_S):
             raise Refusal(Reason.BUSY, "this server keeps another share, or is leaving")
         self._kept[group] = request.share, now
-        self._spawn(group, self._copy(seat, request))
+        self._tasks.start(group, self._copy(seat, request))
         return Done()
 
     async def close(self) -> None:
-        for task in self._tasks.values():
-            task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
-
-    def _spawn(self, group: Group, work: Coroutine[Any, Any, None]) -> None:
-        if group in self._tasks:
-            work.close()
-        else:
-            task = self._tasks[group] = asyncio.create_task(work)
-            task.add_done_callback(lambda _: self._tasks.pop(group))
+        await self._tasks.close()
 
     async def _ask(self, seat: Seat, present: list[int]) -> None:
         stand_ins = seat.stand_ins

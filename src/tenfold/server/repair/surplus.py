@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from tenfold.client.inquiry import Inquiry
 from tenfold.client.possession import proves
+from tenfold.client.tasks import stop
 from tenfold.client.waiting import together
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
@@ -78,8 +79,7 @@ class Surplus:
 
     async def close(self) -> None:
         if self._task:
-            self._task.cancel()
-            await asyncio.gather(self._task, return_exceptions=True)
+            await stop([self._task])
 
     def _restart(self, mark: Mark) -> None:
         now = self._peers.host.now()

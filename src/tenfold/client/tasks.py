@@ -1,0 +1,39 @@
+"""Background work that ends with its owner."""
+
+import asyncio
+from collections.abc import Coroutine, Iterable
+from typing import Any, Generic, TypeVar
+
+K = TypeVar("K")
+
+
+class Tasks(Generic[K]):
+    """At most one running task for each key."""
+
+    def __init__(self) -> None:
+        self._running: dict[K, asyncio.Task[None]] = {}
+
+    def __contains__(self, key: K) -> bool:
+        return key in self._running
+
+    def __len__(self) -> int:
+        return len(self._running)
+
+    def start(self, key: K, work: Coroutine[Any, Any, None]) -> None:
+        """The work is dropped if that key's is still running."""
+        if key in self._running:
+            work.close()
+        else:
+            task = self._running[key] = asyncio.create_task(work)
+            task.add_done_callback(lambda _: self._running.pop(key))
+
+    async def close(self) -> None:
+        await stop(self._running.values())
+
+
+async def stop(tasks: Iterable[asyncio.Task[Any]]) -> None:
+    """Cancel tasks, and wait until they have ended."""
+    tasks = list(tasks)
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
