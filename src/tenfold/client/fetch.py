@@ -17,7 +17,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node
 from tenfold.net.link import Link
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import WRITE_QUORUM, distinct_shares
 
 T = TypeVar("T")
 Source = tuple[bytes, int]
@@ -86,7 +86,7 @@ class Fetcher:
 
     @property
     def recoverable(self) -> bool:
-        return len({share for _, share in self.sources}) >= NEEDED_SHARES
+        return distinct_shares(self.sources) >= NEEDED_SHARES
 
     def add_sources(self, sources: list[Source]) -> None:
         self.sources = list(dict.fromkeys(self.sources + sources))
@@ -100,7 +100,7 @@ class Fetcher:
         """Ask around until three shares are known besides those in `beyond`: the holders, then other servers."""
 
         def enough() -> bool:
-            return len({source[1] for source in self.sources if source not in beyond}) >= NEEDED_SHARES
+            return distinct_shares(source for source in self.sources if source not in beyond) >= NEEDED_SHARES
 
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
         await holders.signal.until(

@@ -1,23 +1,23 @@
 """How many shares a file has, by proof and not by anyone's word, and asking its servers to restore them."""
 
 import asyncio
-from collections.abc import Iterable
 from functools import partial
 
 import msgspec
 
+from tenfold.client.finder import absent_error
 from tenfold.client.inquiry import Inquiry
 from tenfold.client.peers import Peers
 from tenfold.client.possession import proves
 from tenfold.client.round import LATE_S
 from tenfold.client.waiting import together
-from tenfold.errors import NotFoundError, RefusedError, UnavailableError
+from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
 from tenfold.protocol import recovery
 from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import WRITE_QUORUM, distinct_shares
 from tenfold.protocol.repair_messages import Hurry, Mend, Mending
 from tenfold.protocol.view import NO_SLOT
 
@@ -79,9 +79,9 @@ class _Inspection:
             raise refusal
         for header in recovery.candidates(inquiry.heard):
             offers = await self._prove_all(header)
-            if not self.header or _distinct(offers) > _distinct(self.offers):
+            if not self.header or distinct_shares(offers) > distinct_shares(self.offers):
                 self.header, self.offers = header, offers
-            if _distinct(offers) >= NEEDED_SHARES:
+            if distinct_shares(offers) >= NEEDED_SHARES:
                 break
         holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
         servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
@@ -123,10 +123,6 @@ class _Inspection:
         return None
 
 
-def _distinct(offers: Iterable[tuple[bytes, int]]) -> int:
-    return len({share for _, share in offers})
-
-
 async def check(peers: Peers, index: bytes) -> Health:
     """Bad news is a result, not an error."""
     return await _Inspection(peers, index).run()
@@ -141,8 +137,8 @@ async def repair(peers: Peers, index: bytes) -> Health:
         inspection = _Inspection(peers, index)
         health = await inspection.run()
         if not health.version and len(inspection.inquiry.counted) >= WRITE_QUORUM:
-            raise NotFoundError("no server that should hold this file has it")
-        if _distinct(inspection.offers) < NEEDED_SHARES:
+            raise absent_error()
+        if distinct_shares(inspection.offers) < NEEDED_SHARES:
             raise UnavailableError(health.summary())
         if not hurried and any(key not in inspection.inquiry.answers for key in peers.groups.holders(index).servers):
             hurried = True

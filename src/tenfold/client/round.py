@@ -7,11 +7,10 @@ from msgspec.structs import replace
 from tenfold.client.peers import Peers
 from tenfold.client.waiting import Signal
 from tenfold.errors import RefusedError
-from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.protocol import quorum
 from tenfold.protocol.messages import Message, Refused
-from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import Standing
 
 LATE_S = 3.0
@@ -26,7 +25,7 @@ _LASTING_REFUSALS = {
 }
 
 
-TOO_MANY_SHED = TOTAL_SHARES - WRITE_QUORUM + 1
+TOO_MANY_SHED = LIARS + 1
 
 
 def is_shed(reply: Message | None) -> bool:
@@ -123,7 +122,7 @@ class Round:
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""
         refusals = [r for r in self.replies.values() if isinstance(r, Refused) and r.reason in _LASTING_REFUSALS]
-        if len(refusals) <= TOTAL_SHARES - WRITE_QUORUM:
+        if len(refusals) <= LIARS:
             return None
         reasons = [refusal.reason for refusal in refusals]
         reason = Reason(max(reasons, key=reasons.count))

@@ -18,6 +18,7 @@ from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import NO_SLOT, Council, View
 
 ROLLBACKS = 3
+"""How many of a group's servers may be running on old or empty disks at once."""
 
 
 def majority(council: Council) -> int:

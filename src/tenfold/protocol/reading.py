@@ -13,17 +13,19 @@ Seven answers outvote three liars and four outvote none, so four are settled for
 """
 
 import enum
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
 from tenfold.protocol.messages import Report
 
 WRITE_QUORUM = 7
-READ_QUORUM = 4
+LIARS = TOTAL_SHARES - WRITE_QUORUM
+"""How many of a file's holders may lie, refuse or be away without harm. One more can block a save."""
+READ_QUORUM = LIARS + 1
 
 
 class Answer(msgspec.Struct, gc=False):
@@ -82,9 +84,13 @@ def sources(answers: Sequence[Answer], version: Version) -> list[tuple[bytes, in
     return [(answer.server, share) for answer in answers for header, share in answer.copies if header.id == version.id]
 
 
+def distinct_shares(offers: Iterable[tuple[bytes, int]]) -> int:
+    return len({share for _, share in offers})
+
+
 def is_spread(offers: Sequence[tuple[bytes, int]]) -> bool:
     """One liar can offer three shares of an edit that needs no data, even if every server refused it."""
-    return min(len({server for server, _ in offers}), len({share for _, share in offers})) >= NEEDED_SHARES
+    return min(len({server for server, _ in offers}), distinct_shares(offers)) >= NEEDED_SHARES
 
 
 def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION, writing: bool = False) -> Choice:

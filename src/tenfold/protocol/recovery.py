@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.protocol.reading import Answer, sources
+from tenfold.protocol.reading import Answer, distinct_shares, sources
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -22,7 +22,7 @@ def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
     """An empty version is all in its header, but one that few hold may be a failed edit, and must not be spread."""
     if not header.chunks and header.version == floor_of(answers):
         return True
-    return len({share for _, share in sources(answers, header.version)}) >= NEEDED_SHARES
+    return distinct_shares(sources(answers, header.version)) >= NEEDED_SHARES
 
 
 def placed(offers: Iterable[tuple[bytes, int]]) -> dict[int, bytes]:

@@ -5,10 +5,11 @@ import msgspec
 from tenfold.format.crypto import Signer, verify
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.placement import Group
+from tenfold.protocol.reading import LIARS
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import MAX_COUNCILS, Council, Tenure, Term, View, Warrant
 
-ENDORSERS = 4
+ENDORSERS = LIARS + 1
 
 Subject = tuple[str, object]
 

@@ -13,11 +13,11 @@ from tenfold.client.peers import Peers
 from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.reading import LIARS
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.status_messages import GetUsage, Usage
 
 SAMPLE = 32
-LIARS = 3
 ALLOWANCE_FOR_CHANCE = 2
 ASK_S = 2.0
 TRUST_FAR_S = 30.0

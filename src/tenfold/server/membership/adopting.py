@@ -14,6 +14,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import adoption, quorum
 from tenfold.protocol.adoption import Source
 from tenfold.protocol.group_messages import MAX_FILES, MAX_RANGES, Files, ListFiles, SumRanges, Sums
+from tenfold.protocol.reading import LIARS
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import Local, Setback
@@ -26,7 +27,6 @@ LATE_S = 2.0
 WORKERS = 8
 MAX_PAGE_BYTES = 1 << 20
 MAX_PAGES = 8
-LIARS = 3
 _LAST_INDEX = b"\xff" * 32
 
 

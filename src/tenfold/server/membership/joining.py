@@ -8,6 +8,7 @@ from tenfold.client.polls import POLL_TIMEOUT_S, Answers
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum, warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed
+from tenfold.protocol.reading import LIARS
 from tenfold.protocol.view import NO_SLOT, Council, Tenure, Term, View, Warrant
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.doubts import Grounds
@@ -92,7 +93,7 @@ async def join(seat: Seat, slot: int) -> None:
     if not held:
         request, subject = Endorse(seat.group, slot, term.tenure.number, True), warrants.about_holder(slot, term.tenure)
         # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
-        endorsers = local.host.random.sample(list(told), min(len(told), warrants.ENDORSERS + quorum.ROLLBACKS))
+        endorsers = local.host.random.sample(list(told), min(len(told), warrants.ENDORSERS + LIARS))
         holder = replace(term.tenure, warrant=await _warrant(seat, request, subject, endorsers))
         await publish(seat, seat.view.with_holder(slot, holder))
     seat.enter(term)

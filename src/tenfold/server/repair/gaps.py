@@ -8,7 +8,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import danger
 from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.repair_messages import MAX_ITEMS, Item
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair import stock
@@ -61,7 +61,7 @@ class Gaps:
                     raise
             else:
                 listed += 1
-            if listed > TOTAL_SHARES - WRITE_QUORUM:
+            if listed > LIARS:
                 break
         if not listed:
             raise Refusal(Reason.NOT_HELD, "no holder listed its files")
