@@ -13,7 +13,7 @@ from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.protocol import quorum
 from tenfold.protocol.addresses import AddressBook
-from tenfold.protocol.placement import Group
+from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
 
@@ -104,7 +104,7 @@ class Groups:
         self._contacts.close()
 
     def _remembered(self, index: bytes) -> Known:
-        known = self._groups.get((index[0] << 8 | index[1]) >> (16 - self._bits))
+        known = self._groups.get((index[0] << 8 | index[1]) >> (BUCKET_BITS - self._bits))
         if not known:
             if not self.roster.founded:
                 raise UnavailableError("the cooperative does not have ten servers yet")

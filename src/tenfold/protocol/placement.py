@@ -25,6 +25,11 @@ _GOLDEN = 0x9E3779B97F4A7C15
 """Multiples of the golden ratio spread evenly round a ring, however many of them are taken."""
 
 
+def bucket_of(index: bytes) -> int:
+    """A bucket is the first bits of a storage index: the finest unit of placement and of digests."""
+    return int.from_bytes(index[:2])
+
+
 class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
     """The storage indexes whose first `bits` bits are `prefix`."""
 
@@ -40,16 +45,19 @@ class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
     @classmethod
     def of(cls, index: bytes, bits: int) -> Self:
-        return cls(bits, int.from_bytes(index[:2]) >> (BUCKET_BITS - bits))
+        return cls(bits, bucket_of(index) >> (BUCKET_BITS - bits))
 
     @property
     def lo(self) -> int:
-        """The first of its buckets. A bucket is the first 16 bits of a storage index."""
+        """The first of its buckets."""
         return self.prefix << (BUCKET_BITS - self.bits)
 
     @property
     def hi(self) -> int:
         return (self.prefix + 1) << (BUCKET_BITS - self.bits)
+
+    def holds(self, index: bytes) -> bool:
+        return self.lo <= bucket_of(index) < self.hi
 
     def covers(self, other: "Group") -> bool:
         return self.lo <= other.lo and other.hi <= self.hi

@@ -24,11 +24,15 @@ def grace_s(away: int) -> float:
     return GRACE_S[away] if away < len(GRACE_S) else 0.0
 
 
+def in_turn(view: View, prefix: int) -> tuple[bytes, ...]:
+    """The holders, from one that differs from group to group, so that chores are spread."""
+    turn = prefix % TOTAL_SHARES
+    return view.servers[turn:] + view.servers[:turn]
+
+
 def steward(view: View, prefix: int, answers: Mapping[bytes, Seen]) -> bytes | None:
     """The witness that sends the invitations. Two that both think so send the same ones."""
-    turn = prefix % TOTAL_SHARES
-    in_turn = view.servers[turn:] + view.servers[:turn]
-    return next((key for key in in_turn if key in answers and answers[key].witness), None)
+    return next((key for key in in_turn(view, prefix) if key in answers and answers[key].witness), None)
 
 
 def plan(

@@ -14,6 +14,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import adoption, quorum
 from tenfold.protocol.adoption import Source
 from tenfold.protocol.group_messages import MAX_FILES, MAX_RANGES, Files, ListFiles, SumRanges, Sums
+from tenfold.protocol.placement import bucket_of
 from tenfold.protocol.reading import LIARS
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import doubts
@@ -69,7 +70,7 @@ async def list_files(local: Local, request: ListFiles) -> Files:
     states: list[tuple[bytes, bytes]] = []
     size = 0
     for bucket in sorted(set(request.buckets)):
-        if bucket < int.from_bytes(request.after[:2]):
+        if bucket < bucket_of(request.after):
             continue
         for index, state in await local.store.scan(bucket, bucket + 1, request.after, MAX_FILES + 1 - len(states)):
             raw = state.encode()
@@ -177,7 +178,7 @@ class Adoption:
             )
             totals = dict.fromkeys(window.buckets, 0)
             for index, fingerprint in first.items():
-                totals[int.from_bytes(index[:2])] += fingerprint
+                totals[bucket_of(index)] += fingerprint
             if tuple(map(_encode, totals.values())) == sums and all(other == first for other in others):
                 return dict.fromkeys(keys, listings[keys[0]]) | listings
         return listings | await self._list_each(keys[speakers:], window)
@@ -194,7 +195,7 @@ class Adoption:
             if not page or key not in self._told or page.boot != self._told[key].boot:
                 return None
             for index, raw in page.states:
-                if index <= after or int.from_bytes(index[:2]) not in window.buckets:
+                if index <= after or bucket_of(index) not in window.buckets:
                     return None
                 if index > window.until:
                     return _Listing(states, whole=True)

@@ -46,7 +46,7 @@ def open_case(store: Store, header: Header, grounds: Grounds) -> None:
 
 def _cases(store: Store, group: Group) -> list[_Case]:
     cases = (msgspec.msgpack.decode(raw, type=_Case) for _, raw in store.meta_items(_PREFIX))
-    return [case for case in cases if Group.of(case.index, group.bits) == group]
+    return [case for case in cases if group.holds(case.index)]
 
 
 def has_cases(seat: Seat) -> bool:

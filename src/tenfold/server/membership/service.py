@@ -10,7 +10,7 @@ from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import group_messages as asked
 from tenfold.protocol.messages import Done, Message
-from tenfold.protocol.placement import Group
+from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
 from tenfold.server.membership import adopting, doubts, endorsing
@@ -104,9 +104,13 @@ class Membership:
 
     def seat(self, index: bytes) -> Seat:
         """The file's group, whether or not this server has a slot in it."""
-        return self._seats.get((index[0] << 8 | index[1]) >> (16 - self._bits)) or self._seat(
+        return self._seats.get((index[0] << 8 | index[1]) >> (BUCKET_BITS - self._bits)) or self._seat(
             Group.of(index, self._bits)
         )
+
+    def seat_of(self, group: Group) -> Seat:
+        """The seat where a group starts. It is for only a part of that group if the group has split."""
+        return self.seat(group.lo.to_bytes(2))
 
     def is_absent(self, key: bytes) -> bool:
         return self._heartbeat.is_absent(key)
@@ -260,7 +264,7 @@ class Membership:
             case asked.ListFiles():
                 return await adopting.list_files(local, request)
             case asked.Question():
-                seat = self._seat(Group.of(request.index, self._bits))
+                seat = self.seat(request.index)
                 return await doubts.testify(seat, request, rotten=self.is_rotten(request.index))
             case asked.Endorse() if request.group.bits == self._bits:
                 return await endorsing.endorse(self._seat(request.group), server, request)
@@ -272,7 +276,7 @@ class Membership:
 
     async def _answer_poll(self, server: bytes | None, request: asked.Poll) -> asked.Seen:
         # Someone who has not heard that the group has split learns it from the answer's bits and roster.
-        seat = self._seat(Group.of(request.group.lo.to_bytes(2), self._bits))
+        seat = self.seat_of(request.group)
         if server and request.roster != self._serial:
             self._local.compare(server, request.roster, self.book.digest)
         if request.view and request.group == seat.group:

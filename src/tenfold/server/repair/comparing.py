@@ -12,7 +12,7 @@ from itertools import pairwise
 from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol import danger
+from tenfold.protocol import danger, succession
 from tenfold.protocol.group_messages import MAX_RANGES, SumRanges, Sums
 from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
@@ -94,7 +94,7 @@ class Comparer:
     def answer(self, key: bytes, request: Compare) -> Compare:
         tallies = []
         for theirs in request.tallies:
-            if theirs.group in self._partners and key in self._seat(theirs.group).holders:
+            if theirs.group in self._partners and key in self._membership.seat_of(theirs.group).holders:
                 partner = self._partners[theirs.group].setdefault(key, _Partner())
                 if not partner.accounts_for(self._note(partner, theirs)):
                     partner.agreed, partner.asked_for = None, True
@@ -116,15 +116,11 @@ class Comparer:
     async def close(self) -> None:
         await self._tasks.close()
 
-    def _seat(self, group: Group) -> Seat:
-        return self._membership.seat(group.lo.to_bytes(2))
-
     def _tally(self, group: Group) -> Totals:
         return self._store.totals(group.lo, group.hi)
 
     def _keeps_count(self, seat: Seat) -> bool:
-        turn = seat.group.prefix % TOTAL_SHARES
-        in_turn = seat.holders[turn:] + seat.holders[:turn]
+        in_turn = succession.in_turn(seat.view, seat.group.prefix)
         return next((key for key in in_turn if not self._membership.is_absent(key)), None) == self._key
 
     def _chosen(self, seat: Seat) -> dict[bytes, _Partner]:
@@ -216,7 +212,7 @@ class Comparer:
             for span in await self._differences(key, lo, hi) if worth_it else [(lo, hi)]:
                 touches = narrowed and narrowed[-1][1] == span[0]
                 narrowed.append((narrowed.pop()[0], span[1]) if touches else span)
-        seat = self._seat(group)
+        seat = self._membership.seat_of(group)
         for at in range(0, len(narrowed), MAX_BUCKET_RANGES):
             if seat.slot != NO_SLOT:
                 await self._gaps.fill(seat, seat.slot, key, narrowed[at : at + MAX_BUCKET_RANGES])

@@ -7,7 +7,7 @@ from contextlib import suppress
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import danger
-from tenfold.protocol.placement import Group
+from tenfold.protocol.placement import Group, bucket_of
 from tenfold.protocol.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.repair_messages import MAX_ITEMS, Item
 from tenfold.server.membership import Membership, Seat
@@ -37,7 +37,7 @@ class Gaps:
         """Queue whatever that server has in these buckets and this one lacks. Raises a refusal unless all was."""
         start = 0
         async for page in stock.pages(self._peers, key, buckets):
-            stop = buckets[-1][1] if len(page) < MAX_ITEMS else int.from_bytes(page[-1].index[:2]) + 1
+            stop = buckets[-1][1] if len(page) < MAX_ITEMS else bucket_of(page[-1].index) + 1
             covered = [(max(lo, start), min(hi, stop)) for lo, hi in buckets if lo < stop and start < hi]
             start = stop - 1
             for rank, index in await self._ranked(seat, share, page, covered):

@@ -13,7 +13,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
 from tenfold.net.host import Host
 from tenfold.protocol.danger import RANKS, ROUTINE, SAVABLE
-from tenfold.protocol.placement import Group
+from tenfold.protocol.placement import Group, bucket_of
 from tenfold.server.repair.pull import Pull
 from tenfold.server.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
@@ -128,12 +128,12 @@ class Jobs:
     def retry(self, group: Group) -> None:
         """Something has changed in this group, so its ranks are out of date, and jobs that failed may now succeed."""
         for job in self.jobs.values() if self.queued_in(group) else ():
-            if job.queued and group.lo <= int.from_bytes(job.index[:2]) < group.hi:
+            if job.queued and group.holds(job.index):
                 self._mark_queued(job, False)
                 job.listed = False
                 self._mark_queued(job, True)
         for _, _, job in list(self._resting):
-            if job.failures and job.due_at != _FAR and Group.of(job.index, group.bits) == group:
+            if job.failures and job.due_at != _FAR and group.holds(job.index):
                 job.failures = 1
                 self._enqueue(job)
         self._dispatch()
@@ -161,7 +161,7 @@ class Jobs:
         self._queues[job.rank].append(job)
 
     def _mark_queued(self, job: Job, queued: bool) -> None:
-        bucket = int.from_bytes(job.index[:2])
+        bucket = bucket_of(job.index)
         self._queued_by_bucket[bucket] += (queued - job.queued) * job.listed
         if not self._queued_by_bucket[bucket]:
             del self._queued_by_bucket[bucket]

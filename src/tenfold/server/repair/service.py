@@ -121,7 +121,7 @@ class Repair:
         return asyncio.get_running_loop().time() - self._connections.member_request_at < _MEMBERS_QUIET_S
 
     def _on_change(self, group: Group) -> None:
-        share = self._membership.seat(group.lo.to_bytes(2)).share
+        share = self._membership.seat_of(group).share
         self.comparer.forget(group)
         self.surplus.reconsider(group)
         self.jobs.retry(group)

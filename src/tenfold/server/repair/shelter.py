@@ -47,7 +47,7 @@ class Shelters:
     def answer(self, sender: bytes, request: Shelter) -> Done:
         """A stand-in keeps one share of a group, and only the copies that nobody within reach has."""
         group, now = request.group, self._peers.host.now()
-        seat = self._membership.seat(group.lo.to_bytes(2))
+        seat = self._membership.seat_of(group)
         if seat.group != group or sender not in seat.holders or self._peers.identity.signer.key not in seat.stand_ins:
             raise Refusal(Reason.WRONG_SHARE, "this server does not stand in for the sender there")
         share, since = self._kept.get(group, (request.share, now))

@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Sequence
 
 from tenfold.client.peers import Peers
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.placement import bucket_of
 from tenfold.protocol.repair_messages import ID_BYTES, MAX_ITEMS, Inventory, Item, Stock
 from tenfold.protocol.state import FileState
 from tenfold.store.store import Store
@@ -33,7 +34,7 @@ async def take_stock(store: Store, request: Inventory) -> Stock:
         if not at <= lo < hi:
             raise Refusal(Reason.MALFORMED, "the buckets must rise")
         at = hi
-        if hi <= int.from_bytes(request.after[:2]):
+        if hi <= bucket_of(request.after):
             continue
         async for index, state in scan(store, lo, hi, request.after):
             if len(items) == MAX_ITEMS:
@@ -50,7 +51,7 @@ async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets], after: byt
         if not isinstance(reply, Stock):
             break
         for item in reply.items:
-            if item.index <= after or not buckets[0][0] <= int.from_bytes(item.index[:2]) < buckets[-1][1]:
+            if item.index <= after or not buckets[0][0] <= bucket_of(item.index) < buckets[-1][1]:
                 raise Refusal(Reason.MALFORMED, "the files are out of order")
             after = item.index
         if reply.items:

@@ -14,7 +14,7 @@ from tenfold.protocol.danger import LAST_SHARE
 from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import Item
 from tenfold.protocol.view import NO_SLOT
-from tenfold.server.membership import Membership, Seat
+from tenfold.server.membership import Membership
 from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import Jobs
 from tenfold.server.repair.mender import held
@@ -89,11 +89,8 @@ class Surplus:
         self._store.put_meta(_key(mark), None)
         self._marks.pop(mark, None)
 
-    def _seat(self, group: Group) -> Seat:
-        return self._membership.seat(group.lo.to_bytes(2))
-
     def _is_surplus(self, mark: Mark) -> bool:
-        (group, share), seat = mark, self._seat(mark[0])
+        (group, share), seat = mark, self._membership.seat_of(mark[0])
         if seat.group != group or seat.share == share or seat.holders[share] == self._key:
             return False
         preferred = any(server.key == self._key for server in self._membership.roster.placement.preferred(group))
@@ -116,7 +113,7 @@ class Surplus:
     async def _sweep(self, mark: Mark) -> bool:
         """Whether any copies are left, or may be about to arrive."""
         group, share = mark
-        seat = self._seat(group)
+        seat = self._membership.seat_of(group)
         holder = seat.holders[share]
         if not self._membership.is_absent(holder) and self._store.totals(group.lo, group.hi).digest:
             with suppress(Refusal):
