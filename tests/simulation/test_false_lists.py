@@ -17,7 +17,7 @@ from tenfold.protocol.placement import Group
 from tenfold.protocol.roster import Roster, ServerEntry
 from tenfold.protocol.state import FileState
 from tenfold.protocol.view import MAX_COUNCILS, Council, View, Warrant
-from tenfold.server.membership import adopting
+from tenfold.server.membership import adopting, listing
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated
 
@@ -71,7 +71,8 @@ async def test_a_joiner_keeps_nothing_of_files_that_only_a_liar_knows(world):
 
 @simulated()
 async def test_a_member_cannot_bar_joiners_by_crowding_a_range_with_files(world):
-    world.patches.enter_context(mock.patch.multiple(adopting, MAX_FILES=2, MAX_PAGES=2))
+    world.patches.enter_context(mock.patch.object(listing, "MAX_FILES", 2))
+    world.patches.enter_context(mock.patch.object(adopting, "MAX_PAGES", 2))
     device = world.device()
     caps = [cap for cap in (WriteCap(n.to_bytes(32)) for n in range(3000)) if cap.index[0] == 0]
     assert len(caps) > 8

@@ -12,6 +12,8 @@ from tenfold.format.statements import NO_VERSION, Claim, Header, Notice, Version
 
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
+DIGEST_MODULUS = 1 << 128
+"""The digest of some files is the sum of their fingerprints, modulo this."""
 
 
 class Copy(msgspec.Struct, frozen=True, gc=False):

@@ -1,7 +1,6 @@
 """Fetching what the other holders know of a group's files, where it differs. Only headers move; shares follow later."""
 
 import asyncio
-from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
@@ -10,23 +9,22 @@ import msgspec
 
 from tenfold.client.polls import Answers
 from tenfold.client.waiting import together
-from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.refusal import Refusal
 from tenfold.protocol import adoption, quorum
 from tenfold.protocol.adoption import Source
-from tenfold.protocol.group_messages import MAX_FILES, MAX_RANGES, Files, ListFiles, SumRanges, Sums
+from tenfold.protocol.group_messages import MAX_RANGES, Files, ListFiles, SumRanges, Sums
 from tenfold.protocol.placement import bucket_of
 from tenfold.protocol.reading import LIARS
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import doubts
-from tenfold.server.membership.local import Local, Setback
+from tenfold.server.membership.listing import encode_digest, sum_ranges
+from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
-from tenfold.store.store import Store
 
 TIMEOUT_S = 15.0
 LATE_S = 2.0
 """How long a source that has stopped answering holds up a join that can do without it."""
 WORKERS = 8
-MAX_PAGE_BYTES = 1 << 20
 MAX_PAGES = 8
 _LAST_INDEX = b"\xff" * 32
 
@@ -43,42 +41,6 @@ class _Listing(NamedTuple):
     states: dict[bytes, FileState]
     whole: bool
     """It did not run out of pages before the end of its window."""
-
-
-def _encode(total: int) -> bytes:
-    return (total % (1 << 128)).to_bytes(16).lstrip(b"\0")
-
-
-def range_digests(store: Store, edges: Sequence[int]) -> list[int]:
-    """Wide ranges have stored totals. Narrow ones are quicker to add up together, since most may be empty."""
-    if edges[-1] - edges[0] >= MAX_RANGES**2:
-        return [store.totals(lo, hi).digest for lo, hi in pairwise(edges)]
-    sums = [0] * (len(edges) - 1)
-    for bucket, digest in store.digests(edges[0], edges[-1]).items():
-        sums[bisect_right(edges, bucket) - 1] += digest
-    return sums
-
-
-async def sum_ranges(local: Local, request: SumRanges) -> Sums:
-    if any(lo >= hi for lo, hi in pairwise(request.edges)):
-        raise Refusal(Reason.MALFORMED, "the edges must rise")
-    sums = range_digests(local.store, request.edges)
-    return Sums(local.boot, [_encode(total) if total else b"" for total in sums])
-
-
-async def list_files(local: Local, request: ListFiles) -> Files:
-    states: list[tuple[bytes, bytes]] = []
-    size = 0
-    for bucket in sorted(set(request.buckets)):
-        if bucket < bucket_of(request.after):
-            continue
-        for index, state in await local.store.scan(bucket, bucket + 1, request.after, MAX_FILES + 1 - len(states)):
-            raw = state.encode()
-            size += len(raw)
-            if len(states) == MAX_FILES or (states and size > MAX_PAGE_BYTES):
-                return Files(local.boot, states, more=True)
-            states.append((index, raw))
-    return Files(local.boot, states, more=False)
 
 
 class Adoption:
@@ -179,7 +141,7 @@ class Adoption:
             totals = dict.fromkeys(window.buckets, 0)
             for index, fingerprint in first.items():
                 totals[bucket_of(index)] += fingerprint
-            if tuple(map(_encode, totals.values())) == sums and all(other == first for other in others):
+            if tuple(map(encode_digest, totals.values())) == sums and all(other == first for other in others):
                 return dict.fromkeys(keys, listings[keys[0]]) | listings
         return listings | await self._list_each(keys[speakers:], window)
 

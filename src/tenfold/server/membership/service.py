@@ -13,7 +13,7 @@ from tenfold.protocol.messages import Done, Message
 from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
-from tenfold.server.membership import adopting, doubts, endorsing
+from tenfold.server.membership import doubts, endorsing, listing
 from tenfold.server.membership.duty import Copier, Duty
 from tenfold.server.membership.gate import Gate, Handler
 from tenfold.server.membership.heartbeat import Heartbeat
@@ -260,9 +260,9 @@ class Membership:
                 self._heartbeat.hear(server, request)
                 return self._heartbeat.beat_for(server)
             case asked.SumRanges():
-                return await adopting.sum_ranges(local, request)
+                return await listing.sum_ranges(local, request)
             case asked.ListFiles():
-                return await adopting.list_files(local, request)
+                return await listing.list_files(local, request)
             case asked.Question():
                 seat = self.seat(request.index)
                 return await doubts.testify(seat, request, rotten=self.is_rotten(request.index))

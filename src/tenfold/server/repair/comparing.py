@@ -16,9 +16,10 @@ from tenfold.protocol import danger, succession
 from tenfold.protocol.group_messages import MAX_RANGES, SumRanges, Sums
 from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
+from tenfold.protocol.state import DIGEST_MODULUS
 from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import Membership, Seat
-from tenfold.server.membership.adopting import range_digests
+from tenfold.server.membership.listing import range_digests
 from tenfold.server.repair import stock
 from tenfold.server.repair.gaps import Gaps
 from tenfold.server.repair.jobs import Jobs
@@ -30,7 +31,6 @@ from tenfold.store.tables import Totals
 PARTNERS = 3
 IDLE_S = 300.0
 """How often partners compare a group in which nothing changes."""
-_MODULUS = 1 << 128
 _LISTED_FILES = 64
 """A range with more files than this is narrowed down before it is listed."""
 _RESTLESS_LOOKS = (8, 256)
@@ -58,7 +58,7 @@ class _Partner:
     """Each range's last difference, and how many looks in a row have found one."""
 
     def accounts_for(self, difference: int) -> bool:
-        return difference in (0, sum(self.explained.values()) % _MODULUS)
+        return difference in (0, sum(self.explained.values()) % DIGEST_MODULUS)
 
 
 class Comparer:
@@ -143,7 +143,7 @@ class Comparer:
             partner.far_behind_at = None
         elif partner.far_behind_at is None:
             partner.far_behind_at = self._peers.host.now()
-        return (int.from_bytes(theirs.digest) - own.digest) % _MODULUS
+        return (int.from_bytes(theirs.digest) - own.digest) % DIGEST_MODULUS
 
     async def _compare(self, key: bytes, tallies: list[Tally]) -> None:
         reply = await self._peers.call(key, Compare(tallies), stock.TIMEOUT_S)
@@ -223,7 +223,7 @@ class Comparer:
         if not isinstance(reply, Sums) or len(reply.sums) != len(edges) - 1:
             raise Refusal(Reason.NOT_HELD)
         sums = zip(pairwise(edges), reply.sums, range_digests(self._store, edges), strict=True)
-        amounts = ((span, (int.from_bytes(theirs[:16]) - own) % _MODULUS) for span, theirs, own in sums)
+        amounts = ((span, (int.from_bytes(theirs[:16]) - own) % DIGEST_MODULUS) for span, theirs, own in sums)
         return {span: amount for span, amount in amounts if amount}
 
 

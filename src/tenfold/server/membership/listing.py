@@ -1,0 +1,50 @@
+"""What a server tells its fellow holders of its files: digests of ranges, and the states in a range."""
+
+from bisect import bisect_right
+from collections.abc import Sequence
+from itertools import pairwise
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.group_messages import MAX_FILES, MAX_RANGES, Files, ListFiles, SumRanges, Sums
+from tenfold.protocol.placement import bucket_of
+from tenfold.protocol.state import DIGEST_MODULUS
+from tenfold.server.membership.local import Local
+from tenfold.store.store import Store
+
+MAX_PAGE_BYTES = 1 << 20
+
+
+def encode_digest(total: int) -> bytes:
+    return (total % DIGEST_MODULUS).to_bytes(16).lstrip(b"\0")
+
+
+def range_digests(store: Store, edges: Sequence[int]) -> list[int]:
+    """Wide ranges have stored totals. Narrow ones are quicker to add up together, since most may be empty."""
+    if edges[-1] - edges[0] >= MAX_RANGES**2:
+        return [store.totals(lo, hi).digest for lo, hi in pairwise(edges)]
+    sums = [0] * (len(edges) - 1)
+    for bucket, digest in store.digests(edges[0], edges[-1]).items():
+        sums[bisect_right(edges, bucket) - 1] += digest
+    return sums
+
+
+async def sum_ranges(local: Local, request: SumRanges) -> Sums:
+    if any(lo >= hi for lo, hi in pairwise(request.edges)):
+        raise Refusal(Reason.MALFORMED, "the edges must rise")
+    sums = range_digests(local.store, request.edges)
+    return Sums(local.boot, [encode_digest(total) if total else b"" for total in sums])
+
+
+async def list_files(local: Local, request: ListFiles) -> Files:
+    states: list[tuple[bytes, bytes]] = []
+    size = 0
+    for bucket in sorted(set(request.buckets)):
+        if bucket < bucket_of(request.after):
+            continue
+        for index, state in await local.store.scan(bucket, bucket + 1, request.after, MAX_FILES + 1 - len(states)):
+            raw = state.encode()
+            size += len(raw)
+            if len(states) == MAX_FILES or (states and size > MAX_PAGE_BYTES):
+                return Files(local.boot, states, more=True)
+            states.append((index, raw))
+    return Files(local.boot, states, more=False)
