@@ -15,6 +15,7 @@ from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGME
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node
+from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
 from tenfold.protocol.reading import WRITE_QUORUM, distinct_shares
@@ -54,6 +55,18 @@ def spares(link: Link, count: int) -> int:
     if count > SEGMENT_CHUNKS or 0 < link.round_trip_s < _FAR_S:
         return 0
     return 3 if count <= _FEW_CHUNKS else 1
+
+
+async def compute(host: Host, count: int, work: Callable[[], T]) -> T:
+    """Do some work on this many chunks, off the event loop if it would hold other requests up."""
+    return await host.offload(work) if count > INLINE_CHUNKS else work()
+
+
+def records_in(reply: Message | None, length: int) -> Records:
+    """The reply, if it has this many bytes of records. They are not yet validated."""
+    if not isinstance(reply, Records) or len(reply.records) != length:
+        raise Refusal(Reason.NOT_HELD)
+    return reply
 
 
 class _Pinning(Round):
@@ -114,19 +127,13 @@ class Fetcher:
         self.remember(validate.check_leaves(self.header, first, leaves, proof))
         return leaves
 
-    async def records(
-        self,
-        first: int,
-        count: int,
-    ) -> list[tuple[int, bytes]]:
+    async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
         proved: list[bytes] = []
 
         async def check(share: int, reply: Message) -> bytes:
-            if not isinstance(reply, Records) or len(reply.records) != count * RECORD_BYTES:
-                raise Refusal(Reason.NOT_HELD)
-            hashing = partial(validate.leaves_of, reply.records, share)
-            leaves = await self.peers.host.offload(hashing) if count > INLINE_CHUNKS else hashing()
+            reply = records_in(reply, count * RECORD_BYTES)
+            leaves = await compute(self.peers.host, count, partial(validate.leaves_of, reply.records, share))
             if leaves not in proved:
                 proved.append(self.check_leaves(first, leaves, reply.proof))
             return reply.records
@@ -138,9 +145,7 @@ class Fetcher:
         """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed."""
 
         async def check(share: int, reply: Message) -> bytes:
-            if not isinstance(reply, Records) or len(reply.records) != count * SALT_BYTES:
-                raise Refusal(Reason.NOT_HELD)
-            return reply.records
+            return records_in(reply, count * SALT_BYTES).records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count, salts=True)
         for key, share in self.sources:

@@ -52,7 +52,7 @@ class Inquiry(Survey):
         """Whether seven witnesses never had a version, so that it was not saved. Waits until that can be told."""
 
         def denials() -> int:
-            own = self.peers.identity.signer.key
+            own = self.peers.key
             others = (self.answers[key] for key in self.counted if key != own)
             return own_denial + sum(a.floor < header.version and header.version not in a.known for a in others)
 

@@ -23,6 +23,7 @@ class Peers:
     ) -> None:
         self.host = host
         self.identity = identity
+        self.key = identity.signer.key
         self.timeout_s = timeout_s
         self.retries = Retries(host)
         self.links = Links(host, identity)

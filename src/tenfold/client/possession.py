@@ -2,17 +2,17 @@
 
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS, PIN_EVERY_S
+from tenfold.client.fetch import PIN_EVERY_S, compute, records_in
 from tenfold.client.peers import Peers
 from tenfold.client.round import is_shed
 from tenfold.client.waiting import Patience, together
 from tenfold.errors import OverloadedError
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
-from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, Pin, Records
+from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, Pin
 
 WHOLE_CHUNKS = 2048
 SAMPLES = 300
@@ -36,10 +36,9 @@ async def proves(
             if patience.spent():
                 raise OverloadedError
             await patience.pause()
-        if not isinstance(reply, Records) or len(reply.records) != count * RECORD_BYTES:
-            raise Refusal(Reason.NOT_HELD)
+        reply = records_in(reply, count * RECORD_BYTES)
         check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
-        _ = await peers.host.offload(check) if count > INLINE_CHUNKS else check()
+        await compute(peers.host, count, check)
 
     spans: list[Span]
     if header.chunks <= max(whole_chunks, samples):

@@ -95,7 +95,7 @@ class Audits:
         roster = self._roster()
         if self._sample.serial != roster.serial:
             others = {server.key: server.capacity_bytes for server in roster.placement.servers}
-            own = others.pop(self._peers.identity.signer.key, 0)
+            own = others.pop(self._peers.key, 0)
             total = sum(others.values())
             keys, scale = list(others), 1.0
             if len(keys) > SAMPLE:

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS
+from tenfold.client.fetch import compute
 from tenfold.client.peers import Peers
 from tenfold.errors import TenfoldError
 from tenfold.format import tree, validate
@@ -134,7 +134,7 @@ class Shares:
             around = tree.around([(first, count)], header.chunks)
             proof = b"".join(await self.store.nodes(header.index, header.id, share, around))
             check = partial(validate.check_records, header, share, first, records, proof)
-            _ = await self.peers.host.offload(check) if count > INLINE_CHUNKS else check()
+            await compute(self.peers.host, count, check)
         except KeyError:
             raise Refusal(Reason.NOT_HELD, "that version has just been dropped") from None
         except (Refusal, DamagedError):

@@ -5,9 +5,9 @@ from functools import partial
 
 import msgspec
 
-from tenfold.client.fetch import INLINE_CHUNKS
+from tenfold.client.fetch import compute
 from tenfold.format import tree, validate
-from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
@@ -48,9 +48,8 @@ class Staging:
     async def add(self, first: int, records: bytes, proof: bytes) -> None:
         header = self.header
         check = partial(validate.check_records, header, self.share, first, records, proof)
-        large = len(records) > INLINE_CHUNKS * RECORD_BYTES
-        leaves, proved = await self._shares.peers.host.offload(check) if large else check()
-        count = len(leaves) // HASH_BYTES
+        count = len(records) // RECORD_BYTES
+        leaves, proved = await compute(self._shares.peers.host, count, check)
         nodes = {node: proved[node] for node in tree.cover(first, count)}
         if count <= self.memory_chunks:
             self.memory_chunks -= count

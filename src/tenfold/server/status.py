@@ -46,7 +46,7 @@ class Reporter:
         return self.status()
 
     async def leave(self, peer: Connection, request: Leave) -> Done:
-        if peer.admission.key != self._server.peers.identity.signer.key:
+        if peer.admission.key != self._server.peers.key:
             raise Refusal(Reason.NOT_ADMITTED, "only a server's own volunteer may tell it to leave")
         await self._server.membership.leave()
         return Done()

@@ -66,7 +66,7 @@ class Comparer:
         self.listings = 0
         self._peers = shares.peers
         self._store = shares.store
-        self._key = shares.peers.identity.signer.key
+        self._key = shares.peers.key
         self._membership = membership
         self._jobs = jobs
         self._gaps = gaps

@@ -25,7 +25,7 @@ class Gaps:
     def __init__(self, shares: Shares, membership: Membership, jobs: Jobs) -> None:
         self._peers = shares.peers
         self._store = shares.store
-        self._key = shares.peers.identity.signer.key
+        self._key = shares.peers.key
         self._membership = membership
         self._jobs = jobs
 

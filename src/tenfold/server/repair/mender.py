@@ -54,7 +54,7 @@ class Mender:
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
-        self._key = shares.peers.identity.signer.key
+        self._key = shares.peers.key
         self._writes = writes
         self._membership = membership
         self._pace = pace

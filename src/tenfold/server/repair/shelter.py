@@ -48,7 +48,7 @@ class Shelters:
         """A stand-in keeps one share of a group, and only the copies that nobody within reach has."""
         group, now = request.group, self._peers.host.now()
         seat = self._membership.seat_of(group)
-        if seat.group != group or sender not in seat.holders or self._peers.identity.signer.key not in seat.stand_ins:
+        if seat.group != group or sender not in seat.holders or self._peers.key not in seat.stand_ins:
             raise Refusal(Reason.WRONG_SHARE, "this server does not stand in for the sender there")
         share, since = self._kept.get(group, (request.share, now))
         if self._membership.leaving or (share != request.share and now - since < 2 * REPEAT_S):

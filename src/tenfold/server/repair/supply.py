@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, Source, cost
+from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, Source, compute, cost, records_in
 from tenfold.client.round import LATE_S
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
@@ -97,7 +97,7 @@ class Intake:
             yield
 
     def _choose(self, good: dict[int, Records], failed: dict[Source, str]) -> list[Source]:
-        own, let_down = self._peers.identity.signer.key, self.fetcher.let_down
+        own, let_down = self._peers.key, self.fetcher.let_down
         usable = [source for source in self.fetcher.sources if source not in failed and source[1] not in good]
         self._peers.host.random.shuffle(usable)
         usable.sort(
@@ -129,11 +129,10 @@ class Intake:
                 self._busy[key] = self._busy.get(key, 0) + 1
                 self._pace.charge(-count * RECORD_BYTES)
                 return
-            if not isinstance(reply, Records) or len(reply.records) != count * RECORD_BYTES:
-                raise Refusal(Reason.NOT_HELD)
+            reply = records_in(reply, count * RECORD_BYTES)
             self._pace.charge(len(reply.proof))
             check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
-            _ = await self._peers.host.offload(check) if count > INLINE_CHUNKS else check()
+            await compute(self._peers.host, count, check)
         except Refusal:
             failed[source] = reply.reason if isinstance(reply, Refused) else ""
             if not isinstance(reply, Records):
@@ -148,5 +147,5 @@ class Intake:
             sealed = chunks.decode(*((share, reply.records) for share, reply in good.items()))
             return chunks.records(chunks.encode(sealed), self._share)
 
-        records = await self._peers.host.offload(recode) if count > INLINE_CHUNKS else recode()
+        records = await compute(self._peers.host, count, recode)
         return records, next(iter(good.values())).proof

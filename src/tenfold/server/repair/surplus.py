@@ -45,7 +45,7 @@ class Surplus:
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
-        self._key = shares.peers.identity.signer.key
+        self._key = shares.peers.key
         self._membership = membership
         self._jobs = jobs
         self._marks: dict[Mark, tuple[float, float]] = {}
