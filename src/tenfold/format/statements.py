@@ -55,6 +55,13 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
         crypto.verify(self.key, self.tag, self.id, self.raw[-SIGNATURE_BYTES:])
 
     @classmethod
+    def expect(cls, statement: "Statement") -> Self:
+        """The statement, which a peer has sent where one of this kind belongs."""
+        if not isinstance(statement, cls):
+            raise Refusal(Reason.MALFORMED, f"this is not a {cls.tag}")
+        return statement
+
+    @classmethod
     def parse(cls, raw: bytes) -> Self:
         if raw[:1] > bytes([FORMAT]):
             raise Refusal(Reason.UNKNOWN_FORMAT, f"format {raw[0]} needs a newer release of Tenfold")

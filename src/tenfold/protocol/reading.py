@@ -18,7 +18,6 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
-from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
 from tenfold.protocol.messages import Report
 
@@ -41,16 +40,10 @@ class Answer(msgspec.Struct, gc=False):
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
-        def header(raw: bytes) -> Header:
-            statement = verified(raw)
-            if not isinstance(statement, Header):
-                raise Refusal(Reason.MALFORMED, "this is not a header")
-            return statement
-
-        copies = [(header(raw), share) for raw, share in report.copies]
+        copies = [(Header.expect(verified(raw)), share) for raw, share in report.copies]
         known = {header.version: header for header, _ in copies}
         for raw in report.doubts:
-            doubt = header(raw)
+            doubt = Header.expect(verified(raw))
             known[doubt.version] = doubt
         floors = [header.saved for header in known.values()]
         if report.notice:

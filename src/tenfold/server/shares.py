@@ -46,10 +46,7 @@ class Shares:
 
     def header(self, raw: bytes) -> Header:
         """A header with its signature checked."""
-        header = self.peers.verified(raw)
-        if not isinstance(header, Header):
-            raise Refusal(Reason.MALFORMED, "this is not a header")
-        return header
+        return Header.expect(self.peers.verified(raw))
 
     def check_header(self, state: FileState, header: Header) -> None:
         """Whether a share of this version could be kept. A deed that the file already has is not checked again."""

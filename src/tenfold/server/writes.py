@@ -69,9 +69,7 @@ class Writes:
         self._blind_until: dict[bytes, float] = {}
 
     async def propose(self, peer: Connection, request: Propose) -> Report:
-        claim = self._shares.peers.verified(request.claim)
-        if not isinstance(claim, Claim):
-            raise Refusal(Reason.MALFORMED, "this is not a claim")
+        claim = Claim.expect(self._shares.peers.verified(request.claim))
         if peer.admission.role != Role.MEMBER:
             raise Refusal(Reason.NOT_ADMITTED, "only members claim")
         index = claim.index
@@ -126,9 +124,7 @@ class Writes:
         return Done()
 
     async def announce(self, peer: Connection, request: Announce) -> Done:
-        notice = self._shares.peers.verified(request.notice)
-        if not isinstance(notice, Notice):
-            raise Refusal(Reason.MALFORMED, "this is not a notice")
+        notice = Notice.expect(self._shares.peers.verified(request.notice))
         state = await self._store.load(notice.index)
         if state.copies or state.doubts:
             self._shares.update(notice.index, state, accept.with_notice(state, notice))
