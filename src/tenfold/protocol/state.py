@@ -75,6 +75,10 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
                 return copy.header
         return None
 
+    def held(self, share: int) -> Header | None:
+        """The newest version of which this share number is held."""
+        return next((copy.header for copy in reversed(self.copies) if copy.share == share), None)
+
     def fingerprint(self) -> int:
         """128 bits that are equal on two holders with nothing to learn from each other, and 0 for an unknown file."""
         if not (self.copies or self.doubts or self.claim or self.notice):

@@ -12,7 +12,7 @@ from tenfold.protocol.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.repair_messages import MAX_ITEMS, Item
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair import stock
-from tenfold.server.repair.jobs import WORKERS, Job, Jobs
+from tenfold.server.repair.jobs import WORKERS, Job, Jobs, queue_full
 from tenfold.server.repair.stock import Buckets
 from tenfold.server.shares import Shares
 
@@ -42,7 +42,7 @@ class Gaps:
             start = stop - 1
             for rank, index in await self._ranked(seat, share, page, covered):
                 if not self._jobs.want(index, share, rank, listed=True):
-                    raise Refusal(Reason.BUSY, "too many repairs are waiting")
+                    raise queue_full()
 
     async def copy(self, group: Group, share: int, sources: Sequence[bytes], absent: Sequence[int] = ()) -> None:
         """Get one share of every file in a group that can be recovered, and return when they are all on disk.
@@ -74,7 +74,7 @@ class Gaps:
                 item.index, share, danger.rank(item.index, share, TOTAL_SHARES - len(absent), absent), listed=True
             )
             if not job:
-                raise Refusal(Reason.BUSY, "too many repairs are waiting")
+                raise queue_full()
             job.spare = bool(absent)
             jobs.append(job)
         for job in jobs:

@@ -32,6 +32,10 @@ _FAILURES_WITH_PARTS = 10
 _FAR = float("inf")
 
 
+def queue_full() -> Refusal:
+    return Refusal(Reason.BUSY, "too many repairs are waiting")
+
+
 class Postponed(Exception):
     """A write waits for this share but does not need it, and files in more danger have all the workers."""
 
@@ -61,6 +65,9 @@ class Job:
     pull: Pull | None = None
     """What earlier attempts have staged."""
     outcome: asyncio.Future[Refusal | None] | None = None
+
+    def is_awaited(self, now: float) -> bool:
+        return now - self.waited_at < CATCH_UP_S
 
 
 class Jobs:
@@ -121,7 +128,7 @@ class Jobs:
     async def outcome(self, job: Job) -> Refusal | None:
         """Wait for the job's next attempt to end, and say why it failed if it did."""
         if self.jobs.get((job.index, job.share)) is not job:
-            return Refusal(Reason.BUSY, "too many repairs are waiting")
+            return queue_full()
         job.outcome = job.outcome or asyncio.get_running_loop().create_future()
         return await asyncio.shield(job.outcome)
 
@@ -151,11 +158,8 @@ class Jobs:
             self._timer.cancel()
         await stop([*self._workers.values(), *self._express.values()])
 
-    def _is_awaited(self, job: Job) -> bool:
-        return self._now() - job.waited_at < CATCH_UP_S
-
     def _enqueue(self, job: Job) -> None:
-        if not self._is_awaited(job):
+        if not job.is_awaited(self._now()):
             job.due_at = _FAR
         self._mark_queued(job, True)
         self._queues[job.rank].append(job)
@@ -191,9 +195,9 @@ class Jobs:
             if due_at != job.due_at:
                 continue
             job.due_at = _FAR
-            if self._is_awaited(job) and len(self._express) < EXPRESS_WORKERS:
+            if job.is_awaited(self._now()) and len(self._express) < EXPRESS_WORKERS:
                 self._start(job, self._express)
-            elif self._is_awaited(job):
+            elif job.is_awaited(self._now()):
                 self._rest(job, _EXPRESS_GAP_S)
             elif not job.queued:
                 self._enqueue(job)
@@ -257,7 +261,7 @@ class Jobs:
             return
         rest_s = _LATE_BASE_S * 2 ** min(job.failures, 5)
         job.express_at = self._now() + rest_s
-        if failure and not self._is_awaited(job):
+        if failure and not job.is_awaited(self._now()):
             # Tries come thick while a member waits, so their number alone would overstate how long this has failed.
             lasted_s = self._now() - job.failing_since
             rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), 2 * RETRY_S[0] + lasted_s, RETRY_S[1])

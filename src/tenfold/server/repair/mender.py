@@ -24,7 +24,7 @@ from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.pull import BadVersionError, Pull
 from tenfold.server.repair.rot import rotten, walk
 from tenfold.server.shares import Shares
-from tenfold.server.writes import CATCH_UP_S, Writes
+from tenfold.server.writes import Writes
 from tenfold.store.store import DamagedError, DiskFullError
 
 log = logging.getLogger(__name__)
@@ -40,11 +40,6 @@ _BAD = b"repair/bad/"
 _MAX_BAD = 2048
 
 
-def held(state: FileState, share: int) -> Header | None:
-    """The newest version that this share number is held of."""
-    return next((copy.header for copy in reversed(state.copies) if copy.share == share), None)
-
-
 class Mender:
     def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace) -> None:
         self.demote: Callable[[Job], None] = lambda job: None
@@ -54,6 +49,7 @@ class Mender:
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
+        self._now = shares.peers.host.now
         self._key = shares.peers.key
         self._writes = writes
         self._membership = membership
@@ -87,7 +83,7 @@ class Mender:
             pass
         elif header.version < state.high:
             await self._place_spare(job, inquiry, header)
-        elif not self._is_awaited(job) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
+        elif not job.is_awaited(self._now()) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
             job.failures = 0
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         else:
@@ -97,19 +93,19 @@ class Mender:
     async def _pull_or_fall_back(self, job: Job, inquiry: Inquiry, header: Header, state: FileState) -> None:
         """Three servers may list a version whose shares have rotted. That must not cost the one below it a share."""
         try:
-            await self._pull(job, inquiry, header, held(state, job.share))
+            await self._pull(job, inquiry, header, state.held(job.share))
         except FetchError:
             older = await self._target(inquiry, below=header) if job.failures else None
             state = await self._store.load(job.index)
             if older and older.version >= max(state.high, state.floor()) and not state.find(older.id, job.share):
                 self._shares.check_header(state, older)
-                await self._pull(job, inquiry, older, held(state, job.share))
+                await self._pull(job, inquiry, older, state.held(job.share))
             raise
 
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""
         inquiry, seat = Inquiry(self._peers, job.index), self._membership.seat(job.index)
-        base = held(await self._store.load(job.index), job.share)
+        base = (await self._store.load(job.index)).held(job.share)
 
         def newest_is_recoverable() -> bool:
             heard = inquiry.heard
@@ -123,7 +119,7 @@ class Mender:
             return bool(news) or len(inquiry.answers) >= WRITE_QUORUM
 
         await inquiry.take(self._others(seat.holders), enough)
-        if job.spare or job.failures or not (self._is_awaited(job) or newest_is_recoverable()):
+        if job.spare or job.failures or not (job.is_awaited(self._now()) or newest_is_recoverable()):
             await inquiry.take(self._others([*seat.former, *seat.stand_ins]), lambda: enough() and not job.spare)
         if job.spare or not (enough() and newest_is_recoverable()):
             await inquiry.take([self._key], lambda: self._key in inquiry.replies)
@@ -164,7 +160,7 @@ class Mender:
 
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Nothing newer can be had now. Raise if there is reason to look again."""
-        base = held(state, job.share)
+        base = state.held(job.share)
         version = base.version if base else NO_VERSION
         newer = [header for header in (*recovery.candidates(inquiry.heard), *state.doubts) if header.version > version]
         if newer and all(self._store.get_meta(_BAD + header.id) for header in newer):
@@ -174,7 +170,7 @@ class Mender:
         unsure = newer or len(inquiry.answers) < NEEDED_SHARES
         if (missed and not job.spare) or (unsure and job.failures < _IN_FLIGHT_TRIES):
             raise Refusal(Reason.NOT_HELD, "fewer than three shares of the newest version are within reach")
-        if newer and self._is_awaited(job):
+        if newer and job.is_awaited(self._now()):
             job.again = True
 
     async def _pull(self, job: Job, inquiry: Inquiry, header: Header, base: Header | None) -> None:
@@ -203,7 +199,7 @@ class Mender:
         job.again |= header.version < state.floor()
 
     def _rank(self, job: Job, pull: Pull, witnesses: list[bytes]) -> int:
-        if self._peers.host.now() - job.waited_at > _PRESSING_S:
+        if self._now() - job.waited_at > _PRESSING_S:
             return job.rank
         able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
         needed = len(able) < WRITE_QUORUM or sum(count for _, count in pull.wanted[:64]) <= SEGMENT_CHUNKS
@@ -270,7 +266,7 @@ class Mender:
         except BaseException:
             job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
             raise
-        newest = held(await self._store.load(job.index), job.share)
+        newest = (await self._store.load(job.index)).held(job.share)
         if newest and copies and newest.id != copies[-1].header.id:
             job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
 
@@ -285,11 +281,8 @@ class Mender:
         try:
             pull.aim_at_damage(fetcher, damaged)
             await self._fetch(pull, fetcher)
-            await pull.commit_refill(held(await self._store.load(job.index), job.share))
+            await pull.commit_refill((await self._store.load(job.index)).held(job.share))
         finally:
             pull.close()
         self.refilled_chunks += sum(count for _, count in damaged)
         await self._store.durable(job.index)
-
-    def _is_awaited(self, job: Job) -> bool:
-        return self._peers.host.now() - job.waited_at < CATCH_UP_S

@@ -17,7 +17,6 @@ from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import Membership
 from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import Jobs
-from tenfold.server.repair.mender import held
 from tenfold.server.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError
 
@@ -121,10 +120,10 @@ class Surplus:
                     await together((self._free(mark, holder, item) for item in page), _AT_ONCE)
         left = False
         async for index, state in stock.scan(self._store, group.lo, group.hi):
-            if header := held(state, share):
+            if header := state.held(share):
                 left = True
                 # Digests do not tell share numbers apart, so they cannot show that this server lacks its own.
-                own = held(state, seat.slot)
+                own = state.held(seat.slot)
                 if seat.slot != NO_SLOT and (not own or own.version < header.version):
                     self._jobs.want(index, seat.slot, LAST_SHARE)
         return left or any(job.share == share and job.running for job in self._jobs.jobs.values())
