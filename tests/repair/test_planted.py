@@ -24,7 +24,7 @@ BUGS = {
         lambda: versions.test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(content=b""),
     ),
     "try a bad version again": (
-        edit("server.repair.mender.Mender._fetch", 'header.id, b"1"', "header.id, None"),
+        edit("server.repair.miscoded.fetch_or_condemn", 'header.id, b"1"', "header.id, None"),
         versions.test_a_version_that_does_not_re_encode_is_tried_once,
     ),
     "never pin": (

@@ -1,14 +1,11 @@
 """Bringing one share of one file up to the newest version that can be recovered."""
 
-import asyncio
-import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.fetch import FetchError
 from tenfold.client.inquiry import Inquiry
-from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
@@ -20,14 +17,13 @@ from tenfold.protocol.repair_messages import Mend, Mending
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Job
+from tenfold.server.repair.miscoded import fetch_or_condemn, is_miscoded
 from tenfold.server.repair.pace import Pace
-from tenfold.server.repair.pull import BadVersionError, Pull
-from tenfold.server.repair.rot import rotten, walk
+from tenfold.server.repair.pull import Pull
+from tenfold.server.repair.refill import Refiller
 from tenfold.server.shares import Shares
 from tenfold.server.writes import Writes
 from tenfold.store.store import DamagedError, DiskFullError
-
-log = logging.getLogger(__name__)
 
 MEND_S = 5.0
 """How long a server works on a Mend before it answers that it is still at it."""
@@ -36,8 +32,6 @@ _PRESSING_S = 120.0
 _UPLOAD_QUIET_S = 3.0
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
-_BAD = b"repair/bad/"
-_MAX_BAD = 2048
 
 
 class Mender:
@@ -45,7 +39,7 @@ class Mender:
         self.demote: Callable[[Job], None] = lambda job: None
         self.on_spare: Callable[[Group, int], None] = lambda group, share: None
         self.rebuilt = 0
-        self.refilled_chunks = 0
+        self.refiller = Refiller(shares, pace)
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
@@ -64,7 +58,7 @@ class Mender:
             return
         try:
             if job.verify:
-                await self._verify(job)
+                await self.refiller.verify(job)
             await (self._refill_or_move_on(job) if job.damaged else self._catch_up(job))
         except FetchError as error:
             raise Refusal(Reason.NOT_HELD, str(error)) from None
@@ -130,7 +124,7 @@ class Mender:
 
     async def _target(self, inquiry: Inquiry, below: Header | None = None) -> Header | None:
         for header in recovery.candidates(inquiry.heard):
-            usable = not self._store.get_meta(_BAD + header.id) and (not below or header.version < below.version)
+            usable = not is_miscoded(self._store, header) and (not below or header.version < below.version)
             if usable and recovery.is_recoverable(inquiry.heard, header) and await self._is_due(inquiry, header):
                 return header
         return None
@@ -163,7 +157,7 @@ class Mender:
         base = state.held(job.share)
         version = base.version if base else NO_VERSION
         newer = [header for header in (*recovery.candidates(inquiry.heard), *state.doubts) if header.version > version]
-        if newer and all(self._store.get_meta(_BAD + header.id) for header in newer):
+        if newer and all(is_miscoded(self._store, header) for header in newer):
             return
         floor: Version = max(state.floor(), recovery.floor_of(inquiry.heard))
         missed = version < floor or any(header in state.doubts for header in newer)
@@ -187,7 +181,7 @@ class Mender:
         await pull.aim(fetcher, base)
         if pull.rank() != danger.WAITED_FOR:
             self.demote(job)
-        await self._fetch(pull, fetcher)
+        await fetch_or_condemn(self._store, pull, fetcher)
         if job.spare:
             self.on_spare(self._membership.seat(job.index).group, job.share)
         await pull.commit()
@@ -204,17 +198,6 @@ class Mender:
         able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
         needed = len(able) < WRITE_QUORUM or sum(count for _, count in pull.wanted[:64]) <= SEGMENT_CHUNKS
         return danger.WAITED_FOR if needed else job.rank
-
-    async def _fetch(self, pull: Pull, fetcher: Fetcher) -> None:
-        try:
-            await pull.fetch(fetcher)
-        except BadVersionError:
-            header = fetcher.header
-            log.warning("a version does not re-encode to its own leaves", extra={"version": header.id.hex()})
-            for key, _ in self._store.meta_items(_BAD)[_MAX_BAD:]:
-                self._store.put_meta(key, None)
-            self._store.put_meta(_BAD + header.id, b"1")
-            raise Refusal(Reason.BAD_PROOF, "the writer coded this version wrongly") from None
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""
@@ -236,53 +219,10 @@ class Mender:
                 break
         raise Refusal(Reason.STALE, "this server has held a newer version, and no other has a spare copy yet")
 
-    async def _verify(self, job: Job) -> None:
-        job.verify = False
-        async for _, _, damaged in walk(self._shares, job.index, job.share):
-            job.damaged += tuple(damaged)
-            await asyncio.sleep(0)
-
     async def _refill_or_move_on(self, job: Job) -> None:
         """The other servers may have dropped the damaged version. Its successor is refilled once it is here."""
         try:
-            await self._refill(job)
+            await self.refiller.refill(job)
         except FetchError:
             await self._catch_up(job)
             raise
-
-    async def _refill(self, job: Job) -> None:
-        """Newest first. Versions share most of their records, and each needs its own refill."""
-        suspected, job.damaged, job.again = job.damaged, (), True
-        try:
-            copies = [copy for copy in (await self._store.load(job.index)).copies if copy.share == job.share]
-            failures = []
-            for copy in reversed(copies):
-                try:
-                    await self._refill_version(job, copy.header, tree.merge(suspected))
-                except FetchError as failure:
-                    failures.append(failure)
-            if failures:
-                raise failures.pop()
-        except BaseException:
-            job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
-            raise
-        newest = (await self._store.load(job.index)).held(job.share)
-        if newest and copies and newest.id != copies[-1].header.id:
-            job.damaged = tuple(tree.merge((*suspected, *job.damaged)))
-
-    async def _refill_version(self, job: Job, header: Header, suspected: list[tree.Span]) -> None:
-        damaged = [span for place in suspected for span in await rotten(self._shares, header, job.share, *place)]
-        if not damaged:
-            return
-        fetcher = Fetcher(self._peers, header, [])
-        await fetcher.find_sources(beyond=[(self._key, job.share)])
-        pull = Pull(self._shares, self._pace, job.share)
-        pull.rank = lambda: job.rank
-        try:
-            pull.aim_at_damage(fetcher, damaged)
-            await self._fetch(pull, fetcher)
-            await pull.commit_refill((await self._store.load(job.index)).held(job.share))
-        finally:
-            pull.close()
-        self.refilled_chunks += sum(count for _, count in damaged)
-        await self._store.durable(job.index)

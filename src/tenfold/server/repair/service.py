@@ -104,7 +104,7 @@ class Repair:
             self.inward.moved_bytes,
             self.outward.moved_bytes,
             self.scrubber.scrubbed_bytes,
-            self.mender.refilled_chunks,
+            self.mender.refiller.refilled_chunks,
         )
 
     async def _run(self) -> None:
