@@ -12,7 +12,7 @@ from tests.format.make_vectors import INDEX, SECRET, statements
 from tests.refusals import flipped, mutated
 
 WRITE = WriteCap(SECRET)
-CAPS = [WRITE, WRITE.read_cap(), WRITE.verify_cap(), WRITE.as_directory()]
+CAPS = [WRITE, WRITE.read_cap(), WRITE.verify_cap(), WriteCap(WRITE.body, directory=True)]
 
 
 @pytest.mark.parametrize("cap", CAPS, ids=repr)

@@ -8,6 +8,7 @@ from tenfold.client.grid import Grid
 from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.format import validate
 from tenfold.format.refusal import Refusal
+from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.store.errors import DamagedError, ForgottenError, StoreError
 from tenfold.store.store import Store
@@ -106,7 +107,7 @@ class SimServer(Machine):
             self._record(store)
             server = Server(host, self.identity, *self.roster, store, self.address, self.bandwidth_bytes_s)
             if not self._founded:
-                await server.membership.found(store)
+                await found(store)
                 self._founded = True
             server.membership.on_roster(functools.partial(self._keep_roster, server.membership))
             await server.start()

@@ -3,9 +3,9 @@
 import base64
 import binascii
 import re
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import cached_property
-from typing import ClassVar, Self
+from typing import ClassVar
 
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.format.crypto import KEY_BYTES, Signer, storage_index, tagged_hash
@@ -41,9 +41,6 @@ class Cap:
 
     def write_cap(self) -> "WriteCap":
         raise RefusedError("this cap is read-only; changing the file needs its write cap")
-
-    def as_directory(self) -> Self:
-        return replace(self, directory=True)
 
     def __str__(self) -> str:
         prefix = f"tf1{'d' if self.directory else 'f'}{self.letter}-"

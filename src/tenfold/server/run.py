@@ -76,7 +76,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
                 "the data folder is empty or damaged; is its disk mounted? Catching up before answering",
                 extra={"data": settings.data},
             )
-        server.membership.on_roster(lambda *_: _keep_roster(folder, server))
+        server.membership.on_roster(lambda _: _keep_roster(folder, server))
         if settings.metrics:
             from tenfold.server.metrics import serve_metrics
 

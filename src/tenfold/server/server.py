@@ -42,7 +42,7 @@ class Server:
         self.reporter = Reporter(self)
         self._address = address
         self._listener: Listener | None = None
-        self.membership.on_roster(lambda *_: self.connections.drop_revoked())
+        self.membership.on_roster(lambda _: self.connections.drop_revoked())
         self.handle(messages.Look, reads.look)
         self.handle(messages.Fetch, reads.fetch)
         self.handle(messages.GetHashes, reads.get_hashes)

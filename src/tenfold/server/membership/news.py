@@ -23,7 +23,7 @@ STRANGER_S = (0.5, 120.0)
 
 
 class Newsroom:
-    def __init__(self, local: Local, heartbeat: Heartbeat, address: str | None) -> None:
+    def __init__(self, local: Local, heartbeat: Heartbeat, address: str) -> None:
         self._local = local
         self._heartbeat = heartbeat
         self._address = address
@@ -78,7 +78,7 @@ class Newsroom:
     def _correct_own_address(self) -> bool:
         local, book = self._local, self._local.book
         entry = book.find(local.key)
-        if not entry or not self._address or entry.address == self._address:
+        if not entry or entry.address == self._address:
             return False
         earlier = book.moves.get(local.key)
         number = max(local.host.wall_us(), earlier.number + 1 if earlier else 0)

@@ -19,7 +19,7 @@ from tenfold.server.membership.gate import Gate, Handler
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local, Update
 from tenfold.server.membership.news import Newsroom
-from tenfold.server.membership.seat import Seat, found, stored_groups
+from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.store.store import DiskFullError, Store, StoreError
 
 HURRY_S = 20.0
@@ -31,15 +31,7 @@ class Peer(Protocol):
 
 
 class Membership:
-    found = staticmethod(found)
-
-    def __init__(
-        self,
-        peers: Peers,
-        store: Store,
-        address: str,
-        update: Update,
-    ) -> None:
+    def __init__(self, peers: Peers, store: Store, address: str, update: Update) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
         self.book = peers.groups.book
         self.is_rotten: Callable[[bytes], bool] = lambda index: False

@@ -63,7 +63,6 @@ class _Partner:
 
 class Comparer:
     def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, gaps: Gaps) -> None:
-        self.listings = 0
         self._peers = shares.peers
         self._store = shares.store
         self._key = shares.peers.key
@@ -204,7 +203,6 @@ class Comparer:
                 partner.far_behind_at, partner.listed = None, True
 
     async def _list(self, group: Group, key: bytes, spans: list[Buckets]) -> None:
-        self.listings += 1
         narrowed: list[Buckets] = []
         for lo, hi in spans:
             own = self._store.totals(lo, hi)

@@ -45,7 +45,6 @@ class Stats(msgspec.Struct, frozen=True):
     waiting: int
     done: int
     fetched_bytes: int
-    supplied_bytes: int
     scrubbed_bytes: int
     damage_found: int
     """Chunks that had rotted."""
@@ -102,7 +101,6 @@ class Repair:
             len(self.jobs.jobs),
             self.mender.rebuilt,
             self.inward.moved_bytes,
-            self.outward.moved_bytes,
             self.scrubber.scrubbed_bytes,
             self.mender.refiller.refilled_chunks,
         )

@@ -44,8 +44,9 @@ async def take_stock(store: Store, request: Inventory) -> Stock:
     return Stock(items, more=False)
 
 
-async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets], after: bytes = b"") -> AsyncIterator[list[Item]]:
+async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets]) -> AsyncIterator[list[Item]]:
     """Another server's stock. Raises a refusal if it does not answer, or not in order."""
+    after = b""
     for _ in range(_MAX_PAGES):
         reply = await peers.call(key, Inventory(list(buckets), after), TIMEOUT_S)
         if not isinstance(reply, Stock):
