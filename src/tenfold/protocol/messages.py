@@ -13,7 +13,9 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.group_messages import GroupReply, GroupRequest
 from tenfold.protocol.message import Message as Message
 from tenfold.protocol.repair_messages import RepairReply, RepairRequest
+from tenfold.protocol.roster import Key
 from tenfold.protocol.status_messages import StatusReply, StatusRequest
+from tenfold.protocol.view import Slot
 from tenfold.protocol.view import Standing as Standing
 
 PROTOCOL = 1
@@ -24,8 +26,8 @@ MAX_NODES = 8192
 MAX_SPANS = 1 << 16
 MAX_TURN_MS = 60_000
 
-Hash = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
-Share = Annotated[int, msgspec.Meta(ge=0, lt=TOTAL_SHARES)]
+Hash = Key
+Share = Slot
 Chunk = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNKS)]
 RunLength = Annotated[int, msgspec.Meta(ge=0, le=MAX_RUN_CHUNKS)]
 Spans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_SPANS)]

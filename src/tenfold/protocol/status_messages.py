@@ -7,8 +7,9 @@ import msgspec
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.message import Message
 from tenfold.protocol.roster import Key
+from tenfold.protocol.view import Number
 
-Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+Count = Number
 ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_length=TOTAL_SHARES + 1)]
 
 

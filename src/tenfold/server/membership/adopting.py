@@ -22,7 +22,7 @@ from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
 TIMEOUT_S = 15.0
-LATE_S = 2.0
+SILENT_SOURCE_S = 2.0
 """How long a source that has stopped answering holds up a join that can do without it."""
 WORKERS = 8
 MAX_PAGES = 8
@@ -80,7 +80,7 @@ class Adoption:
         own = (await sum_ranges(self._local, request)).sums
         sources = self._sources
         sums: dict[bytes, list[bytes]] = {}
-        for timeout_s in LATE_S, TIMEOUT_S:
+        for timeout_s in SILENT_SOURCE_S, TIMEOUT_S:
             missing = [key for key in sources if key not in sums]
             for key, reply in (await self._local.ask_all(missing, request, Sums, timeout_s)).items():
                 if reply.boot == sources[key].boot and len(reply.sums) == len(own):

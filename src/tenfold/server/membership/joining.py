@@ -15,7 +15,7 @@ from tenfold.server.membership.doubts import Grounds
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
-LATE_S = 0.5
+OTHER_HOLDERS_S = 0.5
 """How long a joiner that has enough sources waits for the other holders. Seven outvote three liars."""
 MAX_ROUNDS = 4
 
@@ -63,7 +63,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
         if not is_recorded(answers):
             break
         boots, holds = {key: seen.boot for key, seen in holding(answers).items()}, {}
-        patience_s = LATE_S if wanted else 0.0
+        patience_s = OTHER_HOLDERS_S if wanted else 0.0
         answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=seat.view.servers)
         if is_published(answers):
             seat.informed = True
