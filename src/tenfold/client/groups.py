@@ -96,9 +96,7 @@ class Groups:
         if quorum.is_polled(view, dict.fromkeys(slots, True)):
             return True
         known = await self._poll(index)
-        return known is not None and all(
-            known.view.holders[slot].rank <= view.bids[slot].tenure.rank for slot in slots.values()
-        )
+        return known is not None and quorum.none_replaced(known.view, view, slots.values())
 
     def close(self) -> None:
         self._contacts.close()

@@ -1,6 +1,7 @@
 """Why a server keeps, drops or acknowledges a version, and when it grants a claim.
 
-Every statement passed in has been verified. Each function returns the next state and leaves the old one alone.
+Every statement passed in has been verified, and every share proved by `format/validate.py`. Each function returns
+the next state and leaves the old one alone.
 
 1. A share is kept only if it is newer than any ever held, or is the same again.
 2. An older version is dropped only once its writer has signed that a newer one is saved.

@@ -11,7 +11,7 @@ numbers that outvote three such disks.
 5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
 """
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from tenfold.protocol.group_messages import Seen
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
@@ -47,6 +47,11 @@ def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
 def counts_in(known: View, own: View, slot: int) -> bool:
     """Whether a witness that answered with its `own` view counts together with all others that pass this test."""
     return own.bids[slot].rank == known.bids[slot].rank and known.includes(own)
+
+
+def none_replaced(polled: View, answered_with: View, slots: Iterable[int]) -> bool:
+    """Whether the witnesses in these slots still held them when they answered, given the view of a later poll."""
+    return all(polled.holders[slot].rank <= answered_with.bids[slot].tenure.rank for slot in slots)
 
 
 def holders_among(view: View, answers: Mapping[bytes, Seen]) -> dict[bytes, Seen]:

@@ -10,6 +10,8 @@ versions that they name, newest first:
 - otherwise the file is unavailable, unless more shares of that version turn up.
 
 Seven answers outvote three liars and four outvote none, so four are settled for only when no more will come.
+
+`quorum.py` says who counts as a witness, and `format/validate.py` why the version's bytes can be trusted.
 """
 
 import enum
