@@ -22,6 +22,7 @@ async def test_all_ten_get_a_save_whose_writer_died_at_once(world):
     file.device.kill(power=True)
     await restored(world, file)
     world.network.taps[1:] = []
+    assert await (await world.device().open(file.cap)).read() == b"oldnew"
 
 
 @simulated(seeds=range(3))

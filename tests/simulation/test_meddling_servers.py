@@ -59,6 +59,7 @@ async def test_the_nearest_server_cannot_pass_a_writers_own_claim_off_as_a_rival
         liar.server.handle(Write, write)
     await asyncio.wait_for(file.append(b"x"), 1)
     liar.kill()
+    assert await file.read() == b"_x"
 
 
 @simulated()

@@ -208,6 +208,7 @@ async def test_servers_whose_addresses_change_are_found_again(world):
     await asyncio.sleep(5)
     await file.append(b", warm")
     await (await world.device().open(file.cap)).append(b", cold")
+    assert await file.read() == b"data, warm, cold"
 
 
 @simulated(servers=14)

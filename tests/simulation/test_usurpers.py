@@ -42,6 +42,7 @@ async def test_a_stand_in_cannot_save_up_endorsements_and_take_every_slot(world)
     liar.bury()
     await asyncio.sleep(300)
     await (await world.device().open(file.cap)).append(b"!")
+    assert await file.read() == b"precious!"
 
 
 @simulated()
