@@ -1,4 +1,4 @@
-"""Percentiles as the requirements count them: an operation that failed waited for ever."""
+"""Percentiles in which an operation that failed waited for ever."""
 
 import bisect
 import itertools
