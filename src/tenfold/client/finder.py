@@ -149,7 +149,5 @@ def unavailable(survey: Survey) -> UnavailableError:
     if len(survey.counted) < READ_QUORUM:
         return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
     if survey.unconfirmed:
-        return UnavailableError(
-            "the file is unavailable: too few servers answered to show that it is current"
-        )
+        return UnavailableError("the file is unavailable: too few servers answered to show that it is current")
     return FetchError("the file is unavailable: the servers that answered hold too few shares of its current version")
