@@ -31,3 +31,9 @@ collector mattered more. Medians of 40 interleaved runs of a 4 KiB `write`, on a
 
 `os._exit` gained nothing more, and a mount or a server cannot run without the collector. So it is off while a command
 imports, and those objects are then frozen: 172 ms before and 149 after, in a later run. Importing `asyncio`, `ssl` and `argparse` alone took 55 ms.
+
+## Closing after an exception
+
+fsspec, pandas and text wrappers call `close` in the same way whether or not their work failed, so half a table replaced a whole one.
+The only sign is the exception being handled, so `close` discards the content if there is one that was not there at opening. Doing that quietly
+would lose the data of a program that closes on purpose in a handler, so it raises the exception again.

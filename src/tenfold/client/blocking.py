@@ -124,8 +124,8 @@ class File(_Twin[file.File]):
         return self.twin.cap
 
     @contextmanager
-    def snapshot(self) -> Iterator[Snapshot]:
-        with _entered(self.thread, self.twin.snapshot()) as version:
+    def snapshot(self, near: tuple[int, int] | None = None) -> Iterator[Snapshot]:
+        with _entered(self.thread, self.twin.snapshot(near)) as version:
             yield Snapshot(self.thread, version)
 
     def edit(self, function: Callable[[Draft], T]) -> T:

@@ -104,10 +104,10 @@ class File:
                 snapshot = newer
 
     @contextlib.asynccontextmanager
-    async def snapshot(self) -> AsyncIterator[Snapshot]:
-        """The current version, which stays readable until the block ends."""
+    async def snapshot(self, near: tuple[int, int] | None = None) -> AsyncIterator[Snapshot]:
+        """The current version, which stays readable until the block ends. `near` is as for `commit`."""
         self.cap.read_cap()
-        snapshot = await self._finder.current(self._first_need())
+        snapshot = await self._finder.current(_hint(*near) if near else self._first_need())
         with self.pinned(snapshot, brief=True):
             yield snapshot
 

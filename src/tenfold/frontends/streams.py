@@ -57,12 +57,12 @@ class _Positioned(io.RawIOBase):
 class Reader(_Positioned):
     """Reads the version that was current when it was opened, whatever is saved later."""
 
-    def __init__(self, file: File) -> None:
+    def __init__(self, file: File, near: tuple[int, int] | None = None) -> None:
         self._stack = ExitStack()
         self._parts: Generator[bytes] | None = None
         self._part = b""
         self._part_at = self._run_bytes = self._run_end = 0
-        self._snapshot = self._stack.enter_context(file.snapshot())
+        self._snapshot = self._stack.enter_context(file.snapshot(near))
 
     @property
     def size(self) -> int:

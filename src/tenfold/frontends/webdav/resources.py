@@ -22,6 +22,8 @@ from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, reveal
 
 _FOUND = "tenfold.found"
+_RANGE = re.compile(r"bytes=([0-9]{1,12})-([0-9]{1,12})")
+_SMALL_BYTES = 16 * 1024
 _NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
 
 
@@ -213,7 +215,10 @@ class Document(Resource, DAVNonCollection):  # type: ignore[misc]
 
     @cached_property
     def _reader(self) -> Reader:
-        reader = Reader(self.provider.grid.open(self.entry.cap or self.place.cap()))
+        wanted = _RANGE.match(self.environ.get("HTTP_RANGE", ""))
+        first, last = map(int, wanted.groups()) if wanted else (0, _SMALL_BYTES - 1)
+        file = self.provider.grid.open(self.entry.cap or self.place.cap())
+        reader = Reader(file, (first, max(0, last + 1 - first)))
         self.environ[CLEANUP].callback(reader.close)
         return reader
 
