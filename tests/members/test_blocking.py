@@ -10,8 +10,10 @@ import pytest
 import tenfold
 from tenfold.client import blocking
 
+ASYNC_ONLY = {"create", "look", "commit", "replace_in"}
 
-@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create", "look"}), ("GridPath", set())])
+
+@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", ASYNC_ONLY), ("GridPath", set())])
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {
         method
