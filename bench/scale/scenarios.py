@@ -39,8 +39,8 @@ SCENARIOS = {
         Phase("first_30_s", 30, fault="vanish"),
         Phase("storm", 150),
         Phase("return", 60, fault="come_back"),
-        Phase("repair", 720),
-        Phase("repaired", 60),
+        Phase("waiting", 640, PEAK / 10, PEAK / 10),
+        Phase("replacing", 140),
     ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
     # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.
