@@ -133,7 +133,7 @@ class File:
         self.cap.read_cap()
         start = offset
         while True:
-            async with contextlib.aclosing(self._finder.settled()) as snapshots:
+            async with contextlib.aclosing(self._finder.settled(_LAST_CHUNK)) as snapshots:
                 async for snapshot in snapshots:
                     if start < offset > snapshot.size:
                         raise TenfoldError("the file has been cut shorter than what was already read")

@@ -97,12 +97,12 @@ class Finder:
         check_exists(snapshot.header)
         return snapshot
 
-    async def settled(self) -> AsyncGenerator[Snapshot]:
+    async def settled(self, hint: Hint = NO_HINT) -> AsyncGenerator[Snapshot]:
         """Ever newer versions, each one an ancestor of all that can follow. Outlasts any outage."""
         last = NO_VERSION
         while True:
             try:
-                snapshot, survey = await self.find()
+                snapshot, survey = await self.find(hint)
             except NotFoundError:
                 raise
             except UnavailableError:
