@@ -72,13 +72,24 @@ No random schedule produced a wrong answer from the unmodified product. All that
 availability or of shares, so the calm phase found more than the history checker did. Most came from two rare things
 at once, usually rot and something else. Lowering the store's and the client's limits found nothing of its own.
 
+## The long runs
+
+| Run | Commit | Result |
+|---|---|---|
+| 40,000 schedules from seed 10,000 | ef15ab4 | One failure: the rotten third share above |
+| 40,000 schedules from seed 100,000 | 5ec2481 | No failure; 20 minutes on 16 processes of an overloaded machine |
+| Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
+| Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
+
+Both sets of schedules were the start of a run of 100,000 that was stopped early.
+
 ## Wrong guesses
 
 - The test of siblings first demanded that a read return the newest version with three shares. A reader rightly
   passes over one that seven servers deny first, so either answer is allowed there.
 - The calm phase first demanded ten shares of any version that three servers listed. If one of the three has rotted
   that is impossible. It now validates the shares of servers with rot before calling a version recoverable.
-- A schedule was meant to cost 0.14 s. It costs about twice that on a busy machine, much of it in founding the grid.
+- A schedule was meant to cost 0.14 s. It costs 0.2 to 0.4 s on a busy machine, much of it in founding the grid.
   With the product's own number of groups, 14 servers sent 18,000 polls and took 2.5 s, so nearly all schedules run
   with one to four groups, and one in a thousand with the real number.
 
