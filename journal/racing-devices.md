@@ -44,9 +44,15 @@ on a real link never bursts. On the quiet machine a lone appender takes about 2 
 
 ## What was dropped from the starting design
 
-- *The "held" statement.* It only bounds old versions while nobody ever saves, and with the queue somebody does.
+- *The "held" statement.* It only bounds old versions while nobody ever saves. See below.
 - *Encrypted edit ids.* A session has one version in flight, so "this session's last number among the ancestors" answers
   the same question. It takes one entry for each session in place of one for each edit, so eight rivals never evict one
   another, and it reveals nothing that a server has not seen in earlier headers.
 - *Catch-up by the writer.* A server that lacks the base pulls it with the repair code, so the logic exists once and a
   member's uplink never carries it.
+
+Dropping "held" had a price after all. Servers must refuse versions before a file's headers outgrow a message, and a
+program that retried throughout a long spell of four full disks reached that limit, after which nothing could be saved
+to make room. Now writers stop at three quarters of the limit, repair may use the rest, and past half of it a writer
+calls saved the newest version that seven hold. Two narrower rules failed the same test first: they needed seven to hold
+the *newest* version, or one that the full servers could no longer accept.

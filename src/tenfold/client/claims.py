@@ -14,7 +14,7 @@ from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
-from tenfold.protocol.reading import WRITE_QUORUM, Verdict
+from tenfold.protocol.reading import WRITE_QUORUM, Verdict, forced_floor
 
 _LEAST_TURN_S = 0.1
 _BURST_S = 0.012
@@ -111,8 +111,8 @@ class Claims:
             self.note(header.sequence)
             raise Contended
         if header:
-            if proposal.is_settled(header):
-                finder.note_saved(header.version)
+            settled = proposal.is_settled(header)
+            finder.note_saved(header.version if settled else forced_floor(list(proposal.answers.values()), header))
             return await finder.snapshot_of(proposal, header), claim.sequence
         if proposal.choice.verdict is not Verdict.ABSENT:
             raise UnavailableError("the servers that answered hold too few shares of the file's current version")

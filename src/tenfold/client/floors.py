@@ -1,5 +1,6 @@
 """The newest saved version that this device has seen of each file. It never accepts an older one."""
 
+import asyncio
 import contextlib
 import os
 import struct
@@ -9,6 +10,7 @@ from pathlib import Path
 from tenfold.format.statements import NO_VERSION, Version
 
 _ENTRY = struct.Struct(">Q32s")
+SAVE_AFTER_S = 60.0
 _MAX_IN_MEMORY = 100_000
 
 
@@ -37,6 +39,8 @@ class Floors:
     def raise_to(self, index: bytes, version: Version) -> None:
         if version > self.get(index):
             self._floors[index] = version
+            if self._folder and not self._unsaved:
+                asyncio.get_running_loop().call_later(SAVE_AFTER_S, self.save)
             self._unsaved[index] = None
 
     def save(self) -> None:

@@ -24,6 +24,12 @@ def check_newer(state: FileState, header: Header) -> None:
         raise Refusal(Reason.STALE, "this server has held a newer version")
 
 
+def check_room(state: FileState, header: Header) -> None:
+    """Writers stop short of the limit, so that repair can still bring seven servers up to one version."""
+    if len(state.copies) > 2 and not _fits(with_notice(state, header), 3 / 4):
+        raise Refusal(Reason.TOO_LARGE, "too many of this file's versions are unconfirmed")
+
+
 def with_copy(state: FileState, copy: Copy) -> FileState:
     """Keep a whole, validated share."""
     header = copy.header
@@ -65,8 +71,8 @@ def without_share(state: FileState, share: int, version_id: bytes | None = None)
     return state
 
 
-def _fits(state: FileState) -> bool:
-    return sum(len(header.raw) for header in state.headers()) <= MAX_HEADERS_BYTES
+def _fits(state: FileState, part: float = 1) -> bool:
+    return sum(len(header.raw) for header in state.headers()) <= part * MAX_HEADERS_BYTES
 
 
 def _pruned(state: FileState) -> FileState:

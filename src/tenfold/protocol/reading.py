@@ -9,18 +9,20 @@ versions that they name, newest first:
 - four witnesses deny it, and nothing shows it saved: try the next;
 - otherwise the file is unavailable, unless more shares of that version turn up.
 
-Seven answers outvote three liars and four outvote none, so four are settled for only when no more will come.
+Seven denials outvote three liars and four outvote none, so four are settled for only when no more will come.
 
 `quorum.py` says who counts as a witness, and `format/validate.py` why the version's bytes can be trusted.
 """
 
 import enum
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
+from tenfold.protocol import accept
 from tenfold.protocol.messages import Report
 
 WRITE_QUORUM = 7
@@ -127,3 +129,17 @@ def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> boo
     alone = [answer for answer in answers if answer.counts and answer.highest() == header.sequence]
     heads = [answer.copies[-1][0] for answer in alone if answer.copies]
     return header.version == floor or heads.count(header) >= WRITE_QUORUM
+
+
+def forced_floor(answers: Sequence[Answer], base: Header) -> Version:
+    """The newest version up to a writer's base that seven hold, if it must be called saved to make room.
+
+    No reader can pass over such a version, so nothing needs the older ones. It is done only when they have piled up
+    so far that servers would otherwise refuse every save, because a watcher might be shown an edit that then fails.
+    """
+    piled = max(sum(len(header.raw) for header in answer.known.values()) for answer in answers)
+    if 2 * piled <= accept.MAX_HEADERS_BYTES:
+        return NO_VERSION
+    holdings = ({header.version for header, _ in answer.copies} for answer in answers if answer.counts)
+    held = Counter(version for versions in holdings for version in versions if version <= base.version)
+    return max((version for version, count in held.items() if count >= WRITE_QUORUM), default=NO_VERSION)

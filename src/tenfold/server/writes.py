@@ -165,6 +165,7 @@ class Writes:
                 raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")
             else:
                 self._shares.check_header(state, header)
+                accept.check_room(state, header)
                 state = await apply(peer, request, state, header, base)
             reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
             if not reply.acknowledged and (rival := accept.highest(state)):
