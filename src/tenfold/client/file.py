@@ -10,10 +10,11 @@ from typing import TypeVar, cast
 from tenfold.client.announcer import Announcer
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
+from tenfold.client.edits import Edit
 from tenfold.client.fetch import PIN_EVERY_S, FetchError
 from tenfold.client.finder import Finder
 from tenfold.client.replace import replace
-from tenfold.client.saver import Edit, Saver
+from tenfold.client.saver import Saver
 from tenfold.client.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.client.source import WINDOW_BYTES, Data, Progress, Source, check_size
 from tenfold.client.survey import MAX_HINT_CHUNKS, NO_HINT, Hint

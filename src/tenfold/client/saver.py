@@ -2,30 +2,23 @@
 
 This is single-register Paxos with the sequence number as the ballot. A session claims a number, builds on the
 version that the grants show, and has saved when seven servers acknowledge. That also claims the next number, so a
-session that edits alone goes on in one round trip. Edits that queue behind a save go out together as the next one.
+session that edits alone goes on in one round trip.
 """
 
-import asyncio
-import contextlib
-from collections import deque
-from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from tenfold.client.announcer import Announcer
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
+from tenfold.client.edits import Edit, EditQueue
 from tenfold.client.fetch import FetchError
 from tenfold.client.finder import Finder, check_exists
-from tenfold.client.lookahead import Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
-from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.spool import Spool
-from tenfold.client.survey import NO_HINT, Hint
 from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
 from tenfold.errors import (
-    BadInputError,
     NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
@@ -41,27 +34,11 @@ from tenfold.protocol.editors import last_by, next_editors
 from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
 
-_MAX_BATCH = 256
 _QUEUED_IN_OVERLOAD_S = 2.0
 """A backlog older than this would outlast the overload that caused it."""
 _ABANDON_S = 0.5
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
-
-
-@dataclass(slots=True, eq=False)
-class Edit:
-    apply: Callable[[Draft], Awaitable[object]]
-    hint: Hint = NO_HINT
-    size: int = 0
-    """About how many bytes it writes."""
-    alone: bool = False
-    """It gets a version of its own."""
-    creates: bool = False
-    """It may find no file."""
-    progress: Progress | None = None
-    queued_at: float = 0.0
-    done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
 
 
 Results = list[tuple[object, Exception | None]]
@@ -83,19 +60,15 @@ class _Save:
     work_s: float = 0.0
 
 
-class Saver:
+class Saver(EditQueue):
     def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
-        self._finder = finder
+        super().__init__(finder)
         self._peers = finder.peers
         self._signer = signer
         self._announcer = announcer
         self._scratch = scratch
         self._session = self._peers.host.random.randbytes(SESSION_BYTES)
         self._claims = Claims(finder, signer, self._session)
-        self._queue: deque[Edit] = deque()
-        self._lookahead = Lookahead()
-        self._running: list[Edit] = []
-        self._worker: asyncio.Task[object] | None = None
         self._claimed: tuple[Snapshot | None, int] | None = None
         """A base, and the number above it that the last save claimed."""
         self._strewn = 0
@@ -122,40 +95,7 @@ class Saver:
         self._announcer.saved(self._signer, header, soon=True)
         await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
-    async def save(self, edit: Edit) -> tuple[object, Stat]:
-        if self._worker and self._worker is asyncio.current_task():
-            raise BadInputError("inside an edit, change the draft and not the file")
-        edit.queued_at = self._peers.host.now()
-        if not (self._worker or self._queue):
-            # With nothing ahead of it, the edit runs in the caller's own task.
-            self._worker = asyncio.current_task()
-            try:
-                await self._run([edit])
-            finally:
-                self._next_worker()
-            return edit.done.result()
-        self._queue.append(edit)
-        self._lookahead.start(self._finder.latest, edit.hint)
-        try:
-            return await edit.done
-        except asyncio.CancelledError:
-            if self._worker and edit in self._running and all(other.done.done() for other in self._running):
-                self._worker.cancel()
-            raise
-
-    def _next_worker(self, finished: object = None) -> None:
-        self._worker = asyncio.create_task(self._work()) if self._queue else None
-        if self._worker:
-            self._worker.add_done_callback(self._next_worker)
-        else:
-            self._lookahead.drop()
-
-    async def _work(self) -> None:
-        while edits := self._next_batch():
-            await self._run(edits)
-
-    async def _run(self, edits: list[Edit]) -> None:
-        self._running = edits
+    async def _save_batch(self, edits: list[Edit]) -> None:
         if not self._claims.begin():
             self._claimed = None
         save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
@@ -165,26 +105,10 @@ class Saver:
             self._fail(save, error)
         else:
             for edit, (result, failure) in zip(edits, results, strict=True):
-                _settle(edit, failure or (result, stat))
+                edit.settle(failure or (result, stat))
         finally:
-            self._running = []
             self._claims.end()
             self._announcer.finish(save.delivery, save.spool)
-            for edit in edits:
-                edit.done.cancel()
-
-    def _next_batch(self) -> list[Edit]:
-        batch: list[Edit] = []
-        size = 0
-        while self._queue and len(batch) < _MAX_BATCH:
-            edit = self._queue[0]
-            if batch and (edit.alone or batch[0].alone or size + edit.size > WINDOW_BYTES // 2):
-                break
-            self._queue.popleft()
-            if not edit.done.done():
-                batch.append(edit)
-                size += edit.size
-        return batch
 
     def _fail(self, save: _Save, error: Exception) -> None:
         outage = isinstance(error, UnavailableError)
@@ -195,14 +119,9 @@ class Saver:
             failure = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
             failure.__cause__ = error
         for edit in save.edits:
-            _settle(edit, failure)
+            edit.settle(failure)
         if outage:
             self._refuse_queued(error, self._peers.timeout_s)
-
-    def _refuse_queued(self, error: Exception, waited_s: float) -> None:
-        long_ago = self._peers.host.now() - waited_s
-        while self._queue and self._queue[0].queued_at < long_ago:
-            _settle(self._queue.popleft(), error)
 
     async def _save(self, save: _Save) -> tuple[Results, Stat]:
         peers = self._peers
@@ -362,11 +281,3 @@ class Saver:
             if not renewed and owner.key not in self._peers.groups.roster.revoked:
                 return base.deed
         return make_deed(identity.signer, identity.admission, self._finder.index)
-
-
-def _settle(edit: Edit, outcome: tuple[object, Stat] | Exception) -> None:
-    with contextlib.suppress(asyncio.InvalidStateError):
-        if isinstance(outcome, Exception):
-            edit.done.set_exception(outcome)
-        else:
-            edit.done.set_result(outcome)
