@@ -11,7 +11,7 @@ LIMITS = (
         **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in ("source", "file")},
     },
     {"client.snapshot._CACHED_CHUNKS": 1, "client.fetch._MAX_CACHED_NODES": 4, "client.fetch._NODES_PER_REQUEST": 2},
-    {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot", "client.upload")},
+    {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot")},
     {"protocol.editors.ALWAYS_KEPT": 1, "protocol.editors.RECENT_US": 0},
     {"store.files.CACHED_FILES": 1, "store.pages.CACHED_PAGES": 2},
     {"store.files.RETIRED_S": 0.01},

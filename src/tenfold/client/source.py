@@ -1,12 +1,12 @@
 """The caller's bytes, in a form that can be read again if an edit has to be repeated."""
 
 import select
-import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import IO
 
+from tenfold.client.scratch import scratch_file
 from tenfold.errors import BadInputError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.net.host import Host
@@ -43,7 +43,7 @@ class Source:
             raise BadInputError("the data must be bytes, or a file opened in binary mode")
         if data.seekable() and _has_length(data):
             return cls(host, data)
-        copy = tempfile.SpooledTemporaryFile(WINDOW_BYTES, dir=str(scratch) if scratch else None)  # noqa: SIM115
+        copy = scratch_file(scratch)
         try:
             while part := await host.offload(partial(_read_waiting, data)):
                 await host.offload(partial(copy.write, part))

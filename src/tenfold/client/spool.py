@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import IO
 
+from tenfold.client.scratch import write_all
 from tenfold.client.waiting import abandon
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
@@ -118,10 +119,8 @@ class Spool:
 
     def _write(self, first: int, slot: int, plaintext: bytes, salts: bytes) -> bytes:
         coded = chunks.encode(chunks.seal(self._key, first, plaintext, salts))
-        written = 0
         with self._using() as descriptor:
-            while written < len(coded):
-                written += os.pwrite(descriptor, memoryview(coded)[written:], slot * CODED_BYTES + written)
+            write_all(descriptor, slot * CODED_BYTES, coded)
         return chunks.coded_leaves(coded)
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import INLINE_CHUNKS, Fetcher
+from tenfold.client.fetch import Fetcher, compute
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, Round
 from tenfold.client.snapshot import Snapshot
@@ -117,7 +117,7 @@ class Upload:
         for first, count in () if self._parts else spans:
             plaintext = b"".join([draft.whole[at] for at in range(first, first + count)])
             code = partial(self._code, first, plaintext, self._peers.host.random.randbytes(count * SALT_BYTES))
-            coded = await self._peers.host.offload(code) if count > INLINE_CHUNKS else code()
+            coded = await compute(self._peers.host, count, code)
             self._coded.append((first, coded))
             leaves = chunks.coded_leaves(coded)
             written |= {(0, first + at): leaves[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}

@@ -2,15 +2,15 @@
 
 import io
 import sys
-import tempfile
 from collections.abc import Callable, Generator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import IO, Any
 
 from tenfold.client.blocking import File
+from tenfold.client.scratch import scratch_file
 from tenfold.client.snapshot import Stat
-from tenfold.client.source import WINDOW_BYTES, check_size
+from tenfold.client.source import check_size
 from tenfold.errors import BadInputError
 
 SEQUENTIAL_BYTES = 128 * 1024
@@ -147,7 +147,7 @@ class Replacement(io.BufferedIOBase):
         self._save = save
         self._autocommit = autocommit
         self._earlier_exception = sys.exception()
-        self._content = tempfile.SpooledTemporaryFile(WINDOW_BYTES, dir=str(scratch or "") or None)  # noqa: SIM115
+        self._content = scratch_file(scratch)
 
     def readable(self) -> bool:
         return True

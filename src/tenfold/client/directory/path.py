@@ -4,7 +4,6 @@ from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
-from tempfile import SpooledTemporaryFile
 from typing import IO, TYPE_CHECKING
 
 from tenfold.client.directory import moving, removing
@@ -19,7 +18,8 @@ from tenfold.client.directory.errors import (
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.table import Table
 from tenfold.client.file import File
-from tenfold.client.source import WINDOW_BYTES, Data, Progress
+from tenfold.client.scratch import scratch_file
+from tenfold.client.source import Data, Progress
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
@@ -137,7 +137,7 @@ class GridPath:
     @asynccontextmanager
     async def downloaded(self) -> AsyncIterator[IO[bytes]]:
         """One version of the file here, in a nameless local file that can be given to `put` or `create`."""
-        with SpooledTemporaryFile(WINDOW_BYTES, dir=str(self.grid.folder or "") or None) as copy:
+        with scratch_file(self.grid.folder) as copy:
             async with aclosing((await self.open()).stream()) as parts:
                 async for part in parts:
                     copy.write(part)
