@@ -8,13 +8,11 @@ from typing import Any
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.grid import Grid
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
-
-FILE_TYPES = {Kind.FILE: stat.S_IFREG, Kind.DIRECTORY: stat.S_IFDIR, Kind.SYMLINK: stat.S_IFLNK}
 
 
 def add_mkdir(parser: argparse.ArgumentParser) -> None:

@@ -9,7 +9,7 @@ from functools import cache
 from typing import IO, NamedTuple
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import IsDirectoryError, PathError
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.path import GridPath
@@ -17,7 +17,7 @@ from tenfold.client.file import File
 from tenfold.client.source import Progress
 from tenfold.frontends.local import open_output, pour
 
-_KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
+_KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}
 
 
 class Item(NamedTuple):

@@ -2,6 +2,7 @@
 
 import enum
 import struct
+from stat import S_IFDIR, S_IFLNK, S_IFREG
 from typing import Self
 
 import msgspec
@@ -24,6 +25,7 @@ class Kind(enum.Enum):
 
 
 DEFAULT_MODES = {Kind.FILE: 0o644, Kind.DIRECTORY: 0o755, Kind.SYMLINK: 0o777}
+FILE_TYPES = {Kind.FILE: S_IFREG, Kind.DIRECTORY: S_IFDIR, Kind.SYMLINK: S_IFLNK}
 
 
 class Entry(msgspec.Struct, frozen=True):
@@ -50,6 +52,14 @@ class Entry(msgspec.Struct, frozen=True):
     @property
     def sole_name(self) -> bool:
         return self.owned and not self.mover
+
+    @property
+    def owns_file(self) -> bool:
+        """Whether removing the entry leaves a plain file with no name."""
+        return self.sole_name and self.kind is Kind.FILE
+
+    def names_same(self, other: "Entry") -> bool:
+        return (self.cap, self.target) == (other.cap, other.target)
 
     def modified_ns(self, stat: Stat) -> int:
         return self.mtime_ns if self.sequence == stat.sequence else stat.modified_ns

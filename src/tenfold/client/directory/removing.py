@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.table import Rows, Table
 from tenfold.errors import ConflictError, NotFoundError, TenfoldError
@@ -24,7 +24,7 @@ PASSES = 3
 
 async def delete_file(grid: "Grid", entry: Entry) -> None:
     """Frees the file of an entry that was removed, unless it may have another name."""
-    if entry.cap and entry.sole_name and entry.kind is Kind.FILE:
+    if entry.cap and entry.owns_file:
         with suppress(NotFoundError):
             await grid.file(entry.cap).delete()
 
@@ -35,7 +35,7 @@ async def unlink(grid: "Grid", table: Table, entries: list[Entry], *, free: bool
     async def remove(rows: Rows) -> list[Entry]:
         removed = []
         for seen in entries:
-            if (entry := await rows.get(seen.name)) and (entry.cap, entry.target) == (seen.cap, seen.target):
+            if (entry := await rows.get(seen.name)) and entry.names_same(seen):
                 await rows.set(entry.name, None)
                 removed.append(entry)
         return removed
