@@ -18,11 +18,9 @@ from tenfold.format.tree import Node
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
-from tenfold.protocol.reading import WRITE_QUORUM, distinct_shares
+from tenfold.protocol.reading import WRITE_QUORUM, Source, distinct_shares
 
 T = TypeVar("T")
-Source = tuple[bytes, int]
-"""A server's key and a share number that it has."""
 
 INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 """More than this many chunks are hashed and decoded off the event loop."""

@@ -17,7 +17,7 @@ from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
 from tenfold.protocol import recovery
 from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
-from tenfold.protocol.reading import WRITE_QUORUM, distinct_shares
+from tenfold.protocol.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.repair_messages import Hurry, Mend, Mending
 from tenfold.protocol.view import NO_SLOT
 
@@ -66,7 +66,7 @@ class _Inspection:
         self.peers = peers
         self.inquiry = Inquiry(peers, index)
         self.header: Header | None = None
-        self.offers: list[tuple[bytes, int]] = []
+        self.offers: list[Source] = []
         """The proved shares of `header`."""
         self._proofs: dict[tuple[bytes, bytes, int], bool] = {}
 
@@ -93,10 +93,10 @@ class _Inspection:
             len(recovery.placed(self.offers)), servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged
         )
 
-    async def _prove_all(self, header: Header) -> list[tuple[bytes, int]]:
+    async def _prove_all(self, header: Header) -> list[Source]:
         """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
 
-        async def prove(key: bytes) -> list[tuple[bytes, int]]:
+        async def prove(key: bytes) -> list[Source]:
             reply = await self.peers.call(key, Pin(header.index, header.id), LATE_S)
             # A copy that has been given up stays readable for a while, and must not be counted.
             held = dict.fromkeys(share for _, share in self.inquiry.answers[key].copies)
@@ -167,7 +167,7 @@ async def _replace_absent(inquiry: Inquiry) -> None:
         await inquiry.peers.call(witness, Hurry(inquiry.index), STALL_S)
 
 
-def _tasks(inspection: _Inspection) -> list[tuple[bytes, int]]:
+def _tasks(inspection: _Inspection) -> list[Source]:
     """Who should fetch which share: each holder its own, and a server with none those that no holder can take."""
     inquiry, header = inspection.inquiry, inspection.header
     assert header

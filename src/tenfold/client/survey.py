@@ -10,7 +10,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.statements import NO_VERSION, Header, Statement, Version
 from tenfold.protocol import messages, reading
 from tenfold.protocol.messages import Look, Message, Report
-from tenfold.protocol.reading import READ_QUORUM, Answer, Choice, Verdict
+from tenfold.protocol.reading import READ_QUORUM, Answer, Choice, Source, Verdict
 
 Hint = tuple[int | None, int]
 """Chunks to send along with the answers, as (first, count). A first of None is the file's last chunk."""
@@ -88,7 +88,7 @@ class Survey(Round):
             return None
         return header
 
-    def sources(self, header: Header) -> list[tuple[bytes, int]]:
+    def sources(self, header: Header) -> list[Source]:
         if self._found and self._found.header.id == header.id:
             return self._found.sources
         return reading.sources(list(self.answers.values()), header.version)

@@ -30,6 +30,9 @@ LIARS = TOTAL_SHARES - WRITE_QUORUM
 """How many of a file's holders may lie, refuse or be away without harm. One more can block a save."""
 READ_QUORUM = LIARS + 1
 
+Source = tuple[bytes, int]
+"""A server's key and a share number that it offers."""
+
 
 class Answer(msgspec.Struct, gc=False):
     """One server's report, with every statement in it verified."""
@@ -76,16 +79,16 @@ class Choice(msgspec.Struct, gc=False):
     floor: Version = NO_VERSION
 
 
-def sources(answers: Sequence[Answer], version: Version) -> list[tuple[bytes, int]]:
+def sources(answers: Sequence[Answer], version: Version) -> list[Source]:
     """Each (server, share number) that offers a version."""
     return [(answer.server, share) for answer in answers for header, share in answer.copies if header.id == version.id]
 
 
-def distinct_shares(offers: Iterable[tuple[bytes, int]]) -> int:
+def distinct_shares(offers: Iterable[Source]) -> int:
     return len({share for _, share in offers})
 
 
-def is_spread(offers: Sequence[tuple[bytes, int]]) -> bool:
+def is_spread(offers: Sequence[Source]) -> bool:
     """One liar can offer three shares of an edit that needs no data, even if every server refused it."""
     return min(len({server for server, _ in offers}), distinct_shares(offers)) >= NEEDED_SHARES
 

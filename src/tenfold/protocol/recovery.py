@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.protocol.reading import Answer, distinct_shares, sources
+from tenfold.protocol.reading import Answer, Source, distinct_shares, sources
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -25,7 +25,7 @@ def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
     return distinct_shares(sources(answers, header.version)) >= NEEDED_SHARES
 
 
-def placed(offers: Iterable[tuple[bytes, int]]) -> dict[int, bytes]:
+def placed(offers: Iterable[Source]) -> dict[int, bytes]:
     """The most distinct shares that can be counted with at most one for each server: share number to server."""
     shares_of: dict[bytes, list[int]] = {}
     for server, share in offers:

@@ -18,7 +18,7 @@ from tenfold.protocol.messages import Fetch, GetHashes, Look, Message, Propose, 
 
 log = logging.getLogger(__name__)
 
-LATE_S = 0.1
+PROMPT_S = 0.1
 PERIOD_S = 0.25
 CROWD = 24
 """Fewer devices than this slow down as their answers do, and refusing them would gain nothing."""
@@ -73,7 +73,7 @@ class Overload:
         if not is_small(request):
             return
         now = self._host.now()
-        if now - arrived_at < LATE_S:
+        if now - arrived_at < PROMPT_S:
             self._prompt += 1
         else:
             self._late += 1
@@ -87,7 +87,7 @@ class Overload:
             return
         before = self.arc
         if self._late > self._prompt and len(self._crowd) >= CROWD:
-            self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, LATE_S * self._late / self._late_s)))
+            self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, PROMPT_S * self._late / self._late_s)))
         else:
             self.arc = min(1.0, before + periods * (0.02 if self._late else 0.06))
         if (before == 1.0) != (self.arc == 1.0):

@@ -23,7 +23,7 @@ RETRY_S = (0.1, 5.0)
 COUNCILLOR_S = (0.5, 2.0)
 _LEAST_REST_S = 0.02
 """However often peers wake it."""
-LATE_S = 1.0
+STRAGGLERS_S = 1.0
 CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
 
@@ -94,7 +94,7 @@ class Duty:
             await self._rejoin()
             if seat.witness and self._steward.is_calm() and not doubts.has_cases(seat):
                 return STEWARD_S
-        answers = await joining.look(seat, LATE_S if seat.term else 0.0)
+        answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0)
         if seat.slot == NO_SLOT:
             return None
         if not seat.witness:
@@ -110,7 +110,7 @@ class Duty:
         """A new run of its own tenure can displace nobody, so that needs no poll first."""
         seat, now = self.seat, self._local.host.now()
         if seat.view.bidders[seat.slot] != self._local.key:
-            answers = await joining.look(seat, LATE_S)
+            answers = await joining.look(seat, STRAGGLERS_S)
             rival = seat.view.bidders[seat.slot]
             self._contested_at = self._contested_at or now
             at_work = rival in answers and answers[rival].aim == seat.slot

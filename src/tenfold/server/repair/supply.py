@@ -5,13 +5,14 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, Source, compute, cost, records_in
+from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, compute, cost, records_in
 from tenfold.client.round import LATE_S
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.danger import WAITED_FOR
 from tenfold.protocol.messages import Records, Refused
+from tenfold.protocol.reading import Source
 from tenfold.protocol.repair_messages import MAX_SUPPLY_CHUNKS, Supply
 from tenfold.server.repair.pace import Pace
 from tenfold.server.shares import Shares
