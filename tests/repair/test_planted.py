@@ -3,6 +3,7 @@
 import pytest
 
 from tests.repair import test_catching_up as catching_up
+from tests.repair import test_rot as rot
 from tests.repair import test_stand_ins as stand_ins
 from tests.repair import test_versions as versions
 from tests.simulation.planted import agree, edit, nothing, swap, together
@@ -26,6 +27,10 @@ BUGS = {
     "try a bad version again": (
         edit("server.repair.miscoded.fetch_or_condemn", 'header.id, b"1"', "header.id, None"),
         versions.test_a_version_that_does_not_re_encode_is_tried_once,
+    ),
+    "ask for rotten stretches whole": (
+        edit("server.repair.pull.Pull._take", "count == 1", "True"),
+        rot.test_a_rebuild_gets_round_rot_in_different_chunks_of_its_sources,
     ),
     "never pin": (
         swap("server.repair.pull.Pull._hold", nothing),

@@ -3,6 +3,7 @@
 import asyncio
 
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.protocol.repair_messages import Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, record, repair, restored, rot
 from tests.simulation.world import simulated
@@ -61,6 +62,7 @@ async def test_a_rebuild_gets_round_rot_in_different_chunks_of_its_sources(world
     file = await world.device().create(world.random.randbytes(MIB // 4))
     await restored(world, file)
     server, *others = world.holders(file)
+    world.hold(Supply, sources=others[:4])  # Or they would mend themselves first.
     for chunk, source in enumerate(others[:4]):
         await rot(world, source, (await record(source, file, chunk))[100:140])
     for source in others[4:]:
