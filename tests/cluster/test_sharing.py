@@ -119,6 +119,15 @@ async def test_follow_gives_exactly_what_rival_appenders_saved(shared_grid, clie
     assert followed == await file.read(7)
 
 
+async def test_follow_fails_once_what_it_gave_is_cut_off(client, other):
+    file = await client.create(b"a line\n")
+    async with contextlib.aclosing((await other.open(file.cap)).follow()) as parts:
+        assert await anext(parts) == b"a line\n"
+        await file.truncate(2)
+        with pytest.raises(tenfold.TenfoldError, match="cut shorter"):
+            await anext(parts)
+
+
 async def test_a_slow_read_finishes_with_its_version_while_the_file_is_rewritten(client, other):
     """The reader stalls for longer than servers keep a superseded version that nobody has pinned."""
     rng = random.Random(2)
