@@ -12,6 +12,7 @@ from tenfold.cli.table import print_table
 from tenfold.folders.running import running_pid
 from tenfold.folders.settings import parse_disk
 from tenfold.folders.units import show_size
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import local
 from tenfold.grid.layout import Layout
 
@@ -19,14 +20,20 @@ from tenfold.grid.layout import Layout
 def add_grid(parser: argparse.ArgumentParser) -> None:
     verbs = Verbs(parser, "the grid's folder")
     up = verbs.add("up", _up, "make and start a grid, and return when saves work")
-    up.add_argument("--servers", type=_count, default=10, metavar="N", help="how many servers (default: 10)")
+    up.add_argument(
+        "--servers", type=_count, default=TOTAL_SHARES, metavar="N", help="how many servers (default: %(default)s)"
+    )
     start = verbs.add("start", _start, "start stopped servers on whatever their folders hold")
     start.add_argument("indexes", type=int, nargs="+", metavar="INDEX", help="a server's number, from 0")
     add = verbs.add("add", _add, "admit and start more servers")
     add.add_argument("--servers", type=_count, default=1, metavar="N", help="how many more (default: 1)")
     for growing in (up, add):
         growing.add_argument(
-            "--disk", type=checked(parse_disk), default="3 TB", metavar="SIZE", help="each one's limit (default: 3 TB)"
+            "--disk",
+            type=checked(parse_disk),
+            default="3 TB",
+            metavar="SIZE",
+            help="each one's limit (default: %(default)s)",
         )
     status = verbs.add("status", _status, "show each server's state")
     status.add_argument("--json", action="store_true", help="print JSON")

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
@@ -46,12 +47,17 @@ _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
 
-_UploadKey = tuple[bytes, bytes, int, bytes]
+
+class _UploadKey(NamedTuple):
+    file: bytes
+    session: bytes
+    share: int
+    sender: bytes
+    """Any holder or reader has headers with which to disturb another's upload."""
 
 
 def _upload_key(peer: Connection, header: Header, share: int) -> _UploadKey:
-    """It names the sender, because any holder or reader has headers with which to disturb another's upload."""
-    return header.index, header.session, share, peer.admission.key
+    return _UploadKey(header.index, header.session, share, peer.admission.key)
 
 
 class Writes:
@@ -135,7 +141,9 @@ class Writes:
     def upload_quiet_s(self, header: Header, share: int) -> float:
         """How long ago this version's writer last sent a part."""
         wanted = header.index, header.session, share
-        ends = [timer.when() for key, (_, timer) in self._uploads.items() if key[:3] == wanted]
+        ends = [
+            timer.when() for key, (_, timer) in self._uploads.items() if (key.file, key.session, key.share) == wanted
+        ]
         return UPLOAD_IDLE_S - (max(ends) - asyncio.get_running_loop().time() if ends else 0.0)
 
     def close(self) -> None:
@@ -250,7 +258,7 @@ class Writes:
     def _admit_upload(self, peer: Connection, state: FileState, staging: Staging, more_chunks: int) -> None:
         """An upload that does not fit is dropped at once, or its parts would keep the disk full."""
         sender, owner = peer.admission.key, owner_of(staging.header.deed).key
-        others = (upload for key, (upload, _) in self._uploads.items() if key[3] == sender)
+        others = (upload for key, (upload, _) in self._uploads.items() if key.sender == sender)
         staged = sum(upload.staged_chunks for upload in others if owner_of(upload.header.deed).key == owner)
         try:
             self.admit(state, staging.header, staging.staged_chunks + more_chunks, staged if more_chunks else 0)
@@ -260,7 +268,7 @@ class Writes:
 
     def _end_upload(self, key: _UploadKey) -> None:
         if upload := self._uploads.pop(key, None):
-            self._upload_places.take(key[3], -1)
+            self._upload_places.take(key.sender, -1)
             upload[1].cancel()
             upload[0].close()
 
