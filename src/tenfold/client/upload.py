@@ -138,7 +138,7 @@ class Upload:
         for share, key in enumerate(holders.servers):
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
-        sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // 3
+        sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES
         return await delivery.outcome(LATE_S + sent_bytes / SLOWEST_UPLINK_BYTES_S)
 
     def successor(self, delivery: Delivery) -> Snapshot:
