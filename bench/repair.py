@@ -56,7 +56,7 @@ def received_bytes(pid: int) -> int:
 
 
 async def status(client: tenfold.Grid, server: dict[str, str]) -> Status | None:
-    reply = await client.peers.call(bytes.fromhex(server["id"]), GetStatus(), 10)
+    reply = await client.peers.ask(bytes.fromhex(server["id"]), GetStatus(), 10)
     return reply if isinstance(reply, Status) else None
 
 

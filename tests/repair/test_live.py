@@ -35,7 +35,7 @@ def settled(grid, cap):
 def fetched_bytes(grid, index):
     async def ask():
         async with tenfold.connect(grid.home) as client:
-            return await client.peers.call(bytes.fromhex(grid.servers[index].id), GetStatus(), 30)
+            return await client.peers.ask(bytes.fromhex(grid.servers[index].id), GetStatus(), 30)
 
     return asyncio.run(ask()).repair_bytes
 

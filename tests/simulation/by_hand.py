@@ -30,7 +30,7 @@ class Hand:
         self.session = world.random.randbytes(SESSION_BYTES)
 
     async def ask(self, server, request):
-        return await self.device.run(self.device.grid.peers.call(server.key, request, 10))
+        return await self.device.run(self.device.grid.peers.ask(server.key, request, 10))
 
     async def look(self, server):
         return state_in(await self.ask(server, Look(0, self.cap.index)))

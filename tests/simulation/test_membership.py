@@ -18,7 +18,7 @@ from tests.simulation.world import simulated
 
 def tell(world, server):
     """Give one server the newest roster."""
-    return server.run(server.server.peers.call(server.key, News(world.roster.serial, world.roster_raw), 5))
+    return server.run(server.server.peers.ask(server.key, News(world.roster.serial, world.roster_raw), 5))
 
 
 def is_placed(world, file):
@@ -217,7 +217,7 @@ async def test_three_servers_cannot_depose_a_holder(world):
     holders = world.holders(file)
     rogues = [server for server in world.servers if server not in holders][:3]
     seat = holders[0].server.membership.seat(file.cap.index)
-    before, group, call = seat.view, seat.group, rogues[0].server.peers.call
+    before, group, call = seat.view, seat.group, rogues[0].server.peers.ask
 
     def signed(subject, signers):
         return Warrant(group, tuple((s.key, warrants.endorse(s.identity.signer, group, subject)) for s in signers))

@@ -52,7 +52,7 @@ async def churn(world):
 
 
 async def _publish(world, device):
-    await device.grid.peers.call(world.servers[0].key, News(world.roster.serial, world.roster_raw), 10)
+    await device.grid.peers.ask(world.servers[0].key, News(world.roster.serial, world.roster_raw), 10)
 
 
 async def _keep_writing(world, file):

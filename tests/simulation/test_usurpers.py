@@ -18,7 +18,7 @@ def bid(liar, group, slot, term):
 
 
 def tell(liar, server, group, view):
-    return liar.run(liar.server.peers.call(server.key, Poll(group, view=view), 5))
+    return liar.run(liar.server.peers.ask(server.key, Poll(group, view=view), 5))
 
 
 @simulated(servers=14)
@@ -88,6 +88,6 @@ async def test_a_second_bid_is_not_endorsed_even_by_those_who_were_not_shown_the
     for slot, endorser in enumerate(holders[2:4]):
         await tell(liar, endorser, seat.group, view.with_bid(slot, terms[slot]))
         request = Endorse(seat.group, slot, 1, holding=True)
-        answers.append(type(await liar.run(liar.server.peers.call(endorser.key, request, 10))))
+        answers.append(type(await liar.run(liar.server.peers.ask(endorser.key, request, 10))))
     assert answers == [Endorsed, Refused]
     liar.kill()

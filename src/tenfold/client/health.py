@@ -97,7 +97,7 @@ class _Inspection:
         """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
 
         async def prove(key: bytes) -> list[Source]:
-            reply = await self.peers.call(key, Pin(header.index, header.id), LATE_S)
+            reply = await self.peers.ask(key, Pin(header.index, header.id), LATE_S)
             # A copy that has been given up stays readable for a while, and must not be counted.
             held = dict.fromkeys(share for _, share in self.inquiry.answers[key].copies)
             shares = [share for share in held if isinstance(reply, Pinned) and share in reply.shares]
@@ -147,7 +147,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
         tasks = _tasks(inspection)
         if not tasks:
             return health
-        ask = partial(peers.call, timeout_s=_MEND_TIMEOUT_S)
+        ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
         replies: list[Message | None] = [Mending()]
         deadline = now() + STALL_S + (inspection.header.size if inspection.header else 0) / _SLOWEST_BYTES_S
         while any(isinstance(reply, Mending) for reply in replies):
@@ -164,7 +164,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
 async def _replace_absent(inquiry: Inquiry) -> None:
     witness = next(iter(inquiry.counted), None)
     if witness:
-        await inquiry.peers.call(witness, Hurry(inquiry.index), STALL_S)
+        await inquiry.peers.ask(witness, Hurry(inquiry.index), STALL_S)
 
 
 def _tasks(inspection: _Inspection) -> list[Source]:

@@ -40,7 +40,7 @@ class Peers:
             self._links, self._revision = {}, self.groups.book.revision
         return self._links.get(key) or self._links.setdefault(key, self.groups.link(key))
 
-    async def call(self, key: bytes, request: Message, timeout_s: float) -> Message | None:
+    async def ask(self, key: bytes, request: Message, timeout_s: float) -> Message | None:
         return await self.link(key).ask(request, timeout_s)
 
     def verified(self, raw: bytes, index: bytes | None = None) -> Header | Claim | Notice:

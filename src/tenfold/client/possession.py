@@ -32,7 +32,7 @@ async def proves(
             peers.link(key).send(Pin(header.index, header.id), lambda _: None)
         request = Fetch(header.index, header.id, share, first, count)
         patience = Patience(peers.host, _TIMEOUTS * peers.timeout_s)
-        while is_shed(reply := await peers.call(key, request, _TIMEOUTS * peers.timeout_s)):
+        while is_shed(reply := await peers.ask(key, request, _TIMEOUTS * peers.timeout_s)):
             if patience.spent():
                 raise OverloadedError
             await patience.pause()

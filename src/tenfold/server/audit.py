@@ -84,7 +84,7 @@ class Audits:
 
     async def _audit(self, member: bytes) -> None:
         sample, own = self._current_sample(), self._usage(member)
-        replies = await asyncio.gather(*(self._peers.call(key, GetUsage(member), ASK_S) for key in sample.keys))
+        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage(member), ASK_S) for key in sample.keys))
         reports = [reply.used_bytes if isinstance(reply, Usage) else 0 for reply in replies]
         self._findings.pop(member, None)
         self._findings[member] = Finding(self._peers.host.now(), own + estimate(reports, sample.scale), own)

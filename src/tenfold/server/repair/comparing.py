@@ -145,7 +145,7 @@ class Comparer:
         return (int.from_bytes(theirs.digest) - own.digest) % DIGEST_MODULUS
 
     async def _compare(self, key: bytes, tallies: list[Tally]) -> None:
-        reply = await self._peers.call(key, Compare(tallies), stock.TIMEOUT_S)
+        reply = await self._peers.ask(key, Compare(tallies), stock.TIMEOUT_S)
         now = self._peers.host.now()
         sent = {tally.group: int.from_bytes(tally.digest) for tally in tallies}
         for theirs in reply.tallies if isinstance(reply, Compare) else ():
@@ -217,7 +217,7 @@ class Comparer:
 
     async def _differences(self, key: bytes, lo: int, hi: int) -> dict[Buckets, int]:
         edges = list(range(lo, hi + 1, max(1, (hi - lo) // MAX_RANGES)))
-        reply = await self._peers.call(key, SumRanges(edges), stock.TIMEOUT_S)
+        reply = await self._peers.ask(key, SumRanges(edges), stock.TIMEOUT_S)
         if not isinstance(reply, Sums) or len(reply.sums) != len(edges) - 1:
             raise Refusal(Reason.NOT_HELD)
         sums = zip(pairwise(edges), reply.sums, range_digests(self._store, edges), strict=True)

@@ -212,7 +212,7 @@ class Mender:
         loads = [key for key, _ in sources]
         order = [*seat.stand_ins, *seat.holders[job.share + 1 :], *seat.holders[: job.share]]
         for key in sorted((key for key in self._others(order) if key in inquiry.answers), key=loads.count):
-            reply = await self._peers.call(key, Mend(job.index, job.share), 2 * MEND_S)
+            reply = await self._peers.ask(key, Mend(job.index, job.share), 2 * MEND_S)
             if isinstance(reply, Done):
                 return
             if isinstance(reply, Mending):

@@ -65,7 +65,7 @@ class Shelters:
         absent = [share for share in range(TOTAL_SHARES) if share not in present]
         for share in absent:
             for key in list(stand_ins):
-                reply = await self._peers.call(key, Shelter(seat.group, share, absent), LATE_S)
+                reply = await self._peers.ask(key, Shelter(seat.group, share, absent), LATE_S)
                 if not reply or isinstance(reply, Done):
                     stand_ins.remove(key)
                 if isinstance(reply, Done):

@@ -48,7 +48,7 @@ async def pages(peers: Peers, key: bytes, buckets: Sequence[Buckets]) -> AsyncIt
     """Another server's stock. Raises a refusal if it does not answer, or not in order."""
     after = b""
     for _ in range(_MAX_PAGES):
-        reply = await peers.call(key, Inventory(list(buckets), after), TIMEOUT_S)
+        reply = await peers.ask(key, Inventory(list(buckets), after), TIMEOUT_S)
         if not isinstance(reply, Stock):
             break
         for item in reply.items:

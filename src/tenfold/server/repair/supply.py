@@ -124,7 +124,7 @@ class Intake:
         header, rank = self.fetcher.header, self._rank()
         request = Supply(header.index, header.id, share, first, count, rank)
         hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in self.fetcher.let_down
-        reply = await self._peers.call(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
+        reply = await self._peers.ask(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
         try:
             if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
                 self._busy[key] = self._busy.get(key, 0) + 1
