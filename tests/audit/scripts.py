@@ -1,12 +1,20 @@
 """The promised behaviours under faults, and their time bounds. timed.py runs them."""
 
 import shutil
+import subprocess
+import sys
 import time
 
 from tests.audit import network
 from tests.audit.outside import each, wait_until
 
 MIB = 1 << 20
+_APPEND_AND_DIE = """
+import os, sys, tenfold
+with tenfold.connect_blocking(sys.argv[1]) as grid:
+    grid.open(input()).append(b"last words")
+    os._exit(0)
+"""
 
 
 def script(servers, cuts=False):
@@ -246,6 +254,38 @@ def six_forget(grid, watch, random):
         grid.start(*file.holders[:6])
         watch.start()
         watch.within(20, f"whole after {old} old and {6 - old} empty", lambda: file.reads() and file.is_whole())
+
+
+def _most_acknowledgers_forget(grid, watch, random):
+    for count, old in ((4, True), (4, False), (5, True), (6, True), (6, False)):
+        file = File(grid, random, 100_000)
+        three, forgetful = file.holders[:3], file.holders[3 : 3 + count]
+        backups = back_up(grid, forgetful) if old else {}
+        grid.cut(three, [network.DEVICES, *grid.others(three)])
+        subprocess.run([sys.executable, "-c", _APPEND_AND_DIE, grid.new_home()], input=file.cap, text=True, check=True)
+        file.allowed = [file.allowed[0] + b"last words"]
+        grid.kill(*forgetful)
+        for index in forgetful:
+            forget(grid, index, backups)
+        network.heal()
+        grid.start(*forgetful)
+        watch.start()
+        if count == 4:
+            watch.within(20, f"readable from three shares (old disks: {old})", file.reads)
+        file.never_old(25 if count > 4 else 5)
+        grid.wait_until_ready()
+
+
+@script(10, cuts=True)
+def most_acknowledgers_forget(grid, watch, random):
+    """Three miss a save whose device dies at once, and four to six of the seven forget it. Four witnesses stay up."""
+    _most_acknowledgers_forget(grid, watch, random)
+
+
+@script(40, cuts=True)
+def most_acknowledgers_forget_of_forty(grid, watch, random):
+    """The same on forty servers."""
+    _most_acknowledgers_forget(grid, watch, random)
 
 
 @script(10)
