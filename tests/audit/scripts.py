@@ -257,12 +257,17 @@ def six_forget(grid, watch, random):
 
 
 def _most_acknowledgers_forget(grid, watch, random):
-    for count, old in ((4, True), (4, False), (5, True), (6, True), (6, False)):
+    """A writer that dies at once sends no notice. Without one, docs/membership.md allows fewer old disks."""
+    for dies, old, empty in ((True, 3, 0), (True, 0, 4), (True, 0, 6), (False, 4, 0), (False, 6, 0), (False, 3, 3)):
         file = File(grid, random, 100_000)
-        three, forgetful = file.holders[:3], file.holders[3 : 3 + count]
-        backups = back_up(grid, forgetful) if old else {}
+        three, forgetful = file.holders[:3], file.holders[3 : 3 + old + empty]
+        backups = back_up(grid, forgetful[:old])
         grid.cut(three, [network.DEVICES, *grid.others(three)])
-        subprocess.run([sys.executable, "-c", _APPEND_AND_DIE, grid.new_home()], input=file.cap, text=True, check=True)
+        if dies:
+            command = [sys.executable, "-c", _APPEND_AND_DIE, grid.new_home()]
+            subprocess.run(command, input=file.cap, text=True, check=True)
+        else:
+            grid.do("append", file.cap, "-", data=b"last words")
         file.allowed = [file.allowed[0] + b"last words"]
         grid.kill(*forgetful)
         for index in forgetful:
@@ -270,15 +275,15 @@ def _most_acknowledgers_forget(grid, watch, random):
         network.heal()
         grid.start(*forgetful)
         watch.start()
-        if count == 4:
-            watch.within(20, f"readable from three shares (old disks: {old})", file.reads)
-        file.never_old(25 if count > 4 else 5)
+        if len(forgetful) <= 4:
+            watch.within(20, f"readable after {old} old and {empty} empty", file.reads)
+        file.never_old(10)
         grid.wait_until_ready()
 
 
 @script(10, cuts=True)
 def most_acknowledgers_forget(grid, watch, random):
-    """Three miss a save whose device dies at once, and four to six of the seven forget it. Four witnesses stay up."""
+    """Three miss a save, and up to six of the seven forget it, while the other witnesses stay up."""
     _most_acknowledgers_forget(grid, watch, random)
 
 

@@ -1,0 +1,31 @@
+# Checking the promises from outside
+
+The simulator and its checker were written with the product, and see its insides. `tests/audit/` was written from the
+manual alone, to catch what both might assume.
+
+## Choices
+
+- **Every edit names itself,** in bytes that follow from the name. So the checker needs no search for an order: a ledger's
+  last read is the order, and a cell is a register with unique values.
+- **Each command runs on a device that has seen nothing.** A device remembers the newest save that it saw and refuses
+  older ones, which would hide a server's fault.
+- **Cuts on loopback.** Servers differ only by port, so each runs under a group id that marks its connections for nftables.
+
+Three bugs planted in the product were each caught by the first run: an overtaken session that cannot find its own edit
+(5 records twice, in 70 s), a quorum of four (19 stale reads and 2 lost edits), and a restart that counts at once.
+
+## What it found
+
+Random runs found nothing: 10, 14, 22 and 40 servers, 23 minutes in all. Scripts that stand at a limit found three things.
+
+| Script | Result | Cause | Change |
+|---|---|---|---|
+| Lose all ten first holders of a file on a new grid of 40, repairing in between | Ten shares, and unreadable until the lost returned | Councillors put off their first poll for up to a minute. One that had not polled left 10 of the 11 needed | They poll within 2 s |
+| Lose four of ten, add four, `repair` | Exit code 0 with six shares | Newcomers that had bid, but could not be admitted, were neither holders nor stand-ins | They keep spare copies |
+| Three miss a save, its writer dies before the notice, and four of the seven return on old disks while six witnesses stay up | The version before the save | Seven disks deny it, which is how an unsaved version is recognised | None: the manual had promised too much, and was corrected |
+
+The last cannot be cured as a whole. Five old disks, three that missed the save and two that have it answer exactly as
+an interrupted write on two servers does, after five honest restarts. One of the two must be given up, and the second is
+far more common. With exactly four old disks three shares are left, so that one case could be kept, by asking that four of
+the seven denials come from witnesses that stayed up. Three liars could then block a file whenever four other holders
+restart together. That was not built.
