@@ -44,6 +44,19 @@ device. But then a mere reader aborts a live transaction.
 
 The cost is two saves for each burst of locks, and 15 s for each locked file after a device dies. A WAL database has two, and took 41 s.
 
+A read cap cannot take the lease, and deriving the lease from it would let any reader break the writers' locks. So a
+read-only mount could show a half-written database just after its journal had gone, or a new WAL over an old database.
+Now each look at a locked file's companions is followed by a check that the locked file has not changed, and reading it
+fails otherwise. Both cases are scripts in `tests/mount/test_two_devices.py` that gave wrong data before. They are rare by
+chance: in 20 s beside 20 to 30 commits a second, neither the old code nor the new gave a wrong sum. The price is more
+errors on a busy database:
+
+| Journal | Before: right, errors | After: right, errors |
+|---|---|---|
+| `DELETE` | 540, 127 | 509, 143 |
+| `TRUNCATE` | 522, 43 | 447, 131 |
+| WAL | 783, 1 | 531, 25 |
+
 ## Speed
 
 On loopback the first version met its targets. A slow link showed what that hid: every lookup was two round trips, one after another.

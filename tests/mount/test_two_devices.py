@@ -4,6 +4,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import signal
 import sqlite3
 import subprocess
@@ -256,4 +257,43 @@ def test_a_device_that_slept_through_its_lock_harms_nothing(here, there, journal
             database.commit()
     assert summary(there) == summary(here) == "ok\n1000"
     # What SQLite wrote to its shared memory meanwhile has no descriptor left through which to fail.
-    assert here.stop() == ("changes to 'db-shm' are lost" in here.log)
+    code, lost = here.stop(), set(re.findall("changes to '(.*)' are lost", here.log))
+    assert (code, lost) == (0, set()) or (journal, code, lost) == ("WAL", 1, {"db-shm"})
+
+
+@pytest.fixture
+def read_only(start_mount, shared_grid, root):
+    return start_mount(shared_grid.home, root.cap().read_cap())
+
+
+def test_a_read_only_mount_never_shows_a_half_written_database_without_its_journal(here, read_only, root):
+    """The reader takes SQLite's own steps, with the writer's rollback at the worst moment."""
+    make_database(here)
+    stored = (root / "db").open()
+    committed = stored.read()
+    with connect(here) as database:
+        begin_large_update(database)
+        wait_for(lambda: stored.read() != committed)
+        with open(read_only / "db", "rb", buffering=0) as reader:
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            assert os.pread(reader.fileno(), len(committed), 0) != committed
+            database.execute("ROLLBACK")
+            assert not (read_only / "db-journal").exists()
+            with pytest.raises(OSError):
+                os.pread(reader.fileno(), len(committed), 0)
+            fcntl.lockf(reader, fcntl.LOCK_UN)
+            fcntl.lockf(reader, fcntl.LOCK_SH)
+            assert not (read_only / "db-journal").exists()
+            assert os.pread(reader.fileno(), len(committed), 0) == committed
+
+
+def test_a_read_only_mount_never_lays_a_new_log_over_an_old_database(here, read_only):
+    make_database(here, "WAL")
+    with connect(here) as writer:
+        writer.executescript("SELECT * FROM t")
+        with connect(read_only) as reader:
+            assert reader.execute("SELECT n FROM t WHERE id = 1").fetchall() == [(0,)]
+            writer.executescript("UPDATE t SET n = 2; PRAGMA wal_checkpoint(TRUNCATE); UPDATE t SET n = 3 WHERE id = 1")
+            subprocess.run(["sleep", "1.1"])  # The mount believes a size for a second.
+            assert reader.execute("SELECT sum(n) FROM t").fetchall() == [(0,)]
+        assert summary(read_only) == "ok\n401"

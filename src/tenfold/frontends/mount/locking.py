@@ -11,6 +11,7 @@ import errno
 from fcntl import F_UNLCK
 
 from tenfold.frontends.mount.channel import Channel
+from tenfold.frontends.mount.companions import Companions
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
@@ -27,6 +28,7 @@ _MAX_POLL_S = 0.25
 
 class Locking:
     def __init__(self, nodes: Nodes, files: Files, channel: Channel) -> None:
+        self.companions = Companions(channel)
         self._nodes = nodes
         self._files = files
         self._channel = channel
@@ -91,7 +93,7 @@ class Locking:
                     node.parent.doubt_children()
                 # A version must not change under a lock, even for a device that writes without one.
                 if not any(self._files.handles[lock.handle].view is handle.view for lock in shared.ranges.locks):
-                    await self._catch_up(handle, ask=first)
+                    await self._catch_up(handle, ask=first or not lease)
             finally:
                 self._note_change(handle)
             return True
@@ -122,6 +124,7 @@ class Locking:
         self._changed.set()
         self._changed.clear()
         shared, folder = handle.shared, handle.node.parent
+        self.companions.note_locks(shared)
         if timer := self._lingering.pop(shared, None):
             timer.cancel()
         if shared.lease and shared.lease.held and not shared.ranges.locks:

@@ -46,6 +46,7 @@ class Operations:
         self._channel = channel
         self._names = Names(nodes, self.files)
         self._locking = Locking(nodes, self.files, channel)
+        self._companions = self._locking.companions
         self._listings: dict[int, list[Entry]] = {}
         self._listing_ids = itertools.count(1)
         self._owner = os.getuid(), os.getgid()
@@ -57,13 +58,19 @@ class Operations:
     # ---- Names and attributes ----
 
     async def lookup(self, request: Request) -> Reply:
-        if not (node := await self._nodes.look_up(self._nodes[request.node], _name(request.body), request.caller)):
+        folder, name = self._nodes[request.node], _name(request.body)
+        async with self._companions.looking(folder, name):
+            node = await self._nodes.look_up(folder, name, request.caller)
+        if not node:
             raise os_error(errno.ENOENT)
         return self._entry(node)
 
     async def getattr(self, request: Request) -> Reply:
         node = self._nodes[request.node]
-        await (self.files.follow(node) if node.view else self._nodes.measure(node))
+        if not node.view:
+            await self._nodes.measure(node)
+        elif not self._companions.is_frozen(node):
+            await self.files.follow(node)
         return kernel.ATTRIBUTES_OUT.pack(_cached_s(node)) + self._attributes(node)
 
     async def setattr(self, request: Request) -> Reply:
@@ -156,7 +163,10 @@ class Operations:
 
     async def open(self, request: Request) -> Reply:
         (flags,) = kernel.WORD.unpack_from(request.body)
-        return await self._opened(await self.files.open(self._nodes[request.node], flags, request.caller), flags)
+        node = self._nodes[request.node]
+        async with self._companions.looking(node.parent, node.entry.name):
+            handle = await self.files.open(node, flags, request.caller)
+        return await self._opened(handle, flags)
 
     async def create(self, request: Request) -> Reply:
         flags, mode = kernel.CREATE_IN.unpack_from(request.body)

@@ -49,6 +49,8 @@ class View:
         self.file = file
         self.failure: Exception | None = None
         """Why the unsaved changes are lost. From then on the view can only be read."""
+        self.unreadable = False
+        """While it is locked, and may not match the files that are read with it."""
         self._grid = grid
         self._pin = ExitStack()
         self._changes = Changes(0, None)
@@ -87,6 +89,8 @@ class View:
 
     async def read(self, offset: int, length: int, ahead: ReadAhead) -> bytes | memoryview:
         """`ahead` must be of the base."""
+        if self.unreadable:
+            raise os_error(errno.ESTALE)
         stop = min(offset + length, self.size)
         if stop <= offset:
             return b""
