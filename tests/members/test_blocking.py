@@ -10,10 +10,8 @@ import pytest
 import tenfold
 from tenfold.client import blocking
 
-ASYNC_ONLY = {"create", "look", "commit", "replace_in"}
 
-
-@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", ASYNC_ONLY), ("GridPath", set())])
+@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", set())])
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {
         method
@@ -31,6 +29,12 @@ async def test_it_works_inside_a_running_loop(grid):
     assert b"".join(grid.open(str(file.cap)).stream(0, 4)) == b"Jell"
     with pytest.raises(tenfold.RefusedError):
         grid.open(file.cap.read_cap()).append(b"x")
+
+
+def test_callbacks_block_too(grid):
+    file = grid.create(b"old")
+    assert file.commit(lambda draft: file.replace_in(draft, draft.read() + b"er")) == file.stat()
+    assert file.look(lambda snapshot: snapshot.read(1)) == b"lder"
 
 
 def test_threads_share_a_connection(grid):

@@ -16,9 +16,12 @@ from tenfold.client.directory import aliases, path
 from tenfold.client.directory.entry import Entry
 from tenfold.client.loop_thread import LoopThread
 from tenfold.client.peers import DEFAULT_TIMEOUT_S
+from tenfold.client.snapshot import Stat
+from tenfold.client.source import Data
 from tenfold.format.caps import Cap
 
 A = TypeVar("A")
+B = TypeVar("B")
 T = TypeVar("T")
 P = ParamSpec("P")
 
@@ -88,7 +91,7 @@ class Snapshot(_Twin[snapshot.Snapshot]):
         return self.twin.size
 
     @property
-    def stat(self) -> snapshot.Stat:
+    def stat(self) -> Stat:
         return self.twin.stat
 
 
@@ -102,7 +105,7 @@ class Draft(_Twin[draft.Draft]):
         return self.twin.size
 
     @property
-    def base(self) -> snapshot.Stat:
+    def base(self) -> Stat:
         return self.twin.base
 
 
@@ -128,14 +131,29 @@ class File(_Twin[file.File]):
         with _entered(self.thread, self.twin.snapshot(near)) as version:
             yield Snapshot(self.thread, version)
 
+    def look(self, function: Callable[[Snapshot], T]) -> T:
+        with self._on_helper(function, Snapshot) as read:
+            return self.thread.run(lambda: self.twin.look(read))
+
     def edit(self, function: Callable[[Draft], T]) -> T:
         """`function` runs on another thread, and again whenever another device got in first."""
-        with ThreadPoolExecutor(1) as helper:
-
-            def apply(changes: draft.Draft) -> Awaitable[T]:
-                return self.thread.loop.run_in_executor(helper, function, Draft(self.thread, changes))
-
+        with self._on_helper(function, Draft) as apply:
             return self.thread.run(lambda: self.twin.edit(apply))
+
+    def commit(self, function: Callable[[Draft], object], near: tuple[int, int] | None = None) -> Stat:
+        with self._on_helper(function, Draft) as apply:
+            return self.thread.run(lambda: self.twin.commit(apply, near))
+
+    def replace_in(self, changes: Draft, data: Data) -> None:
+        self.thread.run(lambda: self.twin.replace_in(changes.twin, data))
+
+    @contextmanager
+    def _on_helper(
+        self, function: Callable[[B], T], wrap: Callable[[LoopThread, A], B]
+    ) -> Iterator[Callable[[A], Awaitable[T]]]:
+        """A blocking callback, as one that the loop can await."""
+        with ThreadPoolExecutor(1) as helper:
+            yield lambda twin: self.thread.loop.run_in_executor(helper, function, wrap(self.thread, twin))
 
 
 class GridPath(_Twin[path.GridPath]):
