@@ -88,7 +88,7 @@ Both sets of schedules were the start of a run of 100,000 that was stopped early
 - The test of siblings first demanded that a read return the newest version with three shares. A reader rightly
   passes over one that seven servers deny first, so either answer is allowed there.
 - The calm phase first demanded ten shares of any version that three servers listed. If one of the three has rotted
-  that is impossible. It now validates the shares of servers with rot before calling a version recoverable.
+  that is impossible. It now validates the shares of servers with rot, chunk by chunk, before calling a version recoverable.
 - A schedule was meant to cost 0.14 s. It costs 0.2 to 0.4 s on a busy machine, much of it in founding the grid.
   With the product's own number of groups, 14 servers sent 18,000 polls and took 2.5 s, so nearly all schedules run
   with one to four groups, and one in a thousand with the real number.

@@ -12,21 +12,25 @@ CALM_S = 40.0
 """How long each step may take: the time that a repair is allowed."""
 
 
-def places_of_newest(states, rotten=()):
-    """The newest recoverable version, and each (server, share number) that has it.
+def places_of_newest(states, rotten=None):
+    """The newest version of which every chunk is recoverable, and each (server, share number) that has it.
 
-    A (server, version) in `rotten` is no help in recovering. It still counts as held, because scrubbing takes days.
+    `rotten` has the chunks that are no help, by (server, version, share number). Such a share still counts as held,
+    because scrubbing takes days.
     """
     places = defaultdict(list)
     for server, state in states.items():
         for copy in state.copies:
             places[copy.header.version].append((server, copy.share))
-    recoverable = [
-        version
-        for version in places
-        if len({share for at, share in places[version] if (at, version) not in rotten}) >= NEEDED_SHARES
-    ]
-    return max(((version, places[version]) for version in recoverable), default=(None, []))
+
+    def is_recoverable(version):
+        lost = {(at, share): (rotten or {}).get((at, version, share), ()) for at, share in places[version]}
+        return all(
+            len({share for (_, share), chunks in lost.items() if chunk not in chunks}) >= NEEDED_SHARES
+            for chunk in {0}.union(*lost.values())
+        )
+
+    return max(((version, places[version]) for version in filter(is_recoverable, places)), default=(None, []))
 
 
 async def eventually(attempt, limit_s=CALM_S):
@@ -38,7 +42,7 @@ async def eventually(attempt, limit_s=CALM_S):
     return complaint
 
 
-async def converge(file, look, rotten=()):
+async def converge(file, look, rotten=None):
     """Violations of: reads work, ten shares return without a save, a save works, and ten servers then hold it.
 
     `await look(index)` gives the state of the file on each server that is up.

@@ -87,4 +87,11 @@ def test_a_full_grid_is_no_space(tmp_path, start_mount):
         mount = start_mount(servers.home, "home:")
         assert os.strerror(errno.ENOSPC) in sh("head -c 90M /dev/urandom | dd of=large bs=1M", mount.path, code=1)
         assert sh("wc -c < large; rm large", mount.path) == "0"
-        wait_for(lambda: sh("echo fits > small; cat small", mount.path, code=None) == "fits")
+
+        def fits():
+            """Parts that were still on their way take a moment to be freed. No other error may show meanwhile."""
+            said = sh("echo fits > small; cat small", mount.path, code=None)
+            assert said == "fits" or said.endswith(os.strerror(errno.ENOSPC))
+            return said == "fits"
+
+        wait_for(fits)

@@ -4,9 +4,14 @@ import pytest
 
 from tests.repair import test_catching_up as catching_up
 from tests.repair import test_rot as rot
+from tests.repair import test_rules as rules
 from tests.repair import test_stand_ins as stand_ins
 from tests.repair import test_versions as versions
+from tests.simulation import test_meddling_servers as meddling
 from tests.simulation.planted import agree, edit, nothing, swap, together
+
+ANY_EMPTY_VERSION = edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", "")
+ALWAYS_DUE = swap("server.repair.mender.Mender._is_due", agree)
 
 BUGS = {
     "free before the successor proves it": (
@@ -17,11 +22,16 @@ BUGS = {
         swap("server.repair.gaps.Gaps.copy", agree),
         stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
     ),
+    "call any empty version recoverable": (
+        ANY_EMPTY_VERSION,
+        rules.test_an_empty_version_needs_three_shares_unless_it_is_saved,
+    ),
+    "spread what one server offers": (
+        ALWAYS_DUE,
+        meddling.test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept,
+    ),
     "spread an empty version from two servers": (
-        together(
-            edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", ""),
-            swap("server.repair.mender.Mender._is_due", agree),
-        ),
+        together(ANY_EMPTY_VERSION, ALWAYS_DUE),
         lambda: versions.test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(content=b""),
     ),
     "try a bad version again": (

@@ -11,6 +11,7 @@ from tenfold.format import tree
 from tenfold.protocol import danger, recovery
 from tenfold.server.repair.diff import difference
 from tests.format import reference
+from tests.protocol.test_reading import V2, answers
 
 
 def version(leaves):
@@ -90,3 +91,9 @@ def test_rebuilders_take_a_file_in_turn_and_each_goes_first_equally_often():
 )
 def test_files_by_shares_are_estimated_from_what_each_slot_lacks(files, lacking, expected):
     assert {shares: count for shares, count in enumerate(danger.estimate(files, lacking)) if count} == expected
+
+
+def test_an_empty_version_needs_three_shares_unless_it_is_saved():
+    assert not recovery.is_recoverable(answers("12 12 1 1 1 1 1"), V2)
+    assert recovery.is_recoverable(answers("12 12 12 1 1 1 1"), V2)
+    assert recovery.is_recoverable(answers("2s 1 1 1 1 1 1"), V2)

@@ -6,7 +6,7 @@ import random
 
 from tenfold.client.grid import Grid
 from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
-from tenfold.format import validate
+from tenfold.format import tree, validate
 from tenfold.format.refusal import Refusal
 from tenfold.server.membership import found
 from tenfold.server.server import Server
@@ -92,6 +92,19 @@ class SimServer(Machine):
         except (Refusal, DamagedError, StoreError):
             return False
         return True
+
+    async def rotten_chunks(self, copy):
+        """The chunks of a share that cannot be read, or do not match their leaves."""
+        header, found = copy.header, set()
+        for chunk in range(header.chunks):
+            where, nodes = (header.index, header.id, copy.share), tree.around([(chunk, 1)], header.chunks)
+            try:
+                record = await self.run(self.server.store.read(*where, chunk, 1))
+                proof = b"".join(await self.run(self.server.store.nodes(*where, nodes)))
+                validate.check_records(header, copy.share, chunk, record, proof)
+            except (KeyError, Refusal, DamagedError, StoreError):
+                found.add(chunk)
+        return found
 
     async def _serve(self, host):
         while True:

@@ -65,13 +65,14 @@ async def test_every_mixture_stays_readable_and_converges(world, part):
         assert await (await reader.open(file.cap)).read() in contents, pattern
         wanted.append(versions[name][1].header if (name := newest_with(pattern)) else base)
     world.network.heal()
-    for header, pattern in zip(wanted, patterns, strict=True):
+    for file, header, pattern in zip(files, wanted, patterns, strict=True):
 
         async def behind(header=header):
             version, places = places_of_newest(await world.states(header.index))
             return (version, len({share for _, share in places})) != (header.version, 10)
 
         assert not await eventually(behind), pattern
+        assert (await (await reader.open(file.cap)).stat()).version == header.id.hex(), pattern
 
 
 @simulated(converges=False)

@@ -77,3 +77,15 @@ async def test_a_pull_that_ends_below_the_floor_is_followed_by_another(world):
     slow.release()
     await asyncio.sleep(20)
     assert (await server.state(file.cap.index)).head.size == 6
+
+
+@simulated()
+async def test_the_calm_phase_excuses_only_the_chunk_that_has_rotted(world):
+    file = await world.device().create(bytes(range(256)) * 48)
+    await asyncio.sleep(10)
+    hand = Hand(world, file)
+    server = hand.holders[0]
+    (copy,) = (await server.state(file.cap.index)).copies
+    assert await server.rotten_chunks(copy) == set()
+    server.rot((await hand.ask(server, Fetch(file.cap.index, copy.header.id, 0, 1, 1))).records[:64])
+    assert await server.rotten_chunks(copy) == {1}

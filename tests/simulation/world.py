@@ -173,7 +173,7 @@ class World:
     async def converge(self):
         """Demand what `history.convergence` does of every file, and that what the servers then hold is valid."""
         judge = self.device()
-        rotten = set()
+        rotten = {}
 
         async def look(index):
             states = await self.states(index)
@@ -181,7 +181,7 @@ class World:
             for server, state in states.items():
                 for copy in state.copies if server.rotted else ():
                     if not await server.is_intact(copy):
-                        rotten.add((server, copy.header.version))
+                        rotten[server, copy.header.version, copy.share] = await server.rotten_chunks(copy)
             return states
 
         for cap in self.caps:
