@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import sysconfig
 import tempfile
 import time
 from pathlib import Path
@@ -22,6 +23,16 @@ def tenfold(*arguments, stdin=b"", code=0, env=None, cwd=None):
     assert code in (None, result.returncode), f"exit code {result.returncode}: {result.stderr.decode()}"
     result.text = result.stdout.decode(errors="replace").strip()
     return result
+
+
+def new_user(home):
+    """The environment of someone who has only installed Tenfold."""
+    return {"HOME": str(home), "PATH": f"{sysconfig.get_path('scripts')}:{os.environ['PATH']}"}
+
+
+def own_loopback():
+    """A loopback address that no other test uses."""
+    return "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3)))
 
 
 def wait_for(condition, timeout_s=60, poll_s=0.05):

@@ -3,15 +3,15 @@
 import hashlib
 import os
 import re
+import shutil
 import subprocess
 import sys
-import sysconfig
 from pathlib import Path
 
 import pytest
 
 from tenfold.client.directory.entry import Entry
-from tests.live_grid import tenfold
+from tests.live_grid import new_user, own_loopback, tenfold
 from tests.members.memory import Content
 from tests.members.test_directory_format import CHILD, PARENT, change
 
@@ -31,13 +31,28 @@ def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
     can_mount = os.path.exists("/dev/fuse")
     lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
-    environment = {"HOME": str(tmp_path), "PATH": f"{sysconfig.get_path('scripts')}:{os.environ['PATH']}"}
+    # The one change: a loopback address of this process's own, so that the usual port is free.
+    script = script.replace("webdav home:", "webdav home: --listen 127.0.0.1:7381").replace("127.0.0.1", own_loopback())
+    environment = new_user(tmp_path)
     command = ["timeout", "240", "bash", "-euo", "pipefail", "-c", f"trap 'jobs -p | xargs -r kill' EXIT\n{script}"]
     done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     assert done.stdout.splitlines() == [line for line in lines if not line.startswith("$ ")]
     if not can_mount:
         pytest.skip("all but the mount's section ran; this machine has no /dev/fuse")
+
+
+def test_the_readme_runs(tmp_path):
+    """With the grid in a folder of the test's own, for a user with a strict umask and no locale."""
+    (home := tmp_path / "Zoë's files").mkdir()
+    readme = shutil.copy(DOCS.parent / "README.md", home)
+    (stop,) = re.findall("`(tenfold grid down .*?)`", Path(readme).read_text())
+    (home / "example.py").write_text(blocks("../README.md", "python"))
+    script = f"umask 077\ntrap '{stop}' EXIT\n{blocks('../README.md', 'sh')}\npython example.py"
+    command = ["bash", "-euo", "pipefail", "-c", script.replace("/tmp/grid", '"$HOME/grid"')]
+    done = subprocess.run(command, cwd=home, env=new_user(home) | {"LC_ALL": "C"}, capture_output=True, text=True)
+    assert (done.returncode, done.stderr) == (0, "")
+    assert "# Twofoldb'seeds 12\\ntwine 3\\n'" in done.stdout.splitlines()
 
 
 def test_the_python_examples_run(shared_grid):

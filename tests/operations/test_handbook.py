@@ -5,8 +5,9 @@ import os
 import re
 import signal
 import subprocess
-import sysconfig
 from pathlib import Path
+
+from tests.live_grid import new_user, own_loopback
 
 HANDBOOK = Path(__file__).parents[2] / "docs" / "volunteers.md"
 
@@ -14,13 +15,12 @@ HANDBOOK = Path(__file__).parents[2] / "docs" / "volunteers.md"
 def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
     script = "\n".join(re.findall(r"^```sh\n(.*?)^```", HANDBOOK.read_text(), re.DOTALL | re.MULTILINE))
     # The one change: a loopback address of this process's own, so that the fixed ports are free.
-    script = script.replace("127.0.0.1", "127." + ".".join(map(str, (os.getpid() | 1 << 23).to_bytes(3))))
-    environment = {"HOME": str(tmp_path), "PATH": f"{sysconfig.get_path('scripts')}:{os.environ['PATH']}"}
+    script = script.replace("127.0.0.1", own_loopback())
     with (tmp_path / "output").open("w") as output:
         shell = subprocess.Popen(
             ["bash", "-euo", "pipefail", "-c", script],
             cwd=tmp_path,
-            env=environment,
+            env=new_user(tmp_path),
             stdout=output,
             stderr=output,
             start_new_session=True,
