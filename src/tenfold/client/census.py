@@ -57,8 +57,11 @@ class Census:
         """The newest roster that any of these servers has."""
         rosters = {}
         for item in _news(await self.ask_all(contacts, News())):
-            with contextlib.suppress(Refusal):
+            try:
                 rosters[Roster.verify(item.roster, cooperative_key).serial] = item.roster
+            except Refusal as refusal:
+                if refusal.reason == Reason.UNKNOWN_FORMAT:  # The cooperative's signature has been checked.
+                    raise RefusedError(refusal.detail) from None
         if not rosters:
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "

@@ -5,8 +5,9 @@ from collections.abc import Callable, Container
 from tenfold.client.fetch import Fetcher, cost, spares
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round
+from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Statement, Version
 from tenfold.protocol import messages, reading
 from tenfold.protocol.messages import Look, Message, Report
@@ -30,6 +31,7 @@ class Survey(Round):
         self.unconfirmed = False
         self._let_down = let_down
         self._floor = NO_VERSION
+        self._too_new: set[bytes] = set()
         self._found: Fetcher | None = None
 
     def look(self, hint: Hint = NO_HINT) -> None:
@@ -52,7 +54,9 @@ class Survey(Round):
             return False
         try:
             answer = self.answers[key] = Answer.of(key, False, reply, self._verified)
-        except Refusal:
+        except Refusal as refusal:
+            if refusal.reason == Reason.UNKNOWN_FORMAT:
+                self._too_new.add(key)
             return False
         if self._let_down:
             answer.copies = [copy for copy in answer.copies if (key, copy[0].id) not in self._let_down]
@@ -87,6 +91,11 @@ class Survey(Round):
         if self.choice.verdict is Verdict.SHORT and header and not await self._seek(header, hurry=False):
             return None
         return header
+
+    def lasting_refusal(self) -> RefusedError | None:
+        if len(self._too_new) > reading.LIARS:
+            return RefusedError("this file was saved in a format that needs a newer release of Tenfold")
+        return super().lasting_refusal()
 
     def sources(self, header: Header) -> list[Source]:
         if self._found and self._found.header.id == header.id:

@@ -9,7 +9,7 @@ from tenfold.folders.private import locked, make_private_folder, write_private
 from tenfold.folders.records import read_record, write_record
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.roster import Identity, Key, Roster
 
 KEYS_FILE = "keys.json"
@@ -75,8 +75,11 @@ def keep_roster(folder: Path, roster: Roster, raw: bytes) -> None:
     """Stores a verified roster, unless the folder has a newer one."""
     with locked(folder):
         try:
-            if read_roster(folder / ROSTER_FILE, roster.cooperative)[0].serial >= roster.serial:
+            if Roster.verify((folder / ROSTER_FILE).read_bytes(), roster.cooperative).serial >= roster.serial:
                 return
-        except (BadInputError, FileNotFoundError):
-            pass  # Any true roster is better than a damaged one.
+        except FileNotFoundError:
+            pass
+        except Refusal as refusal:  # Any true roster is better than a damaged one.
+            if refusal.reason == Reason.UNKNOWN_FORMAT:
+                return
         write_private(folder / ROSTER_FILE, raw)

@@ -12,7 +12,9 @@ from tenfold.format.crypto import KEY_BYTES, Signer, storage_index, tagged_hash
 
 _CHECK_BYTES = 3
 _MAX_TEXT = 1000
-_SHAPE = re.compile(r"tf(\d{1,3})([fd])([wrv])-(.*)")
+ANY_FORMAT = r"tf(\d{1,3})[a-z]{2}-"
+"""How a cap starts, in every later format too."""
+_SHAPE = re.compile(r"tf1([fd])([wrv])-(.*)")
 
 
 def _checksum(prefix: str, body: bytes) -> bytes:
@@ -100,12 +102,12 @@ def parse_cap(text: str) -> Cap:
     if len(text) > _MAX_TEXT:
         raise BadInputError("that is too long to be a cap")
     clean = "".join(text.split()).strip("\ufeff\u200b'\"`<>\u2018\u2019\u201c\u201d").lower()
+    if (start := re.match(ANY_FORMAT, clean)) and start[1] != "1":
+        raise BadInputError(f"this cap has format {start[1]}; it needs a newer release of Tenfold")
     match = _SHAPE.fullmatch(clean)
     if not match:
         raise BadInputError("that is not a cap; a cap starts like tf1fw-")
-    version, shape, letter, digits = match.groups()
-    if version != "1":
-        raise BadInputError(f"this cap has format {version}; it needs a newer release of Tenfold")
+    shape, letter, digits = match.groups()
     kind = _KINDS[letter]
     try:
         body = base64.b32decode(digits.upper() + "=" * (-len(digits) % 8))[:-_CHECK_BYTES]

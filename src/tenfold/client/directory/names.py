@@ -6,12 +6,12 @@ from collections.abc import Iterable
 
 from tenfold.client.directory.errors import NameTooLongError, PathError
 from tenfold.errors import BadInputError
-from tenfold.format.caps import Cap, parse_cap
+from tenfold.format.caps import ANY_FORMAT, Cap, parse_cap
 
 MAX_NAME_BYTES = 255
 
 _ALIAS = re.compile(r"[^\s:/\\'\"]+")
-_CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*tf\d{1,3}[fd][wrv]-", re.IGNORECASE)
+_CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*" + ANY_FORMAT, re.IGNORECASE)
 
 
 def clean_name(name: str) -> str:

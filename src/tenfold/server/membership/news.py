@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import msgspec
 
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.addresses import Move
 from tenfold.protocol.group_messages import News
 from tenfold.server.membership.heartbeat import Heartbeat
@@ -31,6 +31,8 @@ class Newsroom:
             try:
                 local.book.take_roster(raw)
             except Refusal as refusal:
+                if refusal.reason == Reason.UNKNOWN_FORMAT:
+                    raise StoreError(f"the data folder cannot be used: {refusal.detail}") from None
                 log.warning("ignoring the roster on this disk: %s", refusal)
         if raw := local.store.get_meta(_MOVES):
             local.book.take_moves(msgspec.msgpack.decode(raw, type=list[Move]))
