@@ -1,0 +1,109 @@
+"""Stores a small grid in today's formats: `python -m tests.frozen.make tests/frozen/RELEASE.tar.xz`.
+
+A release that changes a format adds an archive. None is ever replaced. Their keys guard nothing else.
+"""
+
+import hashlib
+import json
+import random
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import tenfold
+from tests.frozen.archive import EXPECTED_FILE, pack
+from tests.live_grid import LiveGrid, wait_for
+
+SEGMENT_BYTES = 128 << 10
+QUIET_S = 8
+"""Long enough for notices to go out, and for every store to write a checkpoint."""
+
+
+def change_the_roster(servers):
+    """Leaves an added server, a quota, a revoked member and a change of address. Returns an unused invitation."""
+    cooperative = "--dir", servers.folder / "cooperative"
+    invitation = servers.cli("coop", "invite", "Zoë", *cooperative).text
+    servers.cli("coop", "quota", "Zoë", "1 GB", *cooperative)
+    servers.cli("coop", "invite", "Sam", *cooperative)
+    servers.cli("coop", "revoke", "Sam", *cooperative)
+    servers.add(1)
+    settings = servers.settings_folder(0) / "server.conf"
+    usual, port = settings.read_text(), servers.servers[0].address.rpartition(":")[2]
+    for text in (f"{usual}\naddress = localhost:{port}\n", usual):
+        settings.write_text(text)
+        servers.restart(0)
+        servers.command("up")
+    return invitation
+
+
+def make_sparse_file(path):
+    """Several edits across a segment's edge, a long hole, and a cut inside a chunk. Returns the content."""
+    file, content, rng = path.put(b""), bytearray(), random.Random(1)
+    for offset, length in (0, 500), (SEGMENT_BYTES - 600, 1200), (40 * SEGMENT_BYTES, 3000), (SEGMENT_BYTES - 3, 9):
+        file.write(offset, data := rng.randbytes(length))
+        content += bytes(max(0, offset - len(content)))
+        content[offset : offset + length] = data
+    file.truncate(len(content) - 2000)
+    return content[:-2000]
+
+
+def make_files(grid):
+    """Returns the content of each file, and the target of each symlink, by path."""
+    grid.aliases.add("home", grid.create(directory=True).cap)
+    grid.path("home:été/many").mkdir(parents=True)
+    contents = {"home:été/notes.txt": b"sow in May\n", "home:empty": b"", "home:ledger": b"seeds 12\n"}
+    for place, content in contents.items():
+        grid.path(place).create(content, mode=0o640)
+    contents["home:sparse"] = make_sparse_file(grid.path("home:sparse"))
+    links = {f"home:été/many/link {number:02}": f"{'../' * 60}{number}" for number in range(20)}  # Over a page.
+    for place, target in links.items():
+        grid.path(place).symlink(target)
+    grid.aliases.add("shared", grid.path("home:été").cap().read_cap())
+    return contents, links
+
+
+def describe(servers, grid, place, content):
+    file = grid.open(place)
+    return {
+        "caps": [str(cap) for cap in (file.cap, file.cap.read_cap(), file.cap.verify_cap())],
+        "sha256": hashlib.sha256(content).hexdigest(),
+        "version": file.stat().version,
+        "holders": servers.holders(str(file.cap)),
+    }
+
+
+def fill(servers):
+    expected = {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
+    with tenfold.connect_blocking(servers.home) as grid:
+        contents, expected["symlinks"] = make_files(grid)
+        (deleted := grid.create(b"gone")).delete()
+        expected["deleted"] = str(deleted.cap)
+        servers.cli("repair", "-r", "home:")
+        time.sleep(QUIET_S)
+
+        expected["killed"] = killed = servers.holders(str(grid.open("home:ledger").cap))[-1]
+        manifest = servers.servers[killed].dir / "manifest-0"
+        checkpoint = manifest.read_bytes()
+        grid.open("home:ledger").append(b"twine 3\n")
+        contents["home:ledger"] += b"twine 3\n"
+        wait_for(lambda: killed in servers.holders(str(grid.open("home:ledger").cap)))
+        files = expected["files"] = {"home:ledger": describe(servers, grid, "home:ledger", contents.pop("home:ledger"))}
+        servers.pause(killed)
+        assert manifest.read_bytes() == checkpoint, "the last save must be in the log alone; run this again"
+        servers.kill(killed)
+        files |= {place: describe(servers, grid, place, content) for place, content in contents.items()}
+    return expected
+
+
+def main(archive):
+    assert not archive.exists(), "an archive is never replaced"
+    with tempfile.TemporaryDirectory() as scratch:
+        with LiveGrid(Path(scratch, "grid")) as servers:
+            expected = fill(servers)
+        (servers.folder / EXPECTED_FILE).write_text(json.dumps(expected, indent=2))
+        pack(servers.folder, archive)
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]))

@@ -1,0 +1,91 @@
+"""What any release has stored, this one opens, reads and saves on top of. Never change an archive to pass."""
+
+import contextlib
+import hashlib
+import json
+import socket
+
+import pytest
+
+import tenfold
+from tenfold.format import validate
+from tenfold.format.caps import parse_cap
+from tenfold.server.membership.seat import stored_groups
+from tests.frozen.archive import ARCHIVES, store_of
+from tests.live_grid import LiveGrid
+
+
+def test_the_first_release_is_kept():
+    assert "0.1.0.tar.xz" in [archive.name for archive in ARCHIVES]
+
+
+async def test_each_server_has_its_shares_without_help(frozen):
+    """On a running grid, repair would hide a store that had been thrown away as damaged."""
+    assert frozen.killed in frozen.files["home:ledger"]["holders"]
+    for file in frozen.files.values():
+        assert len(file["holders"]) >= 9
+        index = parse_cap(file["caps"][2]).index
+        for holder in file["holders"]:
+            async with store_of(frozen.folder, holder) as store:
+                assert not store.fresh and stored_groups(store)
+                copy = (await store.load(index)).copies[-1]
+                header = copy.header
+                header.verify(index)
+                assert header.id.hex() == file["version"]
+                if header.chunks:
+                    records = await store.read(index, header.id, copy.share, 0, header.chunks)
+                    validate.check_records(header, copy.share, 0, records, b"")
+
+
+def read_everything(grid, frozen):
+    contents = {place: grid.open(place).read() for place in frozen.files}
+    for place, file in frozen.files.items():
+        write_cap, read_cap, verify_cap = file["caps"]
+        assert hashlib.sha256(contents[place]).hexdigest() == file["sha256"]
+        assert grid.open(read_cap).read() == grid.open(write_cap).read() == contents[place]
+        assert grid.open(verify_cap).stat().version == file["version"]
+        assert grid.path(place).entry().mode == (0o644 if place == "home:sparse" else 0o640)
+    entries = {str(path): entry for path, entry in grid.path("home:").walk()}
+    assert entries.keys() == {*frozen.files, *frozen.symlinks, "home:", "home:été", "home:été/many"}
+    assert {place: entry.target for place, entry in entries.items() if entry.target} == frozen.symlinks
+    assert grid.open("shared:notes.txt").read() == contents["home:été/notes.txt"]
+    with pytest.raises(tenfold.RefusedError):
+        grid.open("shared:notes.txt").append(b"x")
+    with pytest.raises(tenfold.NotFoundError, match="deleted"):
+        grid.open(frozen.deleted).read()
+    return contents
+
+
+@contextlib.contextmanager
+def ports_taken(folder):
+    """As another program may have done. A port that cannot be had is taken already."""
+    with contextlib.ExitStack() as stack:
+        for server in json.loads((folder / "grid.json").read_bytes())["servers"][::2]:
+            with contextlib.suppress(OSError):
+                stack.enter_context(socket.create_server(("127.0.0.1", int(server["address"].rpartition(":")[2]))))
+        yield
+
+
+def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):
+    with contextlib.ExitStack() as stack:
+        with ports_taken(frozen.folder):
+            servers = stack.enter_context(LiveGrid(frozen.folder))
+        with tenfold.connect_blocking(servers.home) as grid:
+            contents = read_everything(grid, frozen)
+            for place, content in contents.items():
+                grid.open(place).write(len(content) // 2, b"later")
+                contents[place] = content[: len(content) // 2] + b"later" + content[len(content) // 2 + 5 :]
+            grid.path("home:été/many/new").put(contents.setdefault("home:été/many/new", b"new"))
+
+        roster = "--roster", frozen.folder / "cooperative" / "roster"
+        servers.cli("join", frozen.invitation, "--home", tmp_path / "invited", *roster)
+        servers.cli("put", "-", "--home", tmp_path / "invited", stdin=b"first file")
+        servers.cli("join", frozen.recovery_code, "--home", tmp_path / "recovered", *roster)
+        assert "revoked" in servers.cli("coop", "list", "--dir", frozen.folder / "cooperative").text
+        servers.add(1)
+        servers.command("down")
+        servers.command("up")
+        with tenfold.connect_blocking(tmp_path / "recovered") as grid:
+            assert {place: grid.open(place).read() for place in contents} == contents
+        for server in servers.servers:
+            assert '"error"' not in servers.log(server.index) and "Traceback" not in servers.log(server.index)
