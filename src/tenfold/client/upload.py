@@ -23,6 +23,7 @@ from tenfold.protocol.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Par
 from tenfold.protocol.reading import WRITE_QUORUM
 
 SLOWEST_UPLINK_BYTES_S = 50_000
+_QUICK_SOURCES = 5
 _PARTS_IN_FLIGHT = 4
 _LEAST_PART_CHUNKS = 32
 """What a smaller part counts as."""
@@ -134,19 +135,18 @@ class Upload:
                 commit = Commit(holders.stamp, header.raw, base, share, self._holes)
                 delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
             return await delivery.outcome(3 * self._peers.timeout_s)
-        # The seventh acknowledgement comes soonest if the quickest seven are sent to first, slowest of them first.
-        quickest = [share for _, share in self._base.fetcher.sources[:WRITE_QUORUM]] if self._base else []
-        for share in dict.fromkeys((*reversed(quickest), *range(TOTAL_SHARES))):
-            key, runs = holders.servers[share], [(first, chunks.records(coded, share)) for first, coded in self._coded]
+        for share, key in enumerate(holders.servers):
+            runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
         sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES
         return await delivery.outcome(LATE_S + sent_bytes / SLOWEST_UPLINK_BYTES_S)
 
     def successor(self, delivery: Delivery) -> Snapshot:
         """The saved version. It takes over whatever the base had cached that still holds."""
-        # Those that acknowledged are known to have it. Fetches are quick, so those used before stay in front.
+        # Those that acknowledged first are near, idle, and known to have it. Those used last time have it ready.
         sources = [(key, standing.slot) for key, standing in delivery.counted.items()]
-        sources.sort(key=lambda source: self._peers.link(source[0]).round_trip_s)
+        used = self._base.fetcher.sources[:NEEDED_SHARES] if self._base else []
+        sources[:_QUICK_SOURCES] = sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used)
         snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
         base = self._base
         if base and not self._parts and self._draft.kept_chunks == base.header.chunks:
