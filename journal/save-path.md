@@ -1,0 +1,61 @@
+# The path of a warm save
+
+## The problem
+
+At the [baseline](baseline.md) a 4 KiB save took 2.3 to 3.4 times the floor back to back, and 4 to 5 times in an open
+loop. The target is 2. An unaligned save is two round trips, a fetch from three and a write to ten, and the floor is one.
+
+## Designs that would avoid the fetch (not built)
+
+A save to a place that is cached takes 1.3 ms where the floor takes 1.2, so the fetch is the whole gap.
+
+- **Cache the whole tree on the device.** It spares the path but not the two chunks, and is 32 MB for a 2 GB file.
+- **Sign a patch, and merge it later.** The save is then one round trip, but it carries the patch and the previous
+  patch's merged chunks: three chunks, 44 KB before any proof, against a limit of 50. Every read would consult the patches.
+
+## What was tried
+
+| Step | Commit | Evidence | Result |
+|---|---|---|---|
+| Tree walks in C | `254b9d2` | Two folds of a path in Python on every server | Server's CPU for a save about 1,040 → 915 µs, on a shared machine |
+| Sync the log on the event loop while the disk is quick | `b5808a3` | Two thread hand-offs and GIL convoys in `strace` | → 830 µs |
+| Run the save in the caller's task; cache links; take the first to acknowledge as sources | `ae20fd1`, `b477f22` | A count of bytecodes: link look-ups were 13% | 30,400 → about 25,000 bytecodes |
+| Framing and TLS in C | `b9aee0e` | [wire.md](wire.md) | → 21,700; the wait did not move |
+| Sources stay the same, and build the next tree while idle | `bd8435c` | `bench/timeline.py`: 410 to 500 µs for the first fetch's reply | → 335 to 350 µs; the save 2.69–3.15 → 2.62–2.92 ms |
+| A queued edit fetches ahead | `06f615a` | Five saves a second at 40 ms: a queued save waited for four round trips | p90 201 → 158 ms, p99 237 → 202, one run each |
+| Send to the quickest seven first, slowest of them first | `5a0b7f4`, reverted | The seventh reply is all that counts | Median 3.13–3.49 → 2.91–3.30 ms, but p99 5.4–5.9 → 6.3–6.9 |
+| `O_DIRECT` or `O_DSYNC` for the log | Not built | Ten processes syncing 4.7 KB | 370 to 455 µs for all three ways |
+
+## Against the baseline
+
+`ab99bc0` and the baseline, timed alternately on a quiet machine. Back to back with 30% reads; ms, each run in order.
+
+| | Baseline | Now |
+|---|---|---|
+| Floor, p50 | 1.66, 1.47, 1.17 | 1.24, 1.38, 1.34 |
+| 1 MiB, save p50 | 2.98, 3.78, 2.97 | 2.39, 2.44, 2.33 |
+| 1 MiB, save p99 | 4.92, 5.81, 4.43 | 3.65, 4.03, 3.37 |
+| 128 MiB, save p50 | 3.42, 4.31, 3.37 | 2.77, 2.77, 2.59 |
+| 128 MiB, save p99 | 5.71, 6.92, 7.19 | 4.29, 4.37, 4.15 |
+| 128 MiB, read p50 | 1.27, 1.58, 1.21 | 1.04, 1.06, 1.00 |
+
+Repair, quotas, overload control and the rules against liars were all added in between.
+
+## Where the time is now
+
+`bench/timeline.py`, µs from the call, in a run whose floor was 1,247:
+
+| Fetches sent | Third reply | First write sent | Seventh sent | First acknowledgement | Seventh | Returned |
+|---|---|---|---|---|---|---|
+| 189 | 697 | 977 | 1,247 | 2,043 | 2,534 | 2,615 |
+
+`perf` puts the device's time at 49% interpreter, 31% kernel and 13% cryptography, with no Python function above 6% of
+the bytecodes. A server needs 158 µs for a write when writes arrive in batches, and about 900 when it wakes for each one.
+
+## Wrong guesses
+
+- That the servers' Python was the cost. Their write path is 7,000 bytecodes; the rest is the kernel and cold caches.
+- That fewer bytecodes would give a proportional gain. After an idle 15 ms every step takes about twice as long, whatever
+  it runs, and the bare floor rises from 1.2 to 1.6 ms too. That is most of why an open loop at a low rate is slower.
+- That `py-spy --nonblocking` would rank a server's functions. It gave a third of the samples to `fdatasync` and lost
+  most of the rest. Counting bytecodes, and timing frames from the device, were steady even on a loaded machine.
