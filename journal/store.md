@@ -81,7 +81,7 @@ with 29 MiB added by then and 80 MiB after the saves.
 - Every byte goes through one small `Disk` interface, so the simulator runs the real store, and tests cut the power after
   each write.
 
-The price is 2,900 lines, and checkpoints that run in Python.
+The price is 2,900 lines, and checkpoints that run mostly in Python.
 
 ## What failed on the way
 
@@ -103,13 +103,71 @@ The price is 2,900 lines, and checkpoints that run in Python.
   that a cleaner which had lacked room did not try
   again after a deletion. 4,000 seeds of the crash test found that logs stayed large after a crash in mid-checkpoint.
 - **Breaking the code on purpose** in 13 places left five unnoticed. Three got tests, and one rule was redundant and
-  went. The checkpoint's wait for earlier log frames is still untested.
+  went. The last, the checkpoint's wait for earlier log frames, shows only after two power cuts, and now has a test too.
+- **The full-disk test waits out refusals**, so it could not see an early one. A burst of small saves is first refused at
+  a quarter of a 12 or 24 MiB disk, and at 71 to 85% in the other cases. A second test now holds those points.
+- **Timing only the sync.** A test with a real server on a stalling disk showed that a stall in the *write* stopped the
+  event loop every time. Writes are timed too now. A first stall costs what a pause does: at 100 saves a second on a very
+  busy machine, p99 was 23–25 ms with one server stuck in a sync and 22–40 ms with it paused (three runs each).
+
+## A cheaper checkpoint
+
+A scattered edit of 2 GB costs the checkpoint one or two pages, whereas a small file's edits overwrite each other in
+memory. Commit `084054b611f45d38116f9f049e75dfb5bfcc1779` moved comparing and hashing a page's slots to C, and stopped
+cutting up and recopying records. In a sampled profile of whole-segment writes the checkpoint fell from 196 to 100 µs a
+write, and its accounting from 39 to 11. The whole server gained much less.
+
+The machine was so busy that the same code varied by half between runs. So we replayed recorded writes to an old and a new
+server that shared one core at the same time. CPU for each write, in µs, three runs:
+
+| | Before | After |
+|---|---|---|
+| 4 KiB, 1 MB | 242, 179, 189 | 244, 180, 188 |
+| 4 KiB, 2 GB | 329, 235, 244 | 316, 228, 231 |
+| Segment, 1 MB | 548, 396, 608 | 540, 376, 596 |
+| Segment, 2 GB | 736, 564, 884 | 704, 536, 804 |
+| 4 KiB, each to another cold file of 8 KiB | 402, 573, 420 | 378, 545, 408 |
+
+`bench/one_server.py`, with a core each, as writes a second and µs:
+
+| | Before | After |
+|---|---|---|
+| Segment, 1 MB | 3,212 (308) | 3,544 (278) |
+| Segment, 2 GB | 2,469 (403) | 2,804 (350) |
+| 4 KiB, 1 MB | 3,124 (298) | 4,443 (216) |
+| 4 KiB, 2 GB | 3,274 (260), 4,176 (238), 5,042 (196), 3,796 (260) | 2,383 (383), 2,799 (331), 4,472 (221), 4,134 (240) |
+| `--size 8K --files 5000` | 2,151 (445) | 1,306 (639), beside an upload |
+
+For 4 KiB on 2 GB the new code lost three of those four pairs. It won the one on a quiet machine, and all three on a
+shared core. So we claim a gain only for segments.
+
+Tried and dropped, each worth 4% or less: rarer garbage collections, a higher `malloc` mapping threshold, checkpoints of
+32 MiB, and hashing already padded blocks (3.1 µs a page against 3.2–3.4). Not built: keeping segments where the log put
+them. It would spare their second write, but the log could no longer be overwritten in place, which halves a sync.
+
+## Saves beside an upload
+
+An upload keeps all ten holders busy at the same moments, so no seven are quick. A server now takes parts at 64 MiB of
+file a second while another device has made a small request in the last half second. It is a fixed rate because members'
+uplinks are a twenty-fifth of it or less. `bench/saves.py --sizes 64M --reads 0 --rate 50 --seconds 12 [--beside 1G]`,
+three alternating runs:
+
+| | Median, ms | p99, ms | Upload, MB/s |
+|---|---|---|---|
+| No upload | 3.0, 2.6, 2.8 | 9.9, 5.7, 14.8 | |
+| Not paced | 4.4, 3.8, 4.0 | 12.5, 11.8, 17.2 | 154, 188, 164 |
+| Paced | 3.0, 3.0, 3.6 | 6.9, 6.4, 18.7 | 69, 70, 70 |
+| Paced at half that rate, 512 MiB, one run | 3.4 | 10.1 | 35 |
+
+A lone `tenfold put` of 512 MiB ran at 143 and 170 MB/s with the pacer, and 183 and 185 with it switched off; a counter
+showed that it delayed no part in those runs. On a busier machine the figures were 98 and 110 against 162.
 
 ## What still falls short
 
-- A save costs the store 126–130 µs on a 2 GB file and 49–53 µs on 1 MB. The acknowledgement costs the same on both. The
-  difference is the checkpoint, which loads, hashes, writes and accounts for one page for each scattered edit, whereas a
-  small file's edits overwrite each other in memory. The profile is flat, so the next step would be native code.
-- The same per-file work, through four tiers of pages however small the file, limits saves to different cold files.
+- A write to 2 GB costs a server 1.23–1.30 times one to 1 MB for 4 KiB, and 1.26–1.43 times for a segment, against a
+  target of 1.2. The store alone takes 72 µs against 41, and 188 against 85. The rest of the profile is flat: the longer
+  proof, and reading, hashing and writing a page, at 2 to 8 µs a step. A segment is also written twice.
+- A save to a cold file costs about twice one to a warm file. It reads an index leaf and a row, and its checkpoint goes
+  through four tiers of pages however small the file.
 - Scattered edits are never gathered back into order. Readahead hid that here; a real hard disk was not measured.
 - One rotten row costs the whole store its right to vouch until it has joined again, and the reopening reads every row.
