@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO
 
 from tenfold.client.draft import Draft
+from tenfold.client.scratch import write_all
 from tenfold.client.source import WINDOW_BYTES
 
 
@@ -26,7 +27,7 @@ class Changes:
 
     def write(self, offset: int, data: bytes | memoryview) -> None:
         stop = offset + len(data)
-        _write_all(self._room_for(len(data)), offset, data)
+        write_all(self._room_for(len(data)).fileno(), offset, data)
         left, right = bisect_left(self._edges, offset), bisect_right(self._edges, stop)
         self._edges[left:right] = [offset][left % 2 :] + [stop][right % 2 :]
         self.size = max(self.size, stop)
@@ -77,15 +78,9 @@ class Changes:
         if self._written_bytes <= WINDOW_BYTES < self._written_bytes + length:
             on_disk = tempfile.TemporaryFile(dir=self._scratch, buffering=0)  # noqa: SIM115
             for offset, data in self._windows(0):
-                _write_all(on_disk, offset, data)
+                write_all(on_disk.fileno(), offset, data)
             self.close()
             self._file = on_disk
         self._file = self._file or open(os.memfd_create("tenfold"), "r+b", buffering=0)  # noqa: SIM115
         self._written_bytes += length
         return self._file
-
-
-def _write_all(file: IO[bytes], offset: int, data: bytes | memoryview) -> None:
-    done = 0
-    while done < len(data):
-        done += os.pwrite(file.fileno(), data[done:], offset + done)

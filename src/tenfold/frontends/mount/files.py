@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 from tenfold.client.directory import removing
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.waiting import abandon
 from tenfold.errors import NotFoundError, TenfoldError
@@ -234,7 +234,7 @@ class Files:
 
     async def free(self, entry: Entry | None) -> None:
         """Deletes the file of an entry that was removed, as soon as it is not open."""
-        if not (entry and entry.cap and entry.sole_name and entry.kind is Kind.FILE):
+        if not (entry and entry.cap and entry.owns_file):
             return
         if shared := self._open.get(entry.cap.index):
             shared.unlinked = entry

@@ -1,4 +1,4 @@
-"""The numbers and layouts of Linux's FUSE protocol, as of its version 7.31."""
+"""The numbers and layouts of Linux's FUSE protocol."""
 
 import enum
 from struct import Struct
@@ -56,7 +56,6 @@ class Feature(enum.IntFlag):
 SET_MODE, SET_UID, SET_GID, SET_SIZE, SET_MTIME, SET_HANDLE = 1, 2, 4, 8, 32, 64
 OPEN_DIRECT_IO, OPEN_KEEP_CACHE = 1, 2
 WRITE_FROM_CACHE = 1
-LOCK_IS_FLOCK = 1
 RENAME_NOREPLACE = 1
 NOTIFY_INVALIDATE_INODE = 2
 

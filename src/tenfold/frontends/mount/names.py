@@ -8,7 +8,7 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
-from tenfold.frontends.mount.nodes import Node, Nodes, same_thing
+from tenfold.frontends.mount.nodes import Node, Nodes
 
 
 class Names:
@@ -83,7 +83,7 @@ class Names:
 
     async def _store(self, node: Node, changes: dict[str, int]) -> None:
         def change(old: Entry | None) -> Entry:
-            if not (old and same_thing(old, node.entry)):
+            if not (old and old.names_same(node.entry)):
                 node.detach()
                 raise os_error(errno.ESTALE)
             return old.but(**changes)

@@ -81,10 +81,6 @@ class Node:
             child.named_at = child.measured_at = _NEVER
 
 
-def same_thing(one: Entry, other: Entry) -> bool:
-    return (one.cap, one.target) == (other.cap, other.target)
-
-
 def inode_number(entry: Entry) -> int:
     """The same on every device and in every mount."""
     identity = entry.cap.index if entry.cap else hashlib.sha256(f"{entry.name}/{entry.target}".encode()).digest()
@@ -130,7 +126,7 @@ class Nodes:
     def attach(self, parent: Node, entry: Entry) -> Node:
         """The node for an entry that the grid has just shown."""
         node = parent.children.get(entry.name)
-        if not node or not same_thing(node.entry, entry):
+        if not node or not node.entry.names_same(entry):
             node = parent.children[entry.name] = Node(next(self._ids), entry, parent)
         node.entry, node.named_at = entry, self.now()
         return node

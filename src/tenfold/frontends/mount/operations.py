@@ -7,7 +7,7 @@ import stat
 from fcntl import F_UNLCK
 from functools import partial
 
-from tenfold.client.directory.entry import MODE_BITS, Entry, Kind
+from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.frontends.mount import kernel
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
@@ -22,7 +22,6 @@ from tenfold.frontends.mount.nodes import FRESH_S, Node, Nodes, inode_number
 from tenfold.frontends.mount.ranges import Lock
 from tenfold.frontends.mount.readahead import ReadAhead
 
-_TYPES = {Kind.FILE: stat.S_IFREG, Kind.DIRECTORY: stat.S_IFDIR, Kind.SYMLINK: stat.S_IFLNK}
 _BILLION = 10**9
 
 
@@ -149,7 +148,9 @@ class Operations:
         listing, reply = self._listings[number], bytearray()
         for at in range(offset, len(listing)):
             name = listing[at].name.encode()
-            record = kernel.DIRENT.pack(inode_number(listing[at]), at + 1, len(name), _TYPES[listing[at].kind] >> 12)
+            record = kernel.DIRENT.pack(
+                inode_number(listing[at]), at + 1, len(name), FILE_TYPES[listing[at].kind] >> 12
+            )
             record += name + bytes(-len(name) % 8)
             if len(reply) + len(record) > length:
                 break
@@ -263,7 +264,7 @@ class Operations:
         unsaved_ns = view.changed_ns if view else 0
         modified_s, modified_ns = divmod(unsaved_ns or entry.modified_ns(version), _BILLION)
         changed_s, changed_ns = divmod(unsaved_ns or version.modified_ns or entry.mtime_ns, _BILLION)
-        mode = _TYPES[entry.kind] | entry.mode & ~(0 if node.writable or not entry.cap else 0o222)
+        mode = FILE_TYPES[entry.kind] | entry.mode & ~(0 if node.writable or not entry.cap else 0o222)
         times = modified_s, modified_s, changed_s, modified_ns, modified_ns, changed_ns
         rest = mode, not node.removed, *self._owner, kernel.PAGE_BYTES
         return kernel.ATTRIBUTES.pack(inode_number(entry), size, -(-size // 512), *times, *rest)
