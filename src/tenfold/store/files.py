@@ -21,8 +21,8 @@ RETIRED_S = 5.0
 MAX_RETIRED_BYTES = 32 << 20
 MAX_PINS = 4096
 LIKELY_ROW_BYTES = 2048
-VERSION_OVERHEAD_BYTES = 2048
-FILE_OVERHEAD_BYTES = 12 << 10
+RETIRED_VERSION_BYTES = 2048
+RETIRED_FILE_BYTES = 12 << 10
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
@@ -176,7 +176,7 @@ class Files:
     def _retire(self, file: File, key: CopyKey, now: float) -> None:
         version = file.versions[key]
         version.retired_in = self.next_checkpoint
-        version.weight += VERSION_OVERHEAD_BYTES if file.retired else FILE_OVERHEAD_BYTES
+        version.weight += RETIRED_VERSION_BYTES if file.retired else RETIRED_FILE_BYTES
         file.retired += 1
         self._retired.append((now + RETIRED_S, file, key, version, version.weight))
         self._retired_bytes += version.weight

@@ -13,14 +13,14 @@ from typing import TypeAlias
 import msgspec
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS
-from tenfold.format.tree import EMPTY, Node
+from tenfold.format.tree import EMPTY, Node, height
 from tenfold.store import _pages
 from tenfold.store.packs import BLOB_OVERHEAD_BYTES, Pack, Packs
 from tenfold.store.volume import Volume
 
 SLOTS = SEGMENT_CHUNKS
-SLOT_BITS = 5
-HEIGHT = 20
+SLOT_BITS = height(SLOTS)
+HEIGHT = height(MAX_CHUNKS)
 ROOT_KEY = 1
 FIRST_SEGMENT_KEY = MAX_CHUNKS // SLOTS
 CACHED_PAGES = 2048

@@ -4,9 +4,10 @@ from typing import NamedTuple, Self
 
 import msgspec
 
+from tenfold.protocol.placement import BUCKET_BITS
 from tenfold.protocol.state import FileState
 
-BUCKETS = 1 << 16
+BUCKETS = 1 << BUCKET_BITS
 _WIDE_BITS = 8
 _COUNT_BITS = 32
 _SUM_BYTES = 24
@@ -15,7 +16,7 @@ _SUM_MASK = (1 << 8 * _SUM_BYTES) - 1
 
 class Totals(NamedTuple):
     digest: int
-    """The sum of the fingerprints, mod 2^128."""
+    """The sum of the fingerprints, modulo DIGEST_MODULUS."""
     files: int
     """Files with a known version, unless the newest is a deletion."""
     current: int
