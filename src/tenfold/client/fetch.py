@@ -17,8 +17,8 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node
 from tenfold.net.host import Host
 from tenfold.net.link import Link
-from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records
-from tenfold.protocol.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records, Refused
+from tenfold.protocol.reading import LIARS, WRITE_QUORUM, Source, distinct_shares
 
 T = TypeVar("T")
 
@@ -34,6 +34,10 @@ _MAX_CACHED_NODES = 50_000
 
 class FetchError(UnavailableError):
     """Too few servers delivered this version. Another version may do."""
+
+
+class GoneError(FetchError):
+    """A version that this device saved has been dropped, most likely for another device's."""
 
 
 class ShedFetchError(FetchError, OverloadedError):
@@ -92,6 +96,8 @@ class Fetcher:
         """How much later than usual a small reply may be before another server is asked as well."""
         self.thrifty = False
         """Never ask more servers at once than are needed."""
+        self.presumed = False
+        """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
         self._ranked_until = peers.host.now() + _RANK_HOLDS_S if ranked else 0.0
         self._pinned_at = -PIN_EVERY_S
 
@@ -217,7 +223,7 @@ class Fetcher:
         searched = False
         bulk = count > SEGMENT_CHUNKS
         spare = 0 if self.thrifty or not self.sources else min(needed, spares(peers.link(self.sources[0][0]), count))
-        shed = 0
+        shed = disowned = 0
 
         def receive(source: Source, reply: Message | None) -> None:
             inbox.append((source, reply))
@@ -258,6 +264,9 @@ class Fetcher:
                 shed += is_shed(reply)
                 if shed >= TOO_MANY_SHED:
                     raise ShedFetchError
+                disowned += isinstance(reply, Refused) and reply.reason == Reason.NOT_HELD
+                if self.presumed and disowned > LIARS:
+                    raise GoneError("the servers no longer hold that version")
                 try:
                     if reply is None:
                         raise Refusal(Reason.NOT_HELD)

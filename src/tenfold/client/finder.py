@@ -63,6 +63,7 @@ class Finder:
         if snapshot and snapshot.header.id == header.id:
             snapshot.fetcher.add_sources(survey.sources(header))
             snapshot.fetcher.let_down.clear()
+            snapshot.fetcher.presumed = False
         else:
             snapshot = Snapshot(Fetcher(self.peers, header, survey.sources(header)), self.read_key)
             if not self.latest or header.version > self.latest.header.version:

@@ -12,7 +12,7 @@ from tenfold.client.announcer import Announcer
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
 from tenfold.client.edits import Edit, EditQueue
-from tenfold.client.fetch import FetchError
+from tenfold.client.fetch import FetchError, GoneError
 from tenfold.client.finder import Finder, check_exists
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
@@ -175,9 +175,11 @@ class Saver(EditQueue):
                     return results, draft.base
             upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
-        except FetchError:
+        except FetchError as error:
             if base:
                 self._finder.note_failure(base)
+            if claimed and isinstance(error, GoneError):
+                raise Contended from None
             raise
         sealed_at = self._peers.host.now()
         async with self._peers.sending:

@@ -148,6 +148,7 @@ class Upload:
         used = self._base.fetcher.sources[:NEEDED_SHARES] if self._base else []
         sources[:_QUICK_SOURCES] = sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used)
         snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
+        snapshot.fetcher.presumed = True
         base = self._base
         if base and not self._parts and self._draft.kept_chunks == base.header.chunks:
             snapshot.changes = self._tiling
