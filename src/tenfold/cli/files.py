@@ -47,6 +47,7 @@ def add_get(parser: argparse.ArgumentParser) -> None:
     ending = parser.add_mutually_exclusive_group()
     ending.add_argument("--length", type=_amount, metavar="N", help="read at most this many bytes")
     ending.add_argument("--follow", action="store_true", help="go on with whatever is appended, until interrupted")
+    ending.add_argument("--salvage", action="store_true", help="take what any three servers have, even if it is old")
     on_grid(parser, _get)
 
 
@@ -57,6 +58,10 @@ async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
     with open_output(arguments.out, in_place=arguments.follow) as out, progress_bar() as progress:
         if arguments.follow:
             parts = file.follow(arguments.offset)
+        elif arguments.salvage:
+            from tenfold.client.health import salvage
+
+            parts = (await salvage(grid.peers, file.cap.read_cap())).stream(arguments.offset)
         else:
             parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
         await pour(parts, out)

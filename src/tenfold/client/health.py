@@ -5,13 +5,16 @@ from functools import partial
 
 import msgspec
 
-from tenfold.client.finder import absent_error
+from tenfold.client.fetch import Fetcher
+from tenfold.client.finder import absent_error, check_exists
 from tenfold.client.inquiry import Inquiry
 from tenfold.client.peers import Peers
 from tenfold.client.possession import proves
 from tenfold.client.round import LATE_S
+from tenfold.client.snapshot import Snapshot
 from tenfold.client.waiting import together
 from tenfold.errors import RefusedError, UnavailableError
+from tenfold.format.caps import ReadCap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
@@ -126,6 +129,16 @@ class _Inspection:
 async def check(peers: Peers, index: bytes) -> Health:
     """Bad news is a result, not an error."""
     return await _Inspection(peers, index).run()
+
+
+async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:
+    """The newest version that has three shares within reach. Unlike a read, it may be older than the last save."""
+    inspection = _Inspection(peers, cap.index)
+    health = await inspection.run()
+    if not inspection.header or distinct_shares(inspection.offers) < NEEDED_SHARES:
+        raise UnavailableError(health.summary())
+    check_exists(inspection.header)
+    return Snapshot(Fetcher(peers, inspection.header, inspection.offers), cap.read_key)
 
 
 async def repair(peers: Peers, index: bytes) -> Health:
