@@ -22,10 +22,10 @@ Random runs found nothing: 10, 14, 22 and 40 servers, 23 minutes in all. Scripts
 |---|---|---|---|
 | Lose all ten first holders of a file on a new grid of 40, repairing in between | Ten shares, and unreadable until the lost returned | Councillors put off their first poll for up to a minute. One that had not polled left 10 of the 11 needed | They poll within 2 s |
 | Lose four of ten, add four, `repair` | Exit code 0 with six shares | Newcomers that had bid, but could not be admitted, were neither holders nor stand-ins | They keep spare copies |
-| Three miss a save, its writer dies before the notice, and four of the seven return on old disks while six witnesses stay up | The version before the save | Seven disks deny it, which is how an unsaved version is recognised | None: the manual had promised too much, and was corrected |
+| Three miss a save, its writer dies before the notice, and four of the seven return on old disks while six witnesses stay up | The version before the save | Seven disks deny it, which is how an unsaved version is recognised | A joiner keeps a version that still has three shares; the manual had also promised too much |
 
 The last cannot be cured as a whole. Five old disks, three that missed the save and two that have it answer exactly as
 an interrupted write on two servers does, after five honest restarts. One of the two must be given up, and the second is
-far more common. With exactly four old disks three shares are left, so that one case could be kept, by asking that four of
+far more common. With exactly four old disks three shares are left, so that one case is kept, by asking that four of
 the seven denials come from witnesses that stayed up. Three liars could then block a file whenever four other holders
-restart together. That was not built.
+restart together, so the seven denials count again once repair has had five minutes.

@@ -258,7 +258,15 @@ def six_forget(grid, watch, random):
 
 def _most_acknowledgers_forget(grid, watch, random):
     """A writer that dies at once sends no notice. Without one, docs/membership.md allows fewer old disks."""
-    for dies, old, empty in ((True, 3, 0), (True, 0, 4), (True, 0, 6), (False, 4, 0), (False, 6, 0), (False, 3, 3)):
+    for dies, old, empty in (
+        (True, 3, 0),
+        (True, 4, 0),
+        (True, 0, 4),
+        (True, 0, 6),
+        (False, 4, 0),
+        (False, 6, 0),
+        (False, 3, 3),
+    ):
         file = File(grid, random, 100_000)
         three, forgetful = file.holders[:3], file.holders[3 : 3 + old + empty]
         backups = back_up(grid, forgetful[:old])

@@ -58,10 +58,10 @@ def adopt(own: FileState, index: bytes, sources: Sequence[Source]) -> FileState:
 
 def _may_be_saved(header: Header, sources: Sequence[Source]) -> bool:
     deniers = [source for source in sources if all(known.id != header.id for known in source.state.headers())]
-    if len(deniers) >= WRITE_QUORUM:
-        return False
-    recoverable = len(_shares(header, sources)) >= NEEDED_SHARES
-    return recoverable or sum(source.witness for source in deniers) < READ_QUORUM
+    if sum(source.witness for source in deniers) >= READ_QUORUM:
+        return len(deniers) < WRITE_QUORUM and len(_shares(header, sources)) >= NEEDED_SHARES
+    # More of the others may be on old disks than the rules allow for, so what can still be repaired is kept.
+    return len(deniers) < WRITE_QUORUM or len(_shares(header, sources)) >= NEEDED_SHARES
 
 
 def unsettled(before: FileState, after: FileState, sources: Sequence[Source]) -> Iterator[Header]:
@@ -79,17 +79,20 @@ def _shares(header: Header, sources: Sequence[Source]) -> set[int]:
     return {copy.share for source in sources for copy in source.state.copies if copy.header.id == header.id}
 
 
-def is_refuted(jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony], revoked: int = 0) -> bool:
+def is_refuted(
+    jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony], revoked: int, *, overdue: bool
+) -> bool:
     """Whether an adopted version was never saved.
 
     `jurors` held the ten slots when it was adopted, in the tenures with these numbers; `holders` do now. If it was
     saved, seven jurors acknowledged it, and at most three of those can have forgotten. The disks of the `revoked`
-    jurors are as good as empty.
+    jurors are as good as empty. A version that three hold is left to repair until that is `overdue`.
     """
     denials = sum(tenure < juror.denies_below for tenure, juror in jurors)
     emptied = revoked + sum(juror.denies_below <= tenure == juror.emptied_in for tenure, juror in jurors)
+    witnessed = sum(holder.witness_denies for holder in holders) >= READ_QUORUM
     if sum(holder.held for holder in holders) >= NEEDED_SHARES:
-        return denials >= WRITE_QUORUM
+        return denials >= WRITE_QUORUM and (overdue or witnessed)
     if denials >= READ_QUORUM and denials + emptied >= WRITE_QUORUM:
         return True
-    return sum(holder.witness_denies for holder in holders) >= READ_QUORUM
+    return witnessed

@@ -15,6 +15,8 @@ from tenfold.store.store import Store
 
 _PREFIX = b"doubt/"
 _ALWAYS = 1 << 62
+_REPAIR_S = 300.0
+_REPAIR_BYTES_S = 100_000
 
 
 class Grounds(msgspec.Struct, array_like=True):
@@ -95,4 +97,6 @@ async def _is_refuted(seat: Seat, header: Header, grounds: Grounds) -> bool:
     jurors = [(tenure, usable[slot, key]) for slot, (tenure, key) in enumerate(grounds.jurors) if (slot, key) in usable]
     holders = [usable[place] for place in enumerate(view.servers) if place in usable]
     barred = seat.local.book.roster.barred
-    return adoption.is_refuted(jurors, holders, sum(key in barred and key not in replies for _, key in grounds.jurors))
+    revoked = sum(key in barred and key not in replies for _, key in grounds.jurors)
+    overdue = seat.local.host.now() > seat.opened_at + _REPAIR_S + header.size / _REPAIR_BYTES_S
+    return adoption.is_refuted(jurors, holders, revoked, overdue=overdue)

@@ -74,6 +74,7 @@ class Seat(Known):
         """Servers that have lost a slot and may still have shares, latest first."""
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
+        self.opened_at = local.host.now()
         self.informed = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0

@@ -1,0 +1,31 @@
+"""A save outlives old disks for as long as three shares of it are left."""
+
+import asyncio
+
+from tenfold.protocol.messages import Fetch, Write
+from tenfold.protocol.repair_messages import Supply
+from tests.simulation.world import simulated
+
+
+@simulated(seeds=range(4))
+async def test_three_miss_a_save_and_four_more_return_on_old_disks(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.random.sample(world.holders(file), 10)
+    missing, forgetful = holders[:3], holders[3:7]
+    backups = [server.snapshot() for server in forgetful]
+    lost = world.hold(Write, targets=missing)
+    await file.append(b"A")
+    file.device.kill()
+    await asyncio.sleep(0.1)
+    lost.lift()
+    for server, backup in zip(forgetful, backups, strict=True):
+        server.restore(backup)
+    world.calm()
+    no_repair = world.hold(Supply, Fetch, sources=world.servers)
+    await world.until(lambda: all(server.server and server.server.membership.ready for server in forgetful))
+    await asyncio.sleep(20)
+    no_repair.lift()
+    other = await world.device(timeout_s=60).open(file.cap)
+    await other.append(b"B")
+    assert await other.read() == b"_AB"
