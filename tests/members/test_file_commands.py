@@ -146,7 +146,8 @@ def test_a_full_local_disk_gives_one_line_and_out_survives(start, fails, cap, tm
 
 
 def test_get_keeps_the_mode_of_out_and_writes_through_a_symlink(cli, cap, tmp_path):
-    (real := tmp_path / "real").touch(0o640)
+    (real := tmp_path / "real").touch()
+    real.chmod(0o640)
     (link := tmp_path / "link").symlink_to(real)
     cli("get", cap, link)
     assert (link.is_symlink(), real.stat().st_mode & 0o777, real.read_bytes() == DATA) == (True, 0o640, True)

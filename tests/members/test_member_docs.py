@@ -28,7 +28,7 @@ def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
     invitation = tenfold("coop", "invite", "Robin", "--dir", shared_grid.folder / "cooperative").stdout
     (tmp_path / "invitation.txt").write_bytes(invitation)
     sections = re.findall(r"^```console\n(.*?)^```", (DOCS / "members.md").read_text(), re.DOTALL | re.MULTILINE)
-    can_mount = os.path.exists("/dev/fuse")
+    can_mount = os.access("/dev/fuse", os.W_OK)
     lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
     script = "\n".join(line[2:] for line in lines if line.startswith("$ "))
     # The one change: a loopback address of this process's own, so that the usual port is free.
@@ -39,7 +39,7 @@ def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
     assert done.returncode == 0, done.stderr
     assert done.stdout.splitlines() == [line for line in lines if not line.startswith("$ ")]
     if not can_mount:
-        pytest.skip("all but the mount's section ran; this machine has no /dev/fuse")
+        pytest.skip("all but the mount's section ran; this user cannot open /dev/fuse")
 
 
 def test_the_readme_runs(tmp_path):
@@ -50,7 +50,7 @@ def test_the_readme_runs(tmp_path):
     (home / "example.py").write_text(blocks("../README.md", "python"))
     script = f"umask 077\ntrap '{stop}' EXIT\n{blocks('../README.md', 'sh')}\npython example.py"
     command = ["bash", "-euo", "pipefail", "-c", script.replace("/tmp/grid", '"$HOME/grid"')]
-    done = subprocess.run(command, cwd=home, env=new_user(home) | {"LC_ALL": "C"}, capture_output=True, text=True)
+    done = subprocess.run(command, cwd=home, env=new_user(home) | {"LANG": "C"}, capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
     assert "# Twofoldb'seeds 12\\ntwine 3\\n'" in done.stdout.splitlines()
 

@@ -14,7 +14,7 @@ import pytest
 
 from tests.live_grid import TENFOLD
 
-needs_fuse = pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this machine has no /dev/fuse")
+needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="this user cannot open /dev/fuse")
 
 
 def is_mounted(path):
