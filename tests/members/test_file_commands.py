@@ -32,7 +32,8 @@ def start(shared_grid):
 
         def start(*arguments, **options):
             options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | options
-            command = [*TENFOLD, *map(str, arguments), "--home", shared_grid.home]
+            # A test run in the background of a script inherits an ignored SIGINT.
+            command = ["env", "--default-signal=INT", *TENFOLD, *map(str, arguments), "--home", shared_grid.home]
             process = stack.enter_context(subprocess.Popen(command, **options))
             stack.callback(process.kill)
             return process
