@@ -27,8 +27,8 @@ def main(scenario: str, tally_path: str, picture: str) -> None:
         values = (tally.between(series, at, at + STEP_S).get(name) for at in times)
         return [math.nan if value is None else value for value in values]
 
-    waits.plot(times, over_time("save", "p99_ms"), label="all files (a gap: over 1% failed)")
-    waits.plot(times, over_time("save_keeps_seven", "p99_ms"), label="files that keep seven servers")
+    waits.plot(times, over_time("save", "p99_ms"), label="all files\n(a gap: over 1% failed)")
+    waits.plot(times, over_time("save_keeps_seven", "p99_ms"), label="files that keep\nseven servers")
     waits.set(ylabel="save p99, ms", yscale="log")
     waits.yaxis.set_major_formatter(ScalarFormatter())
     confirmed.plot(times, [100 * share for share in over_time("save", "confirmed")], label="all files")
@@ -48,7 +48,7 @@ def main(scenario: str, tally_path: str, picture: str) -> None:
             for axes in figure.axes:
                 axes.axvline(start, color="black", linewidth=0.7, linestyle=":")
     for axes in figure.axes:
-        axes.legend(loc="center right", fontsize="small")
+        axes.legend(loc="upper left", bbox_to_anchor=(1, 1), fontsize="small")
         axes.grid(alpha=0.25)
     figure.savefig(picture, dpi=100)
 
