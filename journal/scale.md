@@ -9,8 +9,8 @@ checked where it was recorded; machines then need only a plan and a start time. 
 connections, about a million in all by estimate, which took 20 to 30 s to open and was never the limit that I expected.
 
 The checker was the first bottleneck, twice. It tries every order of edits that were in flight together, and after
-a surge that is thousands: two overload runs never finished their check, and their busiest files went unchecked. It now gets
-regions of 16 KiB with a limit on processor time, and a region that passes the limit is checked byte by byte. That was
+a surge that is thousands: two overload runs never finished their check, and their busiest files went unchecked.
+It now gets regions of 16 KiB with a limit on processor time, and a region that passes the limit is checked byte by byte. That was
 323 regions in the last overload run, 309 in the one before, 35 after the partitions, and none without a surge or an outage.
 
 ## 1. Everyone checkpoints at once
@@ -23,7 +23,7 @@ interval, works in slices, and syncs on the event loop while the disk is quick. 
 
 A lightly loaded server is dear for each message: a save and a read cost 19 ms of server processor time at the peak,
 and a save 8 ms at capacity. Sizing the grid from the first figure, I guessed a capacity near 9,000 saves a second.
-It was three times that, and the first surge of 21,000 was simply served.
+It was three times that, and the first surge of 21,000 was served without a refusal.
 
 ## 2. Nothing was ever refused
 
