@@ -23,6 +23,8 @@ class Steward:
         self._local = seat.local
         self._heartbeat = heartbeat
         self._vacant_since: float | None = None
+        self._given_up: list[bytes] = []
+        """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
 
     def is_calm(self) -> bool:
         """Whether, as far as can be told without a poll, there is nothing to do."""
@@ -70,7 +72,7 @@ class Steward:
             if slot not in silent:
                 if servers.count(key) > 1 and answers[key].witness and answers[key].kept != slot:
                     vacant.append(slot)
-            elif hurried or key in self._local.book.roster.barred:
+            elif hurried or key in self._local.book.roster.barred or key in self._given_up:
                 vacant.append(slot)
             elif heartbeat.is_absent(key):
                 if (left_s := grace_s - heartbeat.quiet_s(key)) > 0:
@@ -80,4 +82,5 @@ class Steward:
         # Those lost together are noticed a few ticks apart. Replacing only the first would give the rest a long grace.
         if vacant and not grace_s:
             vacant = sorted({*vacant, *silent})
+        self._given_up = [servers[slot] for slot in vacant if heartbeat.is_absent(servers[slot])]
         return vacant, rest_s

@@ -1,0 +1,22 @@
+"""Holders that were lost together are all replaced, even if some of the replacements are slow to start."""
+
+import asyncio
+
+from tenfold.protocol.group_messages import Invite
+from tests.simulation.world import simulated
+
+
+@simulated(servers=20, seeds=range(3))
+async def test_replacing_the_first_gives_the_others_no_new_grace(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    lost = world.holders(file)[:4]
+    late = world.hold(Invite, where=lambda invite: invite.slot >= 2)
+    for server in lost:
+        server.pause()
+    await asyncio.sleep(25)
+    late.lift()
+    await asyncio.sleep(20)
+    await file.append(b"A")
+    witnesses = [server for server in world.servers if server not in lost and server.standing(file).witness]
+    assert len(witnesses) == 10
