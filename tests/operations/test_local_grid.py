@@ -162,6 +162,13 @@ def test_an_unknown_server_number_is_named(shared_grid):
     assert b"no server 10; this grid has 0 to 9" in shared_grid.command("start", 10, code=2).stderr
 
 
+def test_new_ports_avoid_those_of_outgoing_connections(tmp_path, monkeypatch):
+    monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(ports, "OUTGOING_RANGE", tmp_path / "range")
+    ports.OUTGOING_RANGE.write_text("16384\t32767\n")
+    assert max(ports.reserve_new(tmp_path, 100)) < 16384
+
+
 def test_grids_never_share_a_port_even_while_nothing_listens(tmp_path, monkeypatch):
     monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
     monkeypatch.setattr(ports, "PORTS", range(20_000, 20_010))

@@ -1,6 +1,6 @@
 """Ports that a stopped server can get back.
 
-They lie below the range that the kernel hands to outgoing connections. A stopped server does not hold its port, so
+They lie outside the range that the kernel hands to outgoing connections. A stopped server does not hold its port, so
 grids also note their ports in a folder that all of a user's grids share: a link named for the port leads to the grid.
 """
 
@@ -16,12 +16,15 @@ from tenfold.folders.private import locked
 
 LOOPBACK = "127.0.0.1"
 PORTS = range(10_000, 32_768)
+OUTGOING_RANGE = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
 def reserve_new(grid: Path, count: int) -> list[int]:
     ports: list[int] = []
+    lowest, highest = map(int, _outgoing_range().split())
+    shuffled = random.SystemRandom().sample(PORTS, len(PORTS))
     with locked(notes := _notes()):
-        for port in random.SystemRandom().sample(PORTS, len(PORTS)):
+        for port in sorted(shuffled, key=lambda port: lowest <= port <= highest):
             if not (notes / str(port)).exists() and _is_free(port):
                 ports.append(port)
                 if len(ports) == count:
@@ -43,6 +46,13 @@ def release(grid: Path, ports: Iterable[int]) -> None:
         for port in ports:
             if _is_open_to(note := notes / str(port), grid):
                 note.unlink(missing_ok=True)
+
+
+def _outgoing_range() -> str:
+    try:
+        return OUTGOING_RANGE.read_text()
+    except OSError:  # Some sandboxes hide it. This is the kernel's default.
+        return "32768 60999"
 
 
 def _notes() -> Path:
