@@ -246,8 +246,9 @@ class Fetcher:
                 peers.link(source[0]).send(request(share=source[1]), partial(receive, source))
             overdue = peers.host.now() > deadline
             if len({*good, *awaited}) < needed and not unasked and not searched:
-                searched = True
+                known = len(self.sources)
                 await self.find_sources(beyond=[source for source in asked if source[1] not in (*good, *awaited)])
+                searched = len(self.sources) == known  # One that found some may have ended before all had answered.
                 continue
             if not awaited or overdue or len({*good, *awaited, *(share for _, share in unasked)}) < needed:
                 self.let_down |= {key: None for (key, _), outstanding in asked.items() if outstanding and overdue}

@@ -1,0 +1,32 @@
+"""A read of one version outlasts any three servers, whenever they fail."""
+
+import asyncio
+
+from tenfold.protocol.messages import Fetch, Pin
+from tests.simulation.world import simulated
+
+
+@simulated(seeds=range(3))
+async def test_a_source_that_dies_during_the_search_for_another(world):
+    data = world.random.randbytes(500_000)
+    file = await world.device().create(data)
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    first, second, third, fourth = holders[:4]
+    reader = await world.device().open(file.cap)
+    late_pins, late_fetch = world.hold(Pin, targets=holders[4:]), world.hold(Fetch, targets=[second])
+
+    async def read():
+        async with reader.recorded.file.snapshot() as snapshot:
+            snapshot.fetcher.sources = [(server.key, share) for share, server in enumerate((first, second, third))]
+            first.kill()
+            return await snapshot.read(400_000, 10)
+
+    stalled = world.hold(Fetch, targets=[fourth])
+    reading = reader.device.run(read())
+    await world.until(lambda: stalled.caught)
+    second.kill()
+    await asyncio.sleep(0.1)
+    for hold in late_pins, late_fetch, stalled:
+        hold.release()
+    assert await reading == data[400_000:400_010]
