@@ -285,7 +285,7 @@ def _most_acknowledgers_forget(grid, watch, random):
         watch.start()
         if len(forgetful) <= 4:
             watch.within(20, f"readable after {old} old and {empty} empty", file.reads)
-        file.never_old(10)
+        file.never_old(25 if len(forgetful) > 4 else 10)
         grid.wait_until_ready()
 
 
@@ -314,27 +314,37 @@ def seven_wiped(grid, watch, random):
     file.never_old(3)
 
 
+def _four_return_alone(grid, watch, random, away):
+    """It needs a new grid: while slots are being handed back, a server with a share may no longer be a holder."""
+    file = File(grid, random, 8 * MIB)
+    four = file.holders[:4]
+    watch.start()
+    away(*four)
+    watch.within(30, f"saves resume after {away.__name__}", file.write)
+    file.save()
+    watch.start()
+    watch.within(20, "ten holders again", file.is_whole)
+    grid.cut([network.DEVICES, *four], grid.others(four))
+    grid.resume(*four)
+    grid.start(*grid.stopped)
+    assert file.never_old(20) == 0
+    network.heal()
+    watch.start()
+    watch.within(20, "readable after the cut", file.reads)
+    watch.within(60, "whole", file.is_whole)
+    grid.wait_until_ready()
+
+
 @script(40, cuts=True)
 def four_return_alone(grid, watch, random):
-    """Four holders go, saves resume unaided, and those four alone never give the old version."""
-    for away in (grid.kill, grid.pause):
-        file = File(grid, random, 8 * MIB)
-        four = file.holders[:4]
-        watch.start()
-        away(*four)
-        watch.within(30, f"saves resume after {away.__name__}", file.write)
-        file.save()
-        watch.start()
-        watch.within(20, "ten holders again", file.is_whole)
-        grid.cut([network.DEVICES, *four], grid.others(four))
-        grid.resume(*four)
-        grid.start(*grid.stopped)
-        assert file.never_old(20) == 0
-        network.heal()
-        watch.start()
-        watch.within(20, "readable after the cut", file.reads)
-        watch.within(60, "whole", file.is_whole)
-        grid.wait_until_ready()
+    """Four holders are killed, saves resume unaided, and those four alone never give the old version."""
+    _four_return_alone(grid, watch, random, grid.kill)
+
+
+@script(40, cuts=True)
+def four_wake_alone(grid, watch, random):
+    """The same with four that are paused."""
+    _four_return_alone(grid, watch, random, grid.pause)
 
 
 @script(40)
