@@ -7,7 +7,7 @@ from tenfold.client.retries import Retries
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
-from tenfold.net.link import MAX_REQUESTS, Link, Links
+from tenfold.net.link import QUIET_REQUESTS, Link, Links
 from tenfold.protocol.messages import Message
 from tenfold.protocol.roster import Identity, Roster
 
@@ -28,8 +28,8 @@ class Peers:
         self.retries = Retries(host)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
-        self.sending = asyncio.Semaphore(MAX_REQUESTS // 2)
-        """Held while a version is on its way. Further saves wait here, because a full link would fail them."""
+        self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
+        """Held while a version is on its way. Further saves wait here, because a server with a long queue seems silent."""
         self._links: dict[bytes, Link] = {}
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}
