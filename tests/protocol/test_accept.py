@@ -69,6 +69,13 @@ def test_a_lost_share_is_not_denied_and_can_be_refilled():
     assert holding(version(5), state=state) == holding(version(5))
 
 
+def test_surplus_copies_are_freed_oldest_first():
+    state = accept.with_copy(holding(version(1)), Copy(version(5), SHARE + 1, 0))
+    assert not accept.may_free(state, SHARE + 1, version(5))
+    assert accept.may_free(state, SHARE, version(1))
+    assert accept.may_free(accept.without_share(state, SHARE), SHARE + 1, version(5))
+
+
 def test_holding_a_version_promises_the_next_number():
     state = holding(version(5))
     assert [accept.may_grant(state, claim(number, by=1)) for number in (4, 5, 6, 7)] == [False, False, False, True]

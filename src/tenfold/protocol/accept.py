@@ -71,6 +71,12 @@ def without_share(state: FileState, share: int, version_id: bytes | None = None)
     return state
 
 
+def may_free(state: FileState, share: int, header: Header) -> bool:
+    """Surplus copies go oldest first. Otherwise `check` would show this server going back to an older version."""
+    left = without_share(state, share, header.id).copies
+    return not left or any(copy.header.version >= header.version for copy in left)
+
+
 def _fits(state: FileState, part: float = 1) -> bool:
     return sum(len(header.raw) for header in state.headers()) <= part * MAX_HEADERS_BYTES
 

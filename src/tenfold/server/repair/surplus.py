@@ -148,5 +148,6 @@ class Surplus:
         if mark in self._marks and self._is_surplus(mark) and state.find(header.id, mark[1]):
             statement = inquiry.floor_statement()
             learnt = accept.with_notice(state, statement) if statement else state
-            self._shares.update(header.index, state, accept.without_share(learnt, mark[1], header.id))
-            self.freed += 1
+            if accept.may_free(learnt, mark[1], header):
+                self._shares.update(header.index, state, accept.without_share(learnt, mark[1], header.id))
+                self.freed += 1
