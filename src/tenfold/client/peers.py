@@ -29,7 +29,7 @@ class Peers:
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
-        """Held while a version is on its way. Further saves wait here, because a server with a long queue seems silent."""
+        """Held while a version is on its way. Further saves wait here: a server with a long queue seems silent."""
         self._links: dict[bytes, Link] = {}
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}
