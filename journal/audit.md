@@ -29,3 +29,35 @@ an interrupted write on two servers does, after five honest restarts. One of the
 far more common. With exactly four old disks three shares are left, so that one case is kept, by asking that four of
 the seven denials come from witnesses that stayed up. Three liars could then block a file whenever four other holders
 restart together, so the seven denials count again once repair has had five minutes.
+
+That argument holds for a save of one round trip. A writer that also waited for seven to store its notice would leave the
+two survivors able to prove the save, at the price of a second round trip for every save. The five need not all be old disks.
+With no notice, and reading for 40 s:
+
+| Old and empty disks | Reads |
+|---|---|
+| 4 and 0, 2 and 2 | Right |
+| 0 and 5, 0 and 6 | Unavailable |
+| 5 and 0, 3 and 2, 1 and 4 | The version before the save |
+
+## The second round
+
+All on 56a653a, with new seeds.
+
+| Run | Result |
+|---|---|
+| 10 servers, 240 s, seed 7101 | Every rule held: 6,697 confirmed edits, 292 faults |
+| 40 servers, 240 s, seed 7102 | Every rule held: 6,765 confirmed edits, 252 faults |
+| The scripts, seed 7103 | 21 of 22 held. In `four_return_alone` a file had no ten shares 110 s after four servers were paused |
+| 20 servers on ten machines, 18 devices on three more, 255 s | 13,433 confirmed edits. Every rule held but *lowered* |
+
+The machines had five partitions (two of them one-way), pauses, and six power cuts that dropped unsynced writes, three of
+them on every server at once.
+
+*Lowered* was one server and one file. The server had an old copy of one share, stood in for another, and then showed
+the old copy again. Surplus copies were freed in any order, and `check` lists a server's newest; what the server would
+accept does not depend on them. They now go oldest first. That fix has a test of its rule, but the run was not repeated.
+
+The script's failure has two possible causes, and both were removed. Holders that were lost together were not always
+replaced together (c516fa0). And its second half began while slots were being handed back, so it could pause a former holder:
+a save succeeded within 0.2 s. Each half now has a grid of its own, and both held with the same seed.

@@ -66,9 +66,10 @@ Each has a script that fails without its fix.
 | 1 in 1,000 mild ones | Five seconds of a full disk put a repair off for 15 minutes. | Quick retries for a waiting save counted toward the back-off. |
 | 3 in 10,000 | A server never caught up. | It kept trying to refill a rotten version that the others had dropped. |
 | 1 in 10,000 | A saved version stayed at nine shares. | Repair kept trying a newer, unsaved version whose shares had rotted. |
+| 1 in 100,000 | A snapshot's read failed with seven servers well. | It searched for sources only once, and one of them died afterwards. |
 | 1 in 10,000 | A server stayed one version behind. | Its pull ended below the floor, which changes no digest, so nobody asked again. |
 
-No random schedule produced a wrong answer from the unmodified product. All that they found was a loss of
+No random schedule produced a wrong answer from the unmodified product (one was reported; see below). All that they found was a loss of
 availability or of shares, so the calm phase found more than the history checker did. Most came from two rare things
 at once, usually rot and something else. Lowering the store's and the client's limits found nothing of its own.
 
@@ -80,8 +81,34 @@ at once, usually rot and something else. Lowering the store's and the client's l
 | 40,000 schedules from seed 100,000 | 5ec2481 | No failure; 20 minutes on 16 processes of an overloaded machine |
 | Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
 | Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
+| 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read above, and four below; 4 minutes on 256 cores |
+| 100,000 schedules from seed 1,100,000 | cb725fa | Four failures, all below |
+| 40,000 schedules from seed 1,200,000 | 2cac99d | No failure in 38,750; the last part of 1,250 was stopped before it reported |
+| Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
+| Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
+| The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
+| The same | 2cac99d | All 1,358 pass, in 26 minutes all told |
 
-Both sets of schedules were the start of a run of 100,000 that was stopped early.
+The first two sets of schedules were the start of a run of 100,000 that was stopped early.
+
+The device that ended left no traceback. It had been stopped by the run at the moment when the shell that had started the run
+exited. An 8 s run started in the same way did the same.
+The second run had the same seed and a session of its own.
+
+Two cores showed two faults. Where the kernel's outgoing ports start at 16384, they took the ports of a local grid. And with 512
+saves on their way from one device, servers fell silent for over a second and 4,096 creates at once failed: 7 of 10 runs failed,
+some beside busy loops, and 2 did not end in 45 s. With 32, 64 or 128 all 10 passed, and 128 still had retries, so it is now 64.
+
+### Still failing
+
+A seed replays on the commit of its run.
+
+| Seeds | What happens | Cause |
+|---|---|---|
+| 1068315, 1068731, 1169182 | A file stays unreadable. The first two still were after 25 minutes; the third was not examined. | An unsaved version is on two servers, and all others doubt it. A successor in a slot, or an emptied disk in a later tenure, has only inherited the doubt and counts neither as denying nor as emptied, so seven are never reached. |
+| 1014427, 1154554, 1177541 | Nine, nine and seven distinct shares after 40 s of calm. The first still had nine after 25 minutes. | Not found. |
+| 1067665 | A server refuses its folder as format 129. | The manifest's checksum is seeded with the format, so the same bit flipped there and in the body's first byte cancels out. |
+| 1197829 | The checker reports wrong data. | A gap in the checker. The read showed an edit that was under way and later failed, newer than all that was saved when the read began. The checker insists that a save confirmed during the read comes before that edit. |
 
 ## Wrong guesses
 
