@@ -107,8 +107,10 @@ A seed replays on the commit of its run.
 |---|---|---|
 | 1068315, 1068731, 1169182 | A file stays unreadable. The first two still were after 25 minutes; the third was not examined. | An unsaved version is on two servers, and all others doubt it. A successor in a slot, or an emptied disk in a later tenure, has only inherited the doubt and counts neither as denying nor as emptied, so seven are never reached. |
 | 1014427, 1154554, 1177541 | Nine, nine and seven distinct shares after 40 s of calm. The first still had nine after 25 minutes. | Not found. |
-| 1067665 | A server refuses its folder as format 129. | The manifest's checksum is seeded with the format, so the same bit flipped there and in the body's first byte cancels out. |
 | 1197829 | The checker reports wrong data. | A gap in the checker. The read showed an edit that was under way and later failed, newer than all that was saved when the read began. The checker insists that a save confirmed during the read comes before that edit. |
+
+Seed 1067665 is mended. A server refused its folder as format 129, because the manifest's checksum was seeded with the
+format, and the same bit flipped there and in the body's first byte cancelled out. The checksum now covers both.
 
 ## Wrong guesses
 

@@ -81,6 +81,6 @@ a test in `tests/cluster/`.
 | A pipe in non-blocking mode was saved cut short | "Nothing yet" was read as the end | The client waits |
 | A refused upload kept a disk full for two minutes | Its parts were kept for a retry | They are dropped at once |
 
-One of these is not wholly mended. With ten servers and the client squeezed onto two cores that other work also used, 4,096
+One of these took a second try. With ten servers and the client squeezed onto two cores that other work also used, 4,096
 simultaneous creates still ended in "unavailable" errors. Letting a save wait longer while its servers were still answering
-earlier requests did not cure that, and was left out.
+earlier requests did not cure that, and was left out. Keeping at most 64 saves on their way from a device, not 512, did.

@@ -31,19 +31,29 @@ class Manifest(msgspec.Struct, array_like=True):
     index_places: list[int]
 
 
+def _checksum(version: int, body: bytes) -> int:
+    return zlib.crc32(version.to_bytes(2, "little") + body)
+
+
 def wrap(body: bytes, version: int = FORMAT) -> bytes:
-    return _ENVELOPE.pack(_MAGIC, version, len(body), zlib.crc32(body, version)) + body
+    return _ENVELOPE.pack(_MAGIC, version, len(body), _checksum(version, body)) + body
+
+
+def unwrap(data: bytes) -> tuple[int, bytes] | None:
+    """The format and the body, unless they are damaged."""
+    if len(data) < _ENVELOPE.size:
+        return None
+    magic, version, length, checksum = _ENVELOPE.unpack_from(data)
+    body = data[_ENVELOPE.size : _ENVELOPE.size + length]
+    return (version, body) if magic == _MAGIC and _checksum(version, body) == checksum else None
 
 
 async def _read_body(volume: Volume, name: str) -> bytes:
     try:
         data = await volume.read(name, 0, volume.disk.size(name))
-        magic, version, length, checksum = _ENVELOPE.unpack_from(data)
-    except (FileNotFoundError, DamagedError, struct.error):
+    except (FileNotFoundError, DamagedError):
         return b""
-    body = data[_ENVELOPE.size : _ENVELOPE.size + length]
-    if magic != _MAGIC or zlib.crc32(body, version) != checksum:
-        return b""
+    version, body = unwrap(data) or (FORMAT, b"")
     if version != FORMAT:
         raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")
     return body
