@@ -84,6 +84,7 @@ at once, usually rot and something else. Lowering the store's and the client's l
 | 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read above, and four below; 4 minutes on 256 cores |
 | 100,000 schedules from seed 1,100,000 | cb725fa | Four failures, all below |
 | 40,000 schedules from seed 1,200,000 | 2cac99d | No failure in 38,750; the last part of 1,250 was stopped before it reported |
+| 10,000 schedules from seed 3,000,000 | b97878a | One failure, 3008203, below. The audit on 10 and on 40 servers, 150 s each, held |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
@@ -105,7 +106,7 @@ A seed replays on the commit of its run.
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 1068315, 1068731, 1169182 | A file stays unreadable. The first two still were after 25 minutes; the third was not examined. | An unsaved version is on two servers, and all others doubt it. A successor in a slot, or an emptied disk in a later tenure, has only inherited the doubt and counts neither as denying nor as emptied, so seven are never reached. |
+| 1068315, 1068731, 3008203, 1169182 | A file stays unreadable. The first two still were after 25 minutes; the last was not examined. | An unsaved version is on two servers, and all others doubt it. A successor in a slot, or an emptied disk in a later tenure, has only inherited the doubt and counts neither as denying nor as emptied, so seven are never reached. |
 | 1014427, 1154554, 1177541 | Nine, nine and seven distinct shares after 40 s of calm. The first still had nine after 25 minutes. | Not found. |
 | 1197829 | The checker reports wrong data. | A gap in the checker. The read showed an edit that was under way and later failed, newer than all that was saved when the read began. The checker insists that a save confirmed during the read comes before that edit. |
 
