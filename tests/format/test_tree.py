@@ -84,7 +84,10 @@ def check(old, new, written, holes, source):
     covering = {}
     for first, count in spans(written):
         covering |= tree.cover_hashes(first, b"".join(new[first : first + count]))
-    return change, change.check(header_of(new), kept, covering)
+    change.check(header_of(new), kept, covering)
+    tiling = change.new_tiling(kept, covering)
+    tree.fold(tiling, len(new))
+    return change, {node: hashed for node, hashed in tiling.items() if node not in kept}
 
 
 def test_any_true_change_is_accepted_and_yields_the_new_trees_nodes():

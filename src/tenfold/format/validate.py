@@ -60,12 +60,10 @@ class Change:
     Chunks that the file gains without being written are holes too. A new file is a change from zero chunks.
     """
 
-    __slots__ = ("holes", "kept", "new_chunks", "old_chunks", "replaced")
+    __slots__ = ("holes", "kept", "replaced")
 
     def __init__(self, old_chunks: int, new_chunks: int, written: Sequence[Span], holes: Sequence[Span] = ()) -> None:
         check_spans(sorted([*written, *holes]), new_chunks)
-        self.old_chunks = old_chunks
-        self.new_chunks = new_chunks
         self.holes = list(holes)
         """Every chunk of the new version that is neither kept nor written."""
         changed = [*written, *holes]
@@ -94,10 +92,6 @@ class Change:
             check_tiling(base, tiling)
         return {node: tiling[node] for node in self.kept}
 
-    def check(self, header: Header, kept: dict[Node, bytes], written: dict[Node, bytes]) -> dict[Node, bytes]:
-        """Check that the base's kept nodes and the written ones make up the version. Returns its nodes not kept."""
-        tiling = self.new_tiling(kept, written)
-        check_tiling(header, tiling)
-        for node in kept:
-            del tiling[node]
-        return tiling
+    def check(self, header: Header, kept: dict[Node, bytes], written: dict[Node, bytes]) -> None:
+        """Check that the base's kept nodes and the written ones make up the version."""
+        check_tiling(header, self.new_tiling(kept, written))
