@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from tenfold.client.fetch import INLINE_CHUNKS, Fetcher
 from tenfold.client.waiting import abandon
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.format import chunks
-from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SEGMENT_CHUNKS, chunk_count
+from tenfold.format import chunks, validate
+from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, chunk_count
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node
@@ -106,12 +106,12 @@ class Snapshot:
         good: dict[tuple[int, bytes], dict[int, bytes]] = {}
         for share, offer in offers:
             try:
-                if len(offer.records) > 2 * SEGMENT_CHUNKS * RECORD_BYTES:
+                if len(offer.records) > INLINE_CHUNKS * RECORD_BYTES:
                     continue
-                leaves = chunks.leaves(offer.records, share)
+                leaves = validate.leaves_of(offer.records, share)
                 if (offer.first, leaves) not in good:
                     self.fetcher.check_leaves(offer.first, leaves, offer.proof)
-            except (Refusal, ValueError):
+            except Refusal:
                 continue
             shares = good.setdefault((offer.first, leaves), {})
             shares[share] = offer.records
