@@ -14,9 +14,10 @@ from tenfold.client.draft import Draft
 from tenfold.client.edits import Edit, EditQueue
 from tenfold.client.fetch import FetchError, GoneError
 from tenfold.client.finder import Finder, check_exists
+from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
-from tenfold.client.upload import Delivery, Upload
+from tenfold.client.upload import Delivery
 from tenfold.client.waiting import Patience
 from tenfold.errors import (
     NotFoundError,
@@ -173,7 +174,7 @@ class Saver(EditQueue):
                         # The unused claim keeps watchers from seeing for themselves that the base is settled.
                         self._announcer.saved(self._signer, base.header, soon=True)
                     return results, draft.base
-            upload = Upload(self._peers, draft, self._finder.read_key, save.delivered)
+            upload = upload_of(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
         except FetchError as error:
             if base:
