@@ -8,6 +8,7 @@ import argparse
 import filecmp
 import json
 import os
+import resource
 import subprocess
 import sys
 import tempfile
@@ -18,8 +19,8 @@ import localgrid
 from saves import size
 
 
-def run(home: str, *arguments: object) -> tuple[str, float, int]:
-    """What the command printed, how long it took, and its peak memory in MiB."""
+def run(home: str, *arguments: object) -> tuple[str, float, resource.struct_rusage]:
+    """What the command printed, how long it took, and what it used."""
     started = time.monotonic()
     command = [sys.executable, "-m", "tenfold", *map(str, arguments), "--home", home]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
@@ -27,7 +28,7 @@ def run(home: str, *arguments: object) -> tuple[str, float, int]:
         _, status, usage = os.wait4(process.pid, 0)
     if status:
         raise SystemExit(f"tenfold {arguments[0]} failed")
-    return printed, time.monotonic() - started, usage.ru_maxrss >> 10
+    return printed, time.monotonic() - started, usage
 
 
 def main() -> None:
@@ -39,8 +40,16 @@ def main() -> None:
 
     def timed(name: str, *arguments: object) -> str:
         os.sync()
-        printed, seconds, peak_mib = run(grid.home, *arguments)
-        report[name] = {"mb_s": round(options.size / seconds / 1e6), "peak_mib": peak_mib}
+        servers_s = sum(grid.cpu_s().values())
+        printed, seconds, usage = run(grid.home, *arguments)
+        report[name] = {
+            "mb_s": round(options.size / seconds / 1e6),
+            "peak_mib": usage.ru_maxrss >> 10,
+            "user_s": round(usage.ru_utime, 1),
+            "system_s": round(usage.ru_stime, 1),
+            "page_faults": usage.ru_minflt,
+            "servers_cpu_s": round(sum(grid.cpu_s().values()) - servers_s, 1),
+        }
         return printed
 
     with localgrid.fresh_grid(10, options.scratch) as grid, tempfile.TemporaryDirectory(dir=options.scratch) as folder:
