@@ -6,7 +6,8 @@ ones whose outcome nobody knows. Never one that failed, and never one twice. The
 still possible, and the sizes and bytes that callers saw rule states out.
 
 A read shows a checkpoint that is no older than the last one confirmed before it began. On top it may show edits that
-were under way, even ones that later fail.
+were under way, even ones that later fail. A session tries its next edit on its own last version without asking for
+a newer one, so such an edit may lack those that others had confirmed since. No confirmed version may.
 """
 
 import bisect
@@ -57,19 +58,24 @@ def shows(read, content):
     return read.digest is None or read.digest == digest_of(content[read.offset : stop])
 
 
-def extensions(content, waiting, usable, guesses, certain=()):
-    """Every (content, edits still waiting) that usable edits lead to: any of the `certain`, and `guesses` others."""
-    states = [(content, waiting, guesses)]
+def extensions(content, waiting, usable, guesses, certain=(), author=None):
+    """Every (content, edits still waiting) that usable edits lead to: any of the `certain`, and `guesses` others.
+
+    Given the session that signed `content`, an edit straight after its own session's may miss others' confirmed ones.
+    """
+    states = [(content, waiting, guesses, author, frozenset())]
     seen = set(states)
-    for content, waiting, guesses in states:
+    for content, waiting, guesses, author, missed in states:
         yield content, waiting
         for edit in waiting:
             if not (usable(edit) and (guesses or edit in certain)):
                 continue
-            passed = [other for other in waiting if precedes(other, edit)]
-            if any(other.outcome is Outcome.DONE for other in passed):
+            passed = [other for other in (*waiting, *missed) if precedes(other, edit)]
+            confirmed = [other for other in passed if other.outcome is Outcome.DONE]
+            if any(edit.session != author or other.session == author for other in confirmed):
                 continue
-            state = apply(content, edit), waiting.difference(passed, [edit]), guesses - (edit not in certain)
+            left, guesses_left = waiting.difference(passed, [edit]), guesses - (edit not in certain)
+            state = apply(content, edit), left, guesses_left, author and edit.session, missed.union(confirmed)
             if state[0] is not IMPOSSIBLE and state not in seen:
                 seen.add(state)
                 states.append(state)
@@ -78,8 +84,9 @@ def extensions(content, waiting, usable, guesses, certain=()):
 
 
 class Checkpoint:
-    def __init__(self, version, edits):
+    def __init__(self, version, edits, author):
         self.version = version
+        self.author = author
         self.edits = frozenset(edits)
         self.signed_after_s = max((edit.start_s for edit in edits), default=-math.inf)
         self.confirmed_s = min((edit.end_s for edit in edits), default=-math.inf)
@@ -98,7 +105,8 @@ def check_lineage(calls):
     for edit in edits:
         if edit.outcome is Outcome.DONE:
             by_version[edit.version].append(edit)
-    checkpoints = [Checkpoint(NO_VERSION, []), *(Checkpoint(*item) for item in sorted(by_version.items()))]
+    checkpoints = [Checkpoint(NO_VERSION, [], created.session)]
+    checkpoints += [Checkpoint(version, made, made[0].session) for version, made in sorted(by_version.items())]
     # From each checkpoint on, the earliest confirmation; and up to each, the latest start.
     confirmed = [*itertools.accumulate((point.confirmed_s for point in reversed(checkpoints)), min)][::-1]
     signed = [*itertools.accumulate((point.signed_after_s for point in checkpoints), max)]
@@ -165,4 +173,5 @@ def _explains(read, point, content, waiting, edits, begun, guesses):
     def visible(edit):
         return edit.start_s < read.end_s and not (edit.outcome in NOT_APPLIED and edit.end_s < read.start_s)
 
-    return any(shows(read, after) for after, _ in extensions(content, waiting.union(later), visible, guesses))
+    shown = extensions(content, waiting.union(later), visible, guesses, author=point.author)
+    return any(shows(read, after) for after, _ in shown)

@@ -39,6 +39,9 @@ def objections(events, complete=False):
 
 A = edit("a", 1, 2, b"A", (1, 2))
 IF_A = {"if_version": v(1), "if_digest": digest_of(b"_A")}
+B = edit("b", 3, 4, b"B", (2, 3))
+UNAWARE = edit("a", 5, 8, b"C", (3, 4))
+"""Its first attempt is on A, which its session saved last, and few servers take that."""
 SEVEN = [held(1.5, 1, server=f"s{number}", share=number) for number in range(7)]
 
 ALLOWED = {
@@ -59,6 +62,13 @@ ALLOWED = {
     ],
     "an unknown edit, seen and then lost": [edit("a", 1, 2, b"A", UNKNOWN), read(3, 4, b"_A"), read(5, 6, b"_")],
     "a read of an edit that later fails": [edit("a", 1, 4, b"A", FAILED), read(2, 3, b"_A"), read(5, 6, b"_")],
+    "a slow read of an attempt that had missed a save": [A, B, UNAWARE, read(3.5, 6, b"_AC")],
+    "the same with a condition that then fails": [
+        A,
+        B,
+        edit("a", 5, 8, b"C", Outcome.CONFLICT, **IF_A),
+        read(3.5, 6, b"_AC"),
+    ],
     "a cancelled edit that lands late": [
         edit("a", 1, 2, b"A", CANCELLED),
         edit("b", 3, 4, b"B", (1, 2)),
@@ -74,6 +84,16 @@ REFUSED = {
         [A, read(3, 4, b"_")],
         [A, read(3, 4, b"_AA")],
         [A, read(0.1, 0.2, b"_A")],
+        # The read began after the save that the attempt missed, or ended before the attempt.
+        [A, B, UNAWARE, read(4.5, 6, b"_AC")],
+        [A, B, UNAWARE, read(3.5, 4.5, b"_AC")],
+        # The missed edit comes after the attempt.
+        [A, B, UNAWARE, read(3.5, 6, b"_ACB")],
+        # A session misses a save without having signed the version before, or misses its own.
+        [A, B, edit("c", 5, 8, b"C", (3, 4)), read(3.5, 6, b"_AC")],
+        [A, edit("a", 3, 4, b"B", (2, 3)), UNAWARE, read(3.5, 6, b"_AC")],
+        # A later session builds on the attempt.
+        [A, B, UNAWARE, edit("c", 5.5, 9, b"D", (4, 5)), read(3.5, 6, b"_ACD")],
         [edit("a", 1, 2, b"A", FAILED), read(3, 4, b"_A")],
         [edit("a", 1, 4, b"XY", (1, 2), "write"), read(2, 3, b"_Y")],
         [A, Call("f", "b", "read", 3, end_s=4, outcome=Outcome.ABSENT)],
@@ -89,6 +109,7 @@ REFUSED = {
     "edit not applied exactly once": [
         [edit("a", 1, 3, b"A", (1, 2)), edit("b", 2, 4, b"B", (2, 2))],
         [edit("a", 1, 2, b"A", (1, 3))],
+        [A, B, edit("a", 5, 8, b"C", (3, 3))],
         [edit("a", 1, 2, b"A", FAILED), edit("b", 3, 4, b"B", (1, 3))],
         [edit("a", 1, 2, b"A", UNKNOWN), edit("b", 3, 4, b"B", (1, 2)), edit("b", 5, 6, b"C", (2, 4))],
         [A, edit("b", 3, 4, b"B", (2, 3)), edit("a", 5, 6, b"C", (3, 4), **IF_A)],
