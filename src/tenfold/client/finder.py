@@ -36,6 +36,8 @@ class Finder:
         self.latest: Snapshot | None = None
         """The newest version found or saved here, with whatever is cached of it."""
         self.let_down: set[tuple[bytes, bytes]] = set()
+        self._passed_over: set[tuple[bytes, bytes]] = set()
+        """What the last choice of a version did not count on."""
         self._floors = floors
 
     @property
@@ -46,15 +48,20 @@ class Finder:
         self._floors.raise_to(self.index, version)
 
     def note_failure(self, snapshot: Snapshot) -> None:
-        """Do not count on the servers that failed to deliver this version when next choosing one."""
-        self.let_down |= {(key, snapshot.header.id) for key in snapshot.fetcher.let_down}
+        """Do not count on the servers that failed to deliver this version when next choosing one.
+
+        Nor on those that failed with the versions above it, or two that cannot be read would be chosen in turn.
+        """
+        failed = snapshot.header.id
+        self.let_down |= {(key, failed) for key in snapshot.fetcher.let_down}
+        self.let_down |= {(key, version) for key, version in self._passed_over if version != failed}
 
     def survey(self) -> Survey:
         return Survey(self.peers, self.index, self.take_let_down())
 
     def take_let_down(self) -> set[tuple[bytes, bytes]]:
-        let_down, self.let_down = self.let_down, set()
-        return let_down
+        self._passed_over, self.let_down = self.let_down, set()
+        return self._passed_over
 
     async def snapshot_of(self, survey: Survey, header: Header) -> Snapshot:
         self.note_saved(survey.choice.floor)
