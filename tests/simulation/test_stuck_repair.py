@@ -2,8 +2,13 @@
 
 import asyncio
 
-from tenfold.protocol.messages import Fetch, Records, Refused, Write
-from tenfold.protocol.repair_messages import Supply
+import pytest
+
+from tenfold.protocol.group_messages import Invite, Poll
+from tenfold.protocol.messages import Done, Fetch, Look, Records, Refused, Write
+from tenfold.protocol.repair_messages import Compare, Mend, Supply
+from tenfold.server.repair.jobs import REVIEW_S
+from tests.repair.scripts import head, offers, restored
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
 
@@ -43,23 +48,111 @@ async def test_rot_in_a_version_that_the_others_have_dropped_does_not_stop_catch
     assert state.head.size == old.size + 3 and await server.is_intact(state.copies[-1])
 
 
-@simulated()
-async def test_an_unsaved_version_with_rotten_shares_does_not_keep_the_saved_one_from_being_rebuilt(world):
+async def saved_file(world):
     file = await world.device().create(b"saved")
     await asyncio.sleep(5)
     hand = Hand(world, file)
-    saved, emptied = (await hand.look(hand.holders[0])).head, hand.holders[9]
-    no_repair = world.hold(Supply)
-    unsaved = hand.sign(saved, b"maybe")
-    for server in hand.holders[:3]:
-        await hand.send(unsaved, server)
+    return file, hand, (await hand.look(hand.holders[0])).head
+
+
+async def unreadable_versions(world, hand, base, servers, count):
+    """Unsaved versions on three servers, of which the first has rotted. Repair must be held back meanwhile."""
+    drafts = [hand.sign(base, b"maybe", base.sequence + 1 + number) for number in range(count)]
+    for draft in drafts:
+        for server in servers:
+            await hand.send(draft, server)
     await asyncio.sleep(10)
-    hand.holders[0].rot(unsaved.write(0).runs[0][1][:64])
+    for draft in drafts:
+        servers[0].rot(draft.write(hand.holders.index(servers[0])).runs[0][1][:64])
+
+
+@pytest.mark.parametrize("count", [1, 4])
+@simulated()
+async def test_unsaved_versions_with_rotten_shares_do_not_keep_the_saved_one_from_being_rebuilt(world, count):
+    file, hand, saved = await saved_file(world)
+    emptied, no_repair = hand.holders[9], world.hold(Supply)
+    await unreadable_versions(world, hand, saved, hand.holders[:3], count)
     emptied.wipe()
     emptied.start()
     no_repair.release()
     await asyncio.sleep(40)
-    assert (await emptied.state(saved.index)).head == saved
+    assert await head(emptied, file) == saved
+
+
+@simulated(seeds=range(3))
+async def test_a_read_gets_past_several_versions_with_rotten_shares(world):
+    file, hand, saved = await saved_file(world)
+    no_repair = world.hold(Supply)
+    await unreadable_versions(world, hand, saved, hand.holders[:3], 4)
+    no_repair.release()
+    for server in hand.holders[3:]:
+        server.latency_s = 0.02
+    assert await (await world.device().open(file.cap)).read() == b"saved"
+
+
+@pytest.mark.parametrize("servers", [10, 13])
+def test_a_holder_of_a_version_with_rotten_shares_has_a_spare_kept_of_the_one_below(servers):
+    @simulated(servers=servers)
+    async def script(world):
+        file, hand, saved = await saved_file(world)
+        no_repair = world.hold(Supply)
+        below = hand.sign(saved, b"below")
+        for server in hand.holders[3:]:
+            await hand.send(below, server)
+        await unreadable_versions(world, hand, below.header, hand.holders[:3], 1)
+        no_repair.release()
+        await asyncio.sleep(40)
+        assert sorted(share for _, share in await offers(world, file, below.header.version)) == list(range(10))
+
+    script()
+
+
+@simulated(servers=11, group_bits=0)
+async def test_a_stand_in_that_fetched_for_one_slot_and_got_another_fetches_again(world):
+    """Digests do not tell share numbers apart, so the stand-in looks up to date to all others."""
+    file, hand, saved = await saved_file(world)
+    (stand_in,) = (server for server in world.servers if server not in hand.holders)
+    inviter, lost = hand.holders[0], hand.holders[4]
+    stuck = world.hold(Poll, sources=[stand_in])
+    invite = Invite(inviter.server.membership.seat(saved.index).group, 3, True)
+    await inviter.run(inviter.server.peers.ask(stand_in.key, invite, 1))
+    assert isinstance(await hand.ask(stand_in, Mend(saved.index, 3)), Done)
+    stand_in.kill()
+    stuck.lift()
+    stand_in.start()
+    lost.bury()
+    world.amend(revoked=(lost.key,))
+    await (await world.device().open(file.cap)).read()
+    await restored(world, file, limit_s=40)
+
+
+@simulated()
+async def test_repair_does_not_give_up_on_a_version_before_all_holders_have_answered(world):
+    file, hand, saved = await saved_file(world)
+    draft = hand.sign(saved, b"on three")
+    unheard = world.hold(Look, targets=hand.holders[:1])
+    for server in hand.holders[:3]:
+        await hand.send(draft, server)
+    await asyncio.sleep(100)
+    unheard.lift()
+    await restored(world, file, limit_s=40)
+
+
+@simulated(servers=11, group_bits=0)
+async def test_a_spare_copy_that_is_lost_unnoticed_is_placed_again(world):
+    file, hand, saved = await saved_file(world)
+    (stand_in,) = (server for server in world.servers if server not in hand.holders)
+    held_back = world.hold(Compare)
+    below, lost = hand.sign(saved, b"below"), hand.sign(saved, b"lost", saved.sequence + 5)
+    for server in hand.holders:
+        await hand.send(lost if server is hand.holders[0] else below, server)
+    held_back.release()
+    await asyncio.sleep(100)
+    assert (stand_in, 0) in await offers(world, file, below.header.version)
+    stand_in.wipe()
+    stand_in.start()
+    await asyncio.sleep(REVIEW_S + 40)
+    assert (stand_in, 0) in await offers(world, file, below.header.version)
 
 
 @simulated(seeds=range(2))

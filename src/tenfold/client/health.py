@@ -187,8 +187,7 @@ def _tasks(inspection: _Inspection) -> list[Source]:
     holders = inquiry.peers.groups.holders(inquiry.index).servers
 
     def accepts(key: bytes) -> bool:
-        answer = inquiry.answers.get(key)
-        return answer is not None and all(held.version <= header.version for held, _ in answer.copies)
+        return recovery.can_keep(inquiry.answers.get(key), header)
 
     def slot_of(key: bytes) -> int | None:
         report = inquiry.replies.get(key)

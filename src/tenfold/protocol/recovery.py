@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.protocol.reading import Answer, Source, distinct_shares, sources
+from tenfold.protocol.reading import LIARS, Answer, Source, distinct_shares, sources
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -23,6 +23,16 @@ def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
     if not header.chunks and header.version == floor_of(answers):
         return True
     return distinct_shares(sources(answers, header.version)) >= NEEDED_SHARES
+
+
+def is_sound(answers: Sequence[Answer], header: Header) -> bool:
+    """Whether repair may ignore all older versions: this one is saved, or survives three false or rotten shares."""
+    return header.version == floor_of(answers) or len(placed(sources(answers, header.version))) >= NEEDED_SHARES + LIARS
+
+
+def can_keep(answer: Answer | None, header: Header) -> bool:
+    """A server that has a newer version must refuse this one."""
+    return answer is not None and all(held.version <= header.version for held, _ in answer.copies)
 
 
 def placed(offers: Iterable[Source]) -> dict[int, bytes]:

@@ -36,6 +36,8 @@ class Shares:
         """Called when a request shows that a file has a version that this server lacks, and whether it waits for it."""
         self.on_damage: Callable[[Header, int, Span], None] = lambda header, share, span: None
         """Called when stored chunks fail validation."""
+        self.on_other_share: Callable[[bytes, int], None] = lambda index, share: None
+        """Called before a file's first copy is stored, and before one whose share number differs from the last."""
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._superseded: dict[bytes, tuple[Header, float]] = {}
         self._fetched: deque[bytes] = deque(maxlen=16)
@@ -68,6 +70,8 @@ class Shares:
     ) -> FileState:
         """Store a validated share, or with its own id as `base`, refill it. `state` is the one just loaded."""
         kept = accept.with_copy(state, Copy(header, share, added_chunks))
+        if not state.copies or state.copies[-1].share != share:
+            self.on_other_share(header.index, share)
         delta = Delta(header.id, share, header.chunks, base, list(runs), list(extents), list(holes))
         self.update(header.index, state, kept, delta)
         return kept

@@ -2,7 +2,7 @@
 
 A holder whose digest of a group has changed tells the next few holders, and each end looks after its own share.
 Writes in flight make digests differ all the time, but never by the same amount twice, since digests are sums.
-So a difference is looked into only once it has repeated, and then only once.
+So a difference is looked into only once it has repeated, and then only once an hour.
 """
 
 from contextlib import suppress
@@ -22,7 +22,7 @@ from tenfold.server.membership import Membership, Seat
 from tenfold.server.membership.listing import range_digests
 from tenfold.server.repair import stock
 from tenfold.server.repair.gaps import Gaps
-from tenfold.server.repair.jobs import Jobs
+from tenfold.server.repair.jobs import REVIEW_S, Jobs
 from tenfold.server.repair.stock import Buckets
 from tenfold.server.shares import Shares
 from tenfold.store.store import StoreError
@@ -54,6 +54,8 @@ class _Partner:
     asked_for: bool = False
     """It sent a digest that differs."""
     explained: dict[Buckets, int] = field(default_factory=dict)
+    explained_at: float = 0.0
+    """When the oldest of those was listed, or earlier."""
     suspected: dict[Buckets, tuple[int, int]] = field(default_factory=dict)
     """Each range's last difference, and how many looks in a row have found one."""
 
@@ -85,6 +87,10 @@ class Comparer:
                 continue
             tally = self._tally(seat.group)
             for key, partner in self._chosen(seat).items():
+                if not partner.explained:
+                    partner.explained_at = now
+                elif now - partner.explained_at > REVIEW_S:
+                    partner.explained, partner.agreed = {}, None
                 if partner.agreed != tally.digest or now - partner.compared_at > IDLE_S:
                     due.setdefault(key, []).append(_wire(seat.group, tally))
         for key, tallies in due.items():

@@ -24,6 +24,8 @@ MAX_JOBS = 50_000
 WORKERS = 16
 EXPRESS_WORKERS = 128
 RETRY_S = (0.5, 900.0)
+REVIEW_S = 3600.0
+"""Every difference between holders is listed again this often, whatever was concluded about it."""
 _LATE_BASE_S = 0.02
 """A base that another device sent may be only a moment behind the write that builds on it."""
 _EXPRESS_GAP_S = 0.5
@@ -264,5 +266,5 @@ class Jobs:
         if failure and not job.is_awaited(self._now()):
             # Tries come thick while a member waits, so their number alone would overstate how long this has failed.
             lasted_s = self._now() - job.failing_since
-            rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), 2 * RETRY_S[0] + lasted_s, RETRY_S[1])
+            rest_s = min(RETRY_S[0] * 2 ** min(job.failures, 16), 2 * RETRY_S[0] + lasted_s / 4, RETRY_S[1])
         self._rest(job, rest_s)

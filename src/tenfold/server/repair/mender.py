@@ -10,13 +10,11 @@ from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol import accept, danger, recovery
-from tenfold.protocol.messages import Done
-from tenfold.protocol.placement import Group
 from tenfold.protocol.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.repair_messages import Mend, Mending
 from tenfold.protocol.state import FileState
 from tenfold.server.membership import Membership
-from tenfold.server.repair.jobs import Job
+from tenfold.server.repair.jobs import REVIEW_S, Job
 from tenfold.server.repair.miscoded import fetch_or_condemn, is_miscoded
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.pull import Pull
@@ -37,7 +35,6 @@ _IN_FLIGHT_TRIES = 2
 class Mender:
     def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace) -> None:
         self.demote: Callable[[Job], None] = lambda job: None
-        self.on_spare: Callable[[Group, int], None] = lambda group, share: None
         self.rebuilt = 0
         self.refiller = Refiller(shares, pace)
         self._shares = shares
@@ -68,33 +65,51 @@ class Mender:
             raise Refusal(Reason.DAMAGED, "this server's own copy was lost meanwhile") from None
 
     async def _catch_up(self, job: Job) -> None:
+        """Get this share of each version that may be the newest recoverable one, from the top down.
+
+        Three servers may list a version whose shares have rotted, or that they will not give. That must not cost
+        the versions below it a share, even if this server has it.
+        """
         inquiry = await self._inquiry(job)
-        header = await self._target(inquiry)
-        state = await self._learn_floor(job, inquiry)
-        if not header or state.find(header.id, job.share) or header.version < state.floor():
-            self._check_current(job, inquiry, state)
-        elif job.spare and job.share in {share for _, share in inquiry.sources(header)}:
-            pass
-        elif header.version < state.high:
-            await self._place_spare(job, inquiry, header)
-        elif not job.is_awaited(self._now()) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
+        await self._learn_floor(job, inquiry)
+        heard, failures = inquiry.heard, []
+        for header in recovery.candidates(heard):
+            if not await self._is_target(inquiry, header):
+                continue
+            sound = recovery.is_sound(heard, header)
+            try:
+                fetched = await self._secure(job, inquiry, header)
+            except (FetchError, Refusal) as failure:
+                if not (job.failures or job.spare) or (sound and isinstance(failure, Refusal)):
+                    raise
+                failures.append(failure)
+                continue
+            if fetched and not failures:
+                return
+            if sound:
+                break
+        if failures:
+            raise failures.pop(0)
+        self._check_current(job, inquiry, await self._store.load(job.index))
+
+    async def _secure(self, job: Job, inquiry: Inquiry, header: Header) -> bool:
+        """See to it that the job's share of a version exists, here if possible. Returns whether that took a fetch."""
+        state = await self._store.load(job.index)
+        if state.find(header.id, job.share) or header.version < state.floor():
+            return False
+        refused_here = header.version < state.high
+        if (job.spare or refused_here) and job.share in {share for _, share in inquiry.sources(header)}:
+            return False
+        if refused_here:
+            if not job.spare:
+                await self._place_spare(job, inquiry, header)
+            return False
+        if not job.is_awaited(self._now()) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
             job.failures = 0
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
-        else:
-            self._shares.check_header(state, header)
-            await self._pull_or_fall_back(job, inquiry, header, state)
-
-    async def _pull_or_fall_back(self, job: Job, inquiry: Inquiry, header: Header, state: FileState) -> None:
-        """Three servers may list a version whose shares have rotted. That must not cost the one below it a share."""
-        try:
-            await self._pull(job, inquiry, header, state.held(job.share))
-        except FetchError:
-            older = await self._target(inquiry, below=header) if job.failures else None
-            state = await self._store.load(job.index)
-            if older and older.version >= max(state.high, state.floor()) and not state.find(older.id, job.share):
-                self._shares.check_header(state, older)
-                await self._pull(job, inquiry, older, state.held(job.share))
-            raise
+        self._shares.check_header(state, header)
+        await self._pull(job, inquiry, header, state.held(job.share))
+        return True
 
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""
@@ -106,7 +121,8 @@ class Mender:
             return all(recovery.is_recoverable(heard, header) for header in recovery.candidates(heard)[:1])
 
         def enough() -> bool:
-            if len(inquiry.answers) < NEEDED_SHARES:
+            # What the quick ones had did not help last time, and the slowest may have the third share.
+            if len(inquiry.answers) < NEEDED_SHARES or (job.failures and not job.is_awaited(self._now())):
                 return False
             header = inquiry.newest_recoverable()
             news = header and (not base or header.version > base.version)
@@ -122,12 +138,9 @@ class Mender:
     def _others(self, keys: Sequence[bytes]) -> list[bytes]:
         return [key for key in keys if key != self._key and not self._membership.is_absent(key)]
 
-    async def _target(self, inquiry: Inquiry, below: Header | None = None) -> Header | None:
-        for header in recovery.candidates(inquiry.heard):
-            usable = not is_miscoded(self._store, header) and (not below or header.version < below.version)
-            if usable and recovery.is_recoverable(inquiry.heard, header) and await self._is_due(inquiry, header):
-                return header
-        return None
+    async def _is_target(self, inquiry: Inquiry, header: Header) -> bool:
+        usable = recovery.is_recoverable(inquiry.heard, header) and not is_miscoded(self._store, header)
+        return usable and await self._is_due(inquiry, header)
 
     async def _is_due(self, inquiry: Inquiry, header: Header) -> bool:
         """A version that was never saved must be on three different servers, and within its owner's quota.
@@ -153,7 +166,11 @@ class Mender:
         return learnt
 
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
-        """Nothing newer can be had now. Raise if there is reason to look again."""
+        """Nothing more can be had now. Raise if there is reason to look again.
+
+        A difference between digests is listed only once. So a job that it led to may end only when every holder
+        has been heard: after that nothing can change without changing a digest.
+        """
         base = state.held(job.share)
         version = base.version if base else NO_VERSION
         newer = [header for header in (*recovery.candidates(inquiry.heard), *state.doubts) if header.version > version]
@@ -164,6 +181,9 @@ class Mender:
         unsure = newer or len(inquiry.answers) < NEEDED_SHARES
         if (missed and not job.spare) or (unsure and job.failures < _IN_FLIGHT_TRIES):
             raise Refusal(Reason.NOT_HELD, "fewer than three shares of the newest version are within reach")
+        unheard = any(key not in inquiry.answers for key in self._others(self._membership.seat(job.index).holders))
+        if unheard and (newer or job.listed) and not (job.failures and self._now() - job.failing_since > REVIEW_S):
+            raise Refusal(Reason.NOT_HELD, "not all holders have said what they have")
         if newer and job.is_awaited(self._now()):
             job.again = True
 
@@ -183,7 +203,7 @@ class Mender:
             self.demote(job)
         await fetch_or_condemn(self._store, pull, fetcher)
         if job.spare:
-            self.on_spare(self._membership.seat(job.index).group, job.share)
+            self._shares.on_other_share(job.index, job.share)
         await pull.commit()
         # Whoever had news during the pull will see the file change, and ask again if this was not enough.
         # A version below the floor changes no digest, so for that nobody would.
@@ -201,19 +221,18 @@ class Mender:
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""
-        seat = self._membership.seat(job.index)
-        if job.spare or job.failures < _IN_FLIGHT_TRIES:
-            if job.spare and job.failures >= _IN_FLIGHT_TRIES:
-                return
+        if job.failures < _IN_FLIGHT_TRIES:
             raise Refusal(Reason.STALE, "this server has held a newer version")
-        sources = inquiry.sources(header)
-        if job.share in {share for _, share in sources}:
-            return
-        loads = [key for key, _ in sources]
+        seat = self._membership.seat(job.index)
+        loads = [key for key, _ in inquiry.sources(header)]
         order = [*seat.stand_ins, *seat.holders[job.share + 1 :], *seat.holders[: job.share]]
-        for key in sorted((key for key in self._others(order) if key in inquiry.answers), key=loads.count):
+        able = [key for key in self._others(order) if recovery.can_keep(inquiry.answers.get(key), header)]
+        for key in sorted(able, key=loads.count):
             reply = await self._peers.ask(key, Mend(job.index, job.share), 2 * MEND_S)
-            if isinstance(reply, Done):
+            # Its reply may be about another version.
+            outcome = Inquiry(self._peers, job.index)
+            await outcome.take([key])
+            if (key, job.share) in outcome.sources(header):
                 return
             if isinstance(reply, Mending):
                 break

@@ -74,7 +74,7 @@ class Repair:
         self.shelters = Shelters(shares, membership, gaps)
         self.scrubber = Scrubber(shares, self._on_rot)
         self.mender.demote = self.jobs.demote
-        self.mender.on_spare = self.surplus.mark
+        shares.on_other_share = lambda index, share: self.surplus.mark(membership.seat(index).group, share)
         shares.on_behind = self._on_behind
         shares.on_damage = lambda header, share, span: self._on_rot(header.index, share, [span])
         membership.copier = gaps.copy
@@ -83,8 +83,6 @@ class Repair:
         connections.handlers |= dict.fromkeys(asked.RepairRequest.__args__, self._answer)
 
     def start(self) -> None:
-        for seat in self._membership.seats():
-            self._on_change(seat.group)
         self._tasks = [asyncio.create_task(work) for work in (self._run(), self.scrubber.run())]
 
     async def close(self) -> None:
@@ -119,13 +117,9 @@ class Repair:
         return asyncio.get_running_loop().time() - self._connections.member_request_at < _MEMBERS_QUIET_S
 
     def _on_change(self, group: Group) -> None:
-        share = self._membership.seat_of(group).share
         self.comparer.forget(group)
         self.surplus.reconsider(group)
         self.jobs.retry(group)
-        if share is not None:
-            with suppress(DiskFullError, StoreError):
-                self.surplus.mark(group, share)
 
     def _on_behind(self, index: bytes, waiting: bool) -> None:
         share = self._membership.seat(index).share
