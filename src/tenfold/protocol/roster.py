@@ -52,6 +52,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """Members whose quota is no longer the one in their pass."""
     reaches: dict[Key, int] = {}
     """For each server, a distance in buckets that takes in every group whose council an earlier roster put it on."""
+    ends: dict[Key, int] = {}
+    """For each server that is retired or revoked, the serial of the first roster that said so."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
@@ -83,12 +85,30 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         founders = tuple(self.founding.servers) if self.founded else ()
         roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
         dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
-        roster = replace(roster, servers=(*roster.servers, *dropped))
+        servers = (*roster.servers, *dropped)
+        ended = (server.key for server in servers if server.retired or server.key in roster.barred)
+        roster = replace(roster, servers=servers, ends={key: self.ends.get(key, roster.serial) for key in ended})
         if self.founded and roster.placement.servers != self.placement.servers:
             return replace(roster, reaches=self._reaches_so_far())
         return roster
 
-    def may_endorse(self, key: bytes, group: Group) -> bool:
+    def may_endorse(self, key: bytes, group: Group, generation: int) -> bool:
+        """Whether a server's signature counts in a warrant of that generation, which is a roster's serial."""
+        return generation < self.ends.get(key, self.serial + 1) and self.has_sat(key, group)
+
+    def generation(self, group: Group) -> int:
+        """The first generation for which no retired or revoked server can sign in this group."""
+        if group not in self._generations:
+            self._generations[group] = max(
+                (end for key, end in self.ends.items() if self.has_sat(key, group)), default=0
+            )
+        return self._generations[group]
+
+    @cached_property
+    def _generations(self) -> dict[Group, int]:
+        return {}
+
+    def has_sat(self, key: bytes, group: Group) -> bool:
         """Whether a server is, or may once have been, on a group's council. Old warrants must stay valid."""
         server = self.by_key.get(key)
         return server is not None and (

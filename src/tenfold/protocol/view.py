@@ -17,6 +17,7 @@ from tenfold.protocol.roster import Key, Roster
 
 NO_SLOT = -1
 MAX_COUNCILS = 32
+_GENERATION_SHIFT = 32
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
@@ -40,12 +41,20 @@ class Tenure(Record, frozen=True):
     """One server's spell in a slot. It has one warrant as a bid and another as a holder; a founder's has none."""
 
     number: Number
+    """Its high bits are its generation, so any tenure of a later generation outranks it."""
     server: Key
     warrant: Warrant | None = None
 
     @property
     def rank(self) -> tuple[int, bytes]:
         return self.number, self.server
+
+    @property
+    def generation(self) -> int:
+        return self.number >> _GENERATION_SHIFT
+
+    def next_number(self, generation: int) -> int:
+        return max(self.number + 1, generation << _GENERATION_SHIFT)
 
 
 class Term(Record, frozen=True):
@@ -62,7 +71,7 @@ class Term(Record, frozen=True):
 
 
 class Council(Record, frozen=True):
-    """The servers that remember a group's view, as drawn from the roster with this serial. The founding one has 0."""
+    """The servers that remember a group's view, as drawn from the roster with this serial, which is its generation."""
 
     serial: Number
     members: Annotated[tuple[Key, ...], msgspec.Meta(min_length=1, max_length=COUNCIL_SIZE)]
@@ -87,7 +96,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @cached_property
     def stamp(self) -> int:
         """A short name for the bids and councils, never 0."""
-        return _name(([bid.rank for bid in self.bids], [council.serial for council in self.councils]))
+        return _name(([bid.rank for bid in self.bids], [(c.serial, c.members) for c in self.councils]))
 
     @cached_property
     def mark(self) -> int:

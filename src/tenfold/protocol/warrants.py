@@ -1,4 +1,9 @@
-"""Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council."""
+"""Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council.
+
+Every tenure and council has a *generation*, which is a roster's serial, and a later one outranks all of an earlier one.
+A key signs only for the generations before its server was retired or revoked. So old warrants stay valid, but once a
+group has moved to a new generation, nothing that such keys can sign raises its view.
+"""
 
 import msgspec
 
@@ -49,23 +54,26 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
         if holder.rank > bid.tenure.rank:
             raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
         if holder != known.holders[slot]:
-            _check(holder.warrant, about_holder(slot, holder), group, roster, ENDORSERS)
+            _check(holder.warrant, about_holder(slot, holder), holder.generation, group, roster)
         if bid.tenure != known.bids[slot].tenure:
-            _check(bid.tenure.warrant, about_tenure(slot, bid.tenure), group, roster, ENDORSERS)
-        if bid != known.bids[slot] and _check(bid.warrant, about_term(slot, bid), group, roster, 1) != {
-            bid.tenure.server
-        }:
+            _check(bid.tenure.warrant, about_tenure(slot, bid.tenure), bid.tenure.generation, group, roster)
+        if bid != known.bids[slot] and _signers(bid.warrant, about_term(slot, bid), group) != {bid.tenure.server}:
             raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
     for council in view.councils:
         if council not in known.councils:
-            _check(council.warrant, about_council(council), group, roster, ENDORSERS)
+            _check(council.warrant, about_council(council), council.serial, group, roster)
     return view
 
 
-def _check(warrant: Warrant | None, subject: Subject, group: Group, roster: Roster, needed: int) -> set[bytes]:
-    signers = {key for key, _ in warrant.signatures if roster.may_endorse(key, group)} if warrant else set()
-    if not warrant or len(signers) < needed or not warrant.group.covers(group):
+def _check(warrant: Warrant | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
+    """A roster does not know who may sign in generations after its own, so those have to wait for the newer one."""
+    if sum(roster.may_endorse(key, group, generation) for key in _signers(warrant, subject, group)) < ENDORSERS:
         raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no warrant")
+
+
+def _signers(warrant: Warrant | None, subject: Subject, group: Group) -> set[bytes]:
+    if not warrant or not warrant.group.covers(group):
+        return set()
     for key, signature in warrant.signatures:
         check_endorsement(key, signature, warrant.group, subject)
-    return signers
+    return {key for key, _ in warrant.signatures}

@@ -11,6 +11,7 @@ from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Setback
+from tenfold.server.membership.renewal import Renewal
 from tenfold.server.membership.seat import Invitation, Seat
 from tenfold.server.membership.steward import STEWARD_S, Steward
 from tenfold.store.store import DiskFullError, StoreError
@@ -33,6 +34,7 @@ class Duty:
         self.seat = seat
         self._local = seat.local
         self._steward = Steward(seat, heartbeat)
+        self._renewal = Renewal(seat)
         self._copy = copy
         self._changed = changed
         self._stuck: tuple[int, float] | None = None
@@ -101,7 +103,7 @@ class Duty:
             return 0.0
         await doubts.examine(seat)
         rest_s, awaiting = await self._steward.supervise(answers)
-        if awaiting or doubts.has_cases(seat):
+        if await self._renewal.attend(answers) or awaiting or doubts.has_cases(seat):
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None
         return rest_s

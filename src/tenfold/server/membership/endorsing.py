@@ -22,7 +22,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
         subject = warrants.about_tenure(request.slot, Tenure(request.number, asker))
-        agreed = request.number == seat.view.bids[request.slot].tenure.number + 1 and (
+        agreed = request.number == seat.view.bids[request.slot].tenure.next_number(seat.generation) and (
             asker == seat.view.servers[request.slot]
             or (asker in council and await _may_take(seat, asker, request.slot))
         )

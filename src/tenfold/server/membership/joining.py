@@ -1,6 +1,6 @@
 """Changing a view. A restart, a stand-in's arrival and a planned move are all the one `join`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -73,7 +73,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
 
 
 async def join(seat: Seat, slot: int) -> None:
-    """Become the slot's witness."""
+    """Become the slot's witness. One that already is begins a new tenure."""
     local = seat.local
     term = await _next_term(seat, slot)
     held = seat.view.holders[slot].rank == term.tenure.rank
@@ -93,7 +93,8 @@ async def join(seat: Seat, slot: int) -> None:
     if not held:
         request, subject = Endorse(seat.group, slot, term.tenure.number, True), warrants.about_holder(slot, term.tenure)
         # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
-        endorsers = local.host.random.sample(list(told), min(len(told), warrants.ENDORSERS + LIARS))
+        entitled = _entitled(seat, told)
+        endorsers = local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
         holder = replace(term.tenure, warrant=await _warrant(seat, request, subject, endorsers))
         await publish(seat, seat.view.with_holder(slot, holder))
     seat.enter(term)
@@ -101,12 +102,12 @@ async def join(seat: Seat, slot: int) -> None:
 
 async def _next_term(seat: Seat, slot: int) -> Term:
     local, highest = seat.local, seat.view.bids[slot]
-    if highest.tenure.server == local.key:
+    if highest.tenure.server == local.key and not seat.witness:
         if highest.nonce == local.boot:
             return highest  # A new bid for every try would keep changing the stamp under the witnesses.
         term = Term(highest.tenure, highest.run + 1, local.boot)
     else:
-        tenure = Tenure(highest.tenure.number + 1, local.key)
+        tenure = Tenure(highest.tenure.next_number(seat.generation), local.key)
         warrant = await _warrant(seat, Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure))
         term = Term(replace(tenure, warrant=warrant), 1, local.boot)
     signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))
@@ -114,12 +115,12 @@ async def _next_term(seat: Seat, slot: int) -> Term:
 
 
 async def hand_over(seat: Seat) -> None:
-    """Move the group's view to the council that the newest roster gives it, if that is another."""
+    """Move the group's view to the council that the newest roster gives it, in the present generation."""
     roster = seat.local.book.roster
     council = Council(roster.serial, tuple(server.key for server in roster.placement.council(seat.group)))
     if len(seat.view.councils) == 1:
         present = seat.view.councils[0]
-        if present.serial >= council.serial or set(present.members) == set(council.members):
+        if present.serial >= council.serial or seat.has_council():
             return
         if len(council.members) < len(seat.view.servers):
             raise Setback("the roster has fewer than ten servers")
@@ -129,6 +130,11 @@ async def hand_over(seat: Seat) -> None:
     await publish(seat, seat.view)
     # The view now has all that was published without the new council, so whoever learns of the drop learns that too.
     await publish(seat, seat.view.handed_to(successor))
+
+
+def _entitled(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
+    roster = seat.local.book.roster
+    return [key for key in keys if roster.may_endorse(key, seat.group, roster.serial)]
 
 
 async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject, endorsers: Sequence[bytes] = ()) -> Warrant:
@@ -147,9 +153,8 @@ async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject, endo
     def is_enough(replies: dict[bytes, Endorsed]) -> bool:
         return len(signatures(replies)) >= warrants.ENDORSERS
 
-    replies = await seat.local.ask_all(
-        endorsers or seat.view.everyone, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough
-    )
+    endorsers = endorsers or _entitled(seat, (*seat.view.everyone, *seat.stand_ins))
+    replies = await seat.local.ask_all(endorsers, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough)
     if not is_enough(replies):
         raise Setback("too few endorsed it")
     return Warrant(seat.group, tuple(signatures(replies)[: warrants.ENDORSERS]))

@@ -107,9 +107,20 @@ class Seat(Known):
         return self.view.servers
 
     @property
+    def generation(self) -> int:
+        """The generation that the roster wants every part of the view to have reached."""
+        return self.local.book.roster.generation(self.group)
+
+    @property
     def stand_ins(self) -> list[bytes]:
         council = self.local.book.roster.placement.council(self.group)
         return [server.key for server in council if server.key not in self.view.servers]
+
+    def has_council(self) -> bool:
+        """Whether the view names the roster's council, in the present generation, and no other."""
+        wanted = {server.key for server in self.local.book.roster.placement.council(self.group)}
+        councils = self.view.councils
+        return [set(council.members) for council in councils] == [wanted] and councils[0].serial >= self.generation
 
     def rise(self, view: View) -> None:
         before = self.view

@@ -32,7 +32,8 @@ class Steward:
         council = [server.key for server in self._local.book.roster.placement.council(seat.group)]
         return (
             set(council[:TOTAL_SHARES]) == set(seat.holders)
-            and [set(council)] == [set(present.members) for present in seat.view.councils]
+            and seat.has_council()
+            and all(holder.generation >= seat.generation for holder in seat.view.holders)
             and not any(map(self._heartbeat.is_absent, seat.holders))
             and not self._local.leaving
         )

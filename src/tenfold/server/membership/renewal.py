@@ -1,0 +1,39 @@
+"""Moving a group to a new generation, which takes the power from retired and revoked keys. See `warrants.py`."""
+
+import math
+
+from tenfold.client.polls import Answers
+from tenfold.protocol import quorum
+from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.server.membership import joining
+from tenfold.server.membership.seat import Seat
+
+TURN_S = 3.0
+"""How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
+
+
+class Renewal:
+    def __init__(self, seat: Seat) -> None:
+        self._seat = seat
+        self._due_since = math.inf
+
+    async def attend(self, answers: Answers) -> bool:
+        """Act on a poll. Returns whether there is more to do.
+
+        A holder's word does not count while it renews its tenure. So they take turns, and only in a sound group.
+        """
+        seat, now = self._seat, self._seat.local.host.now()
+        view, generation = seat.view, seat.generation
+        witnesses = sorted(seen.kept for seen in quorum.holders_among(view, answers).values() if seen.witness)
+        due = [slot for slot in witnesses if view.holders[slot].generation < generation]
+        # The council is the steward's to renew, but the steward may be a liar too.
+        queue = due if seat.slot in due or view.councils[0].serial >= generation else witnesses
+        sound = len(witnesses) >= WRITE_QUORUM and quorum.is_recorded(view, answers, seat.local.book.roster.barred)
+        if not (sound and seat.witness and seat.slot in queue):
+            self._due_since = math.inf
+            return bool(queue)
+        self._due_since = min(now, self._due_since)
+        if now - self._due_since >= TURN_S * queue.index(seat.slot):
+            self._due_since = math.inf
+            await (joining.join(seat, seat.slot) if queue is due else joining.hand_over(seat))
+        return True

@@ -1,0 +1,111 @@
+"""The keys of servers that have left, in the hands of someone who can still reach the grid."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.format.refusal import Refusal
+from tenfold.protocol import warrants
+from tenfold.protocol.placement import Group
+from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+from tests.simulation.test_usurpers import bid, tell
+from tests.simulation.world import simulated
+
+
+def signed(part, subject, group, keys):
+    signatures = tuple((old.key, warrants.endorse(old.identity.signer, group, subject)) for old in keys)
+    return replace(part, warrant=Warrant(group, signatures))
+
+
+def seizures(view, group, liar, keys, generation):
+    """Views that give the liar the council, or one of the slots, with the highest numbers of a generation."""
+    council, tenure = Council(generation, (liar.key,)), Tenure((generation + 1 << 32) - 1, liar.key)
+    yield replace(view, councils=(signed(council, warrants.about_council(council), group, keys),))
+    for slot in range(10):
+        term = bid(liar, group, slot, Term(signed(tenure, warrants.about_tenure(slot, tenure), group, keys), 1, 1))
+        holder = signed(tenure, warrants.about_holder(slot, tenure), group, keys)
+        yield view.with_bid(slot, term).with_holder(slot, holder)
+
+
+def view_on(server, file):
+    return server.server.membership.seat(file.cap.index).view
+
+
+async def end(world, servers, how):
+    if how == "retired":
+        world.retire(*servers)
+    else:
+        world.amend(revoked=(*world.roster.revoked, *(server.key for server in servers)))
+        for server in servers:
+            server.bury()
+    await world.device().create(b"brings the roster")
+    await asyncio.sleep(120)
+
+
+@pytest.mark.parametrize("how", ["retired", "revoked"])
+@pytest.mark.parametrize("holding", [True, False])
+@simulated(servers=14, group_bits=0)
+async def test_four_keys_of_servers_that_have_left_can_change_nothing(world, how, holding):
+    file = await world.device().create(b"precious")
+    old = [server for server in world.servers if (server in world.holders(file)) == holding][:4]
+    await end(world, old, how)
+    liar, *honest = holders = world.holders(file)
+    view, group = view_on(liar, file), Group(0, 0)
+    for generation in 1, world.roster.serial, world.roster.serial + 1, 1 << 29:
+        for forged in seizures(view, group, liar, old, generation):
+            await tell(liar, honest[0], group, forged)
+            assert view_on(honest[0], file) == view
+    await (await world.device().open(file.cap)).append(b"!")
+    assert world.holders(file) == holders
+
+
+@simulated(servers=14, group_bits=0)
+async def test_whoever_was_fooled_before_hearing_of_the_new_generation_recovers(world):
+    file = await world.device().create(b"precious")
+    liar, *holders = world.holders(file)
+    old, group, founding = holders[:4], Group(0, 0), world.roster
+    await end(world, old, "revoked")
+    first, true = View.first(founding, group), view_on(liar, file)
+    for forged in seizures(first, group, liar, old, 1):
+        for roster in founding, world.roster:
+            fooled = warrants.believe(first, forged, group, roster)
+            assert fooled != first
+            assert warrants.believe(fooled, true, group, world.roster) == true
+    for forged in seizures(first, group, liar, old, 2):
+        with pytest.raises(Refusal, match="no warrant"):
+            warrants.believe(first, forged, group, founding)
+
+
+@simulated(servers=24, group_bits=0, converges=False)
+async def test_a_replacement_is_still_believed_after_all_who_signed_for_it_are_revoked(world):
+    file = await world.device().create(b"old")
+    replaced = world.holders(file)[:4]
+    world.isolate(*replaced)
+    await asyncio.sleep(60)
+    await file.write(0, b"new")
+    view = view_on(world.holders(file)[0], file)
+    signers = {key for holder in view.holders if holder.warrant for key, _ in holder.warrant.signatures}
+    assert len(signers) >= 4
+    world.amend(revoked=tuple(sorted(signers)))
+    group = Group(0, 0)
+    assert warrants.believe(View.first(world.roster, group), view, group, world.roster) == view
+
+
+@simulated(servers=11, group_bits=0)
+async def test_saves_go_on_while_a_group_renews_and_one_idle_holder_stops_nobody(world):
+    file = await world.device().create(b"")
+    idle, *others = world.holders(file)
+    for duty in idle.server.membership._duties.values():
+        duty.task.cancel()
+    ending = asyncio.create_task(end(world, [s for s in world.servers if s not in (idle, *others)], "revoked"))
+    for _ in range(200):
+        began_s = world.clock()
+        await file.append(b"x")
+        assert world.clock() - began_s < 1
+        await asyncio.sleep(0.1)
+    view = view_on(others[0], file)
+    assert [holder.generation for holder in view.holders] == [0] + [2] * 9
+    assert [council.serial for council in view.councils] == [2]
+    await ending
+    idle.kill()
