@@ -250,12 +250,12 @@ SCHEDULES = [
     (
         an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
         10,
-        edit("protocol.adoption:is_refuted", "denials + emptied", "denials"),
+        edit("protocol.refutation:is_refuted", "excused=ROLLBACKS", "excused=0"),
     ),
     (
         an_unsaved_version_outlives_six_holders_until_they_return,
         16,
-        edit("protocol.adoption:is_refuted", "tenure < juror.denies_below", "juror.witness_denies"),
+        edit("protocol.refutation:juries", "return found", "return found[:1]"),
     ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
     (a_stand_in_joins_between_acknowledgements, 14, ANY_STAMP),
@@ -269,7 +269,7 @@ SCHEDULES = [
     (
         power_fails_while_two_hold_an_unsaved_version,
         10,
-        edit("protocol.adoption:is_refuted", "tenure < juror.denies_below", "False"),
+        edit("protocol.refutation:is_refuted", "witnessed or _is_clear", "witnessed and _is_clear"),
     ),
     (
         power_fails_just_after_stand_ins_join,

@@ -2,17 +2,16 @@
 
 It must not deny any save or claim that its slot may have acknowledged. It must also not doubt a version that was
 never saved, or readers could not pass over it. So it adopts what a reader could not pass over, and where that is for
-want of answers, it asks again later.
+want of answers, it asks again later; `refutation.py` weighs the answers.
 """
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header, Statement
 from tenfold.protocol import accept
-from tenfold.protocol.group_messages import Testimony
 from tenfold.protocol.quorum import ROLLBACKS
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.state import FileState
@@ -77,22 +76,3 @@ def unsettled(before: FileState, after: FileState, sources: Sequence[Source]) ->
 
 def _shares(header: Header, sources: Sequence[Source]) -> set[int]:
     return {copy.share for source in sources for copy in source.state.copies if copy.header.id == header.id}
-
-
-def is_refuted(
-    jurors: Collection[tuple[int, Testimony]], holders: Collection[Testimony], revoked: int, *, overdue: bool
-) -> bool:
-    """Whether an adopted version was never saved.
-
-    `jurors` held the ten slots when it was adopted, in the tenures with these numbers; `holders` do now. If it was
-    saved, seven jurors acknowledged it, and at most three of those can have forgotten. The disks of the `revoked`
-    jurors are as good as empty. A version that three hold is left to repair until that is `overdue`.
-    """
-    denials = sum(tenure < juror.denies_below for tenure, juror in jurors)
-    emptied = revoked + sum(juror.denies_below <= tenure == juror.emptied_in for tenure, juror in jurors)
-    witnessed = sum(holder.witness_denies for holder in holders) >= READ_QUORUM
-    if sum(holder.held for holder in holders) >= NEEDED_SHARES:
-        return denials >= WRITE_QUORUM and (overdue or witnessed)
-    if denials >= READ_QUORUM and denials + emptied >= WRITE_QUORUM:
-        return True
-    return witnessed

@@ -1,18 +1,21 @@
 """Messages about who holds what: views, joins, heartbeats, the roster and addresses."""
 
+import enum
 from typing import Annotated
 
 import msgspec
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.addresses import Move
 from tenfold.protocol.message import Message
 from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Key
-from tenfold.protocol.view import NO_SLOT, Number, Signature, Slot, SlotOrNone, View
+from tenfold.protocol.view import NO_SLOT, Number, Record, Signature, Slot, SlotOrNone, View
 
 MAX_RANGES = 256
 MAX_FILES = 512
 MAX_MARKS = 4096
+MAX_BEQUESTS = 32
 
 Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
 
@@ -120,16 +123,36 @@ class Question(Message):
     version: Key
 
 
+class Past(enum.IntEnum):
+    """What a server's own disk shows of a version."""
+
+    NEVER = 0
+    """It never had a share."""
+    LOST = 1
+    """The disk has been emptied, or the share has rotted."""
+    MAYBE = 2
+    """It has or had a share, or cannot rule that out."""
+
+
+Jury = Annotated[tuple[tuple[Number, Key], ...], msgspec.Meta(min_length=TOTAL_SHARES, max_length=TOTAL_SHARES)]
+"""The ten holders at one time, each after the number of its tenure."""
+
+
+class Bequest(Record, frozen=True):
+    """A server began this tenure doubting a version, which its predecessor in the jury may have acknowledged."""
+
+    slot: Slot
+    tenure: Number
+    jury: Jury
+
+
 class Testimony(Message):
     stamp: int
-    kept: SlotOrNone
+    past: Past
     held: bool
-    denies_below: Number
-    """By its own disk, it did not acknowledge the version in any tenure with a lower number."""
-    emptied_in: int
-    """The tenure in which it came back with an empty disk and was told of the version, or -1."""
     witness_denies: bool
     """It is a witness, and has not even a doubt of it."""
+    bequests: Annotated[tuple[Bequest, ...], msgspec.Meta(max_length=MAX_BEQUESTS)] = ()
 
 
 GroupRequest = Poll | Endorse | Invite | Beat | News | SumRanges | ListFiles | Question

@@ -44,11 +44,10 @@ class _Listing(NamedTuple):
 
 
 class Adoption:
-    def __init__(self, seat: Seat, grounds: doubts.Grounds, told: Answers) -> None:
+    def __init__(self, seat: Seat, told: Answers) -> None:
         self._seat = seat
         self._local = seat.local
         self._view = seat.view
-        self._grounds = grounds
         self._told = dict(told)
 
     async def run(self) -> None:
@@ -124,7 +123,7 @@ class Adoption:
             after = adoption.adopt(before, index, told)
             if after is not before:
                 for header in adoption.unsettled(before, after, told):
-                    doubts.open_case(store, header, self._grounds)
+                    doubts.open_case(self._seat, header)
                 self._local.update(index, before, after)
 
     async def _list_alike(self, keys: list[bytes], window: _Window, sums: tuple[bytes, ...]) -> dict[bytes, _Listing]:

@@ -10,8 +10,8 @@ from tenfold.protocol import quorum, warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed
 from tenfold.protocol.reading import LIARS
 from tenfold.protocol.view import NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
-from tenfold.server.membership.doubts import Grounds
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat
 
@@ -84,8 +84,10 @@ async def join(seat: Seat, slot: int) -> None:
 
     told = await publish(seat, seat.view.with_bid(slot, term), lambda told: quorum.may_adopt_from(seat.view, told))
     check_highest()
-    await Adoption(seat, Grounds.of(seat, slot, term.tenure), told).run()
+    await Adoption(seat, told).run()
     check_highest()
+    if not held:
+        doubts.inherit(seat, slot, term.tenure)
     # The files must be on disk before the record that says so, and that before anyone is told.
     await local.store.sync()
     seat.keep(slot)
