@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import socket
 
 import pytest
 
@@ -97,3 +98,16 @@ async def test_a_flipped_bit_ends_the_connection_and_delivers_nothing_altered(di
         assert frame == (delivered, bytes([delivered]) * 6000)
         delivered += 1
     assert delivered < 50
+
+
+async def test_small_frames_are_not_paced_and_bulk_gets_the_systems_congestion_control(dial):
+    def control(of):
+        return of.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+
+    channel, inbox = await dial(lambda data: [data])
+    channel.send(1, bytes(5000))
+    await inbox.get()
+    assert control(channel._socket) == b"reno"
+    channel.send(2, bytes(300_000))
+    with socket.socket() as plain:
+        assert control(channel._socket) == control(plain)

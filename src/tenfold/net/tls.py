@@ -6,7 +6,7 @@ import functools
 import socket
 from collections.abc import Callable
 
-from tenfold.net import _tls
+from tenfold.net import _tls, congestion
 from tenfold.net.certificate import certificate
 from tenfold.net.channel import Channel, Receiver
 from tenfold.protocol.messages import MAX_FRAME_BYTES
@@ -50,6 +50,8 @@ class TlsChannel:
     def __init__(self, receiver: Receiver | None, unfinished: _Unfinished | None = None) -> None:
         self.receiver = receiver
         self.connecting: asyncio.Task[None] | None = None
+        self.usual_congestion = b""
+        """The congestion control to go back to for bulk, while another is in use."""
         self._unfinished = unfinished
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
@@ -75,6 +77,9 @@ class TlsChannel:
     def send(self, number: int, body: bytes) -> None:
         stream = self._stream
         if stream and stream.ready:
+            if len(body) > congestion.BULK_BYTES and self.usual_congestion and self._socket:
+                congestion.restore(self._socket, self.usual_congestion)
+                self.usual_congestion = b""
             try:
                 if stream.send(number, body) or self._writing:
                     self._pace(stream)
@@ -167,6 +172,7 @@ async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
         with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
             attempt = undo.enter_context(socket.socket(family))
             attempt.setblocking(False)
+            channel.usual_congestion = congestion.stop_pacing(attempt)
             await asyncio.get_running_loop().sock_connect(attempt, where)
             undo.pop_all()
             channel.connecting = None
