@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Where a warm 4 KiB save's time goes: when each frame leaves and arrives, as medians in microseconds. Prints JSON."""
+"""Where a warm 4 KiB save's time goes: when each frame leaves and arrives, in microseconds. Prints JSON.
+
+It gives the medians of all saves, and the means of the slowest 1%.
+"""
 
 import argparse
 import asyncio
@@ -8,7 +11,7 @@ import os
 import random
 import statistics
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from pathlib import Path
 
 import localgrid
@@ -20,8 +23,8 @@ SIZE = 32 << 20
 SHOWN = ("Fetch 1", "Fetch 3", "Records 1", "Records 3", "Write 1", "Write 7", "Write 10", "Stored 1", "Stored 7")
 
 
-async def measure(home: str, saves: int, pause_s: float) -> dict[str, int]:
-    events, times = [], defaultdict(list)
+async def measure(home: str, saves: int, pause_s: float) -> dict[str, dict[str, int]]:
+    events, timelines = [], []
     send = Link.send
 
     def traced(link, request, on_reply, **options):
@@ -42,11 +45,18 @@ async def measure(home: str, saves: int, pause_s: float) -> dict[str, int]:
             await asyncio.sleep(pause_s)
             events, seen, started = [], Counter(), time.perf_counter()
             await file.write(offset, data)
-            times["returned"].append(time.perf_counter() - started)
+            times = {"returned": time.perf_counter() - started}
             for kind, at in events:
                 seen[kind] += 1
-                times[f"{kind} {seen[kind]}"].append(at - started)
-    return {name: round(statistics.median(times[name]) * 1e6) for name in (*SHOWN, "returned")}
+                times[f"{kind} {seen[kind]}"] = at - started
+            if all(name in times for name in SHOWN):
+                timelines.append(times)
+    timelines.sort(key=lambda times: times["returned"], reverse=True)
+    slowest = timelines[: 1 + len(timelines) // 100]
+    return {
+        label: {name: round(average([times[name] for times in chosen]) * 1e6) for name in (*SHOWN, "returned")}
+        for label, average, chosen in (("all", statistics.median, timelines), ("slowest", statistics.mean, slowest))
+    }
 
 
 def main() -> None:
