@@ -1,10 +1,10 @@
 """Fetching verified parts of one version from the servers that have it. No read key is needed."""
 
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Container, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import TypeVar
+from typing import Generic, TypeVar
 
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round, is_shed
@@ -14,7 +14,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node
+from tenfold.format.tree import Node, Span
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Pin, Pinned, Records, Refused
@@ -100,6 +100,7 @@ class Fetcher:
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
         self._ranked_until = peers.host.now() + _RANK_HOLDS_S if ranked else 0.0
         self._pinned_at = -PIN_EVERY_S
+        self._ahead: dict[Span, _Gathering[bytes]] = {}
 
     @property
     def recoverable(self) -> bool:
@@ -108,12 +109,18 @@ class Fetcher:
     def add_sources(self, sources: list[Source]) -> None:
         self.sources = list(dict.fromkeys(self.sources + sources))
 
+    def is_ranked(self) -> bool:
+        return not self.let_down and self.peers.host.now() <= self._ranked_until
+
+    def by_cost(self, sources: list[Source]) -> list[Source]:
+        return sorted(sources, key=lambda source: cost(self.peers.link(source[0])) + (source[0] in self.let_down))
+
     def keep_pinned(self) -> None:
         """Ask the holders to keep this version readable. Call it often during a long read; it paces itself."""
         if self.peers.host.now() - self._pinned_at >= PIN_EVERY_S:
             self._pin([*self.peers.groups.holders(self.header.index).servers, *(key for key, _ in self.sources)])
 
-    async def find_sources(self, *, hurry: bool = False, beyond: Sequence[Source] = ()) -> None:
+    async def find_sources(self, *, hurry: bool = False, beyond: Container[Source] = ()) -> None:
         """Ask around until three shares are known besides those in `beyond`: the holders, then other servers."""
 
         def enough() -> bool:
@@ -133,6 +140,13 @@ class Fetcher:
 
     async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
+        return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+
+    def ask_ahead(self, first: int, count: int) -> None:
+        """Send the requests for the next call of `records` now."""
+        self._ahead = {(first, count): self._ask_records(first, count)}
+
+    def _ask_records(self, first: int, count: int) -> "_Gathering[bytes]":
         proved: list[bytes] = []
 
         async def check(share: int, reply: Message) -> bytes:
@@ -143,7 +157,7 @@ class Fetcher:
             return reply.records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
-        return await self._gather(request, check, NEEDED_SHARES, count)
+        return _Gathering(self, request, check, NEEDED_SHARES, count)
 
     async def salts(self, first: int, count: int) -> bytes:
         """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed."""
@@ -159,7 +173,7 @@ class Fetcher:
                 if isinstance(reply, Records) and len(reply.records) == count * SALT_BYTES:
                     return reply.records
                 self.let_down[key] = None
-        return decode_salts(*await self._gather(request, check, NEEDED_SHARES, MAX_RUN_CHUNKS))
+        return decode_salts(*await _Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS).result())
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
@@ -199,80 +213,112 @@ class Fetcher:
             return tiling
 
         request = partial(GetHashes, self.header.index, self.header.id, nodes=wanted)
-        [(_, tiling)] = await self._gather(request, check, 1, len(nodes) // 2)
+        [(_, tiling)] = await _Gathering(self, request, check, 1, len(nodes) // 2).result()
         self.remember(tiling)
         return tiling
 
-    async def _gather(
+
+class _Gathering(Generic[T]):
+    """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply.
+
+    The first requests leave at once. `count` is about how many chunks' work one reply is.
+    """
+
+    def __init__(
         self,
-        request: Callable[..., Message],
+        fetcher: Fetcher,
+        request: Callable[[int], Message],
         check: Callable[[int, Message], Awaitable[T]],
         needed: int,
         count: int,
-    ) -> list[tuple[int, T]]:
-        """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply.
+    ) -> None:
+        self._fetcher = fetcher
+        self._peers = peers = fetcher.peers
+        self._request = request
+        self._check = check
+        self._needed = needed
+        self._bulk = count > SEGMENT_CHUNKS
+        self._good: dict[int, T] = {}
+        self._asked: set[Source] = set()
+        self._awaited: list[Source] = []
+        self._inbox: deque[tuple[Source, Message | None]] = deque()
+        self._signal = Signal()
+        self._shed = self._disowned = self._spare = 0
+        if fetcher.sources and not fetcher.thrifty:
+            self._spare = min(needed, spares(peers.link(fetcher.sources[0][0]), count))
+        self._ask(fetcher.sources if fetcher.is_ranked() and not self._bulk else fetcher.by_cost(fetcher.sources))
 
-        `count` is about how many chunks' work one reply is.
-        """
-        peers = self.peers
-        good: dict[int, T] = {}
-        asked: dict[Source, bool] = {}  # True while the reply is outstanding.
-        inbox: deque[tuple[Source, Message | None]] = deque()
-        signal = Signal()
+    async def result(self) -> list[tuple[int, T]]:
+        fetcher, peers, good = self._fetcher, self._peers, self._good
         deadline = peers.host.now() + peers.timeout_s
         searched = False
-        bulk = count > SEGMENT_CHUNKS
-        spare = 0 if self.thrifty or not self.sources else min(needed, spares(peers.link(self.sources[0][0]), count))
-        shed = disowned = 0
-
-        def receive(source: Source, reply: Message | None) -> None:
-            inbox.append((source, reply))
-            signal.check()
-
-        def worth_waking() -> bool:
-            wanted = 1 if bulk else min(needed - len(good), sum(asked.values()))
-            return len(inbox) >= wanted or not all(reply for _, reply in inbox)
-
-        while len(good) < needed:
-            awaited = [source[1] for source, outstanding in asked.items() if outstanding]
-            unasked = [source for source in self.sources if source not in asked and source[1] not in good]
-            if asked or bulk or self.let_down or peers.host.now() > self._ranked_until:
-                unasked.sort(key=lambda source: cost(peers.link(source[0])) + (source[0] in self.let_down))
-            while unasked and len(good) + len(awaited) < needed + spare:
-                source = next((source for source in unasked if source[1] not in awaited), unasked[0])
-                unasked.remove(source)
-                asked[source] = True
-                awaited.append(source[1])
-                peers.link(source[0]).send(request(share=source[1]), partial(receive, source))
+        while len(good) < self._needed:
+            if len(good) + len(self._awaited) < self._needed + self._spare:
+                self._ask(fetcher.by_cost(self._unasked()))
             overdue = peers.host.now() > deadline
-            if len({*good, *awaited}) < needed and not unasked and not searched:
-                known = len(self.sources)
-                await self.find_sources(beyond=[source for source in asked if source[1] not in (*good, *awaited)])
-                searched = len(self.sources) == known  # One that found some may have ended before all had answered.
-                continue
-            if not awaited or overdue or len({*good, *awaited, *(share for _, share in unasked)}) < needed:
-                self.let_down |= {key: None for (key, _), outstanding in asked.items() if outstanding and overdue}
-                raise FetchError(f"only {len(good)} of the {needed} shares needed could be fetched")
-            usual_s = min(peers.link(key).round_trip_s for (key, _), outstanding in asked.items() if outstanding)
-            if not await signal.until(worth_waking, (LATE_S if bulk else self.hedge_s) + 3 * min(usual_s, LATE_S)):
-                if unasked:
-                    spare += 1
+            coming = {*good, *(share for _, share in self._awaited)}
+            if overdue or len(coming) < self._needed:
+                unasked = self._unasked()
+                if len(coming) < self._needed and not unasked and not searched:
+                    known = len(fetcher.sources)
+                    await fetcher.find_sources(beyond={source for source in self._asked if source[1] not in coming})
+                    searched = len(fetcher.sources) == known  # One that found some may have ended before all answered.
+                    continue
+                if overdue or len(coming.union(share for _, share in unasked)) < self._needed:
+                    fetcher.let_down |= {key: None for key, _ in self._awaited if overdue}
+                    raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
+            usual_s = min([LATE_S, *(peers.link(key).round_trip_s for key, _ in self._awaited)])
+            if not await self._signal.until(
+                self._worth_waking, (LATE_S if self._bulk else fetcher.hedge_s) + 3 * usual_s
+            ):
+                if self._unasked():
+                    self._spare += 1
                 elif not searched:
-                    self.keep_pinned()
-            while inbox and len(good) < needed:
-                source, reply = inbox.popleft()
-                asked[source] = False
-                shed += is_shed(reply)
-                if shed >= TOO_MANY_SHED:
-                    raise ShedFetchError
-                disowned += isinstance(reply, Refused) and reply.reason == Reason.NOT_HELD
-                if self.presumed and disowned > LIARS:
-                    raise GoneError("the servers no longer hold that version")
-                try:
-                    if reply is None:
-                        raise Refusal(Reason.NOT_HELD)
-                    good[source[1]] = await check(source[1], reply)
+                    fetcher.keep_pinned()
+            while self._inbox and len(good) < self._needed:
+                if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
-                except Refusal:
-                    self.let_down[source[0]] = None
         return list(good.items())
+
+    def _unasked(self) -> list[Source]:
+        return [source for source in self._fetcher.sources if source not in self._asked and source[1] not in self._good]
+
+    def _ask(self, sources: list[Source]) -> None:
+        """Ask the first of these until enough are awaited. A second source of a share comes after all others."""
+        wanted = self._needed + self._spare - len(self._good)
+        shares = [share for _, share in self._awaited]
+        for repeats in False, True:
+            for source in sources:
+                if len(shares) >= wanted:
+                    return
+                if source not in self._asked and (repeats or source[1] not in shares):
+                    self._peers.link(source[0]).send(self._request(source[1]), partial(self._receive, source))
+                    self._asked.add(source)
+                    self._awaited.append(source)
+                    shares.append(source[1])
+
+    def _receive(self, source: Source, reply: Message | None) -> None:
+        self._inbox.append((source, reply))
+        self._signal.check()
+
+    def _worth_waking(self) -> bool:
+        wanted = 1 if self._bulk else min(self._needed - len(self._good), len(self._awaited))
+        return len(self._inbox) >= wanted or any(reply is None for _, reply in self._inbox)
+
+    async def _take(self, source: Source, reply: Message | None) -> bool:
+        self._awaited.remove(source)
+        if isinstance(reply, Refused):
+            self._shed += is_shed(reply)
+            if self._shed >= TOO_MANY_SHED:
+                raise ShedFetchError
+            self._disowned += reply.reason == Reason.NOT_HELD
+            if self._fetcher.presumed and self._disowned > LIARS:
+                raise GoneError("the servers no longer hold that version")
+        try:
+            if reply is None:
+                raise Refusal(Reason.NOT_HELD)
+            self._good[source[1]] = await self._check(source[1], reply)
+        except Refusal:
+            self._fetcher.let_down[source[0]] = None
+            return False
+        return True

@@ -155,6 +155,8 @@ class File:
         self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
     ) -> Stat:
         check_place(offset)
+        if isinstance(data, bytes):
+            self._saver.expect_write(offset, len(data))
         return await self._write(offset, data, if_version, progress)
 
     async def append(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:

@@ -1,15 +1,25 @@
-"""Fetching what a queued edit will need while the save ahead of it is still on its way."""
+"""Fetching what an edit will need before it asks: while it is being set up, or while it waits in line."""
 
 import asyncio
 import contextlib
 
-from tenfold.client.snapshot import Snapshot
+from tenfold.client.snapshot import Snapshot, chunks_under
 from tenfold.client.survey import Hint
 from tenfold.client.waiting import abandon
 from tenfold.errors import TenfoldError
+from tenfold.format.chunks import CHUNK_BYTES
 
 _MAX_CHUNKS = 3
 _MAX_FETCHES = 64
+
+
+def ask_for_edges(base: Snapshot, offset: int, length: int) -> None:
+    """A short write that covers neither of its end chunks will fetch them and what lies between."""
+    first, count = chunks_under(offset, length)
+    partly = length < CHUNK_BYTES if count == 1 else offset % CHUNK_BYTES and (offset + length) % CHUNK_BYTES
+    cached = first in base.cache or first + count - 1 in base.cache
+    if partly and not cached and 0 < count <= min(_MAX_CHUNKS, base.header.chunks - first):
+        base.fetcher.ask_ahead(first, count)
 
 
 class Lookahead:

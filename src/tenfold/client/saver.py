@@ -14,6 +14,7 @@ from tenfold.client.draft import Draft
 from tenfold.client.edits import Edit, EditQueue
 from tenfold.client.fetch import FetchError, GoneError
 from tenfold.client.finder import Finder, check_exists
+from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
@@ -78,6 +79,11 @@ class Saver(EditQueue):
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
         self._claimed = None, 1
+
+    def expect_write(self, offset: int, length: int) -> None:
+        """Let the servers work on the fetch while this device sets the save up."""
+        if self._claimed and (base := self._claimed[0]) and base is self._finder.latest:
+            ask_for_edges(base, offset, length)
 
     async def abandon_new_file(self) -> None:
         """Free what a failed creation left on servers. Nobody has its key, so nobody could delete it later.
