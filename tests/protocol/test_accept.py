@@ -7,6 +7,7 @@ import random
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import accept
 from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.view import Standing
 from tests.protocol.versions import claim, notice, version
 from tests.refusals import refused
 
@@ -133,3 +134,15 @@ def test_no_sequence_of_events_takes_back_what_a_server_has_said():
             assert state.floor() >= old.floor()
             assert all(other in state.headers() for other in stored if other.version >= state.floor())
             assert FileState.decode(state.encode()) == state
+
+
+def test_a_grant_leaves_a_receipt_only_for_what_a_witness_would_have_acknowledged():
+    header, witness = version(1), Standing(SHARE, True, 77)
+    granted = accept.with_grant(holding(header), claim(5), witness)
+    assert granted.receipt == accept.with_grant(granted, claim(9), witness).receipt == (header.id, 77)
+    assert FileState.decode(granted.encode()).receipt == granted.receipt
+    assert accept.with_grant(holding(header), claim(5), Standing(SHARE, False, 77)).receipt is None
+    assert accept.with_grant(holding(header), claim(5), Standing(SHARE + 1, True, 77)).receipt is None
+    late = holding(header, state=accept.with_claim(FileState(), claim(5)))
+    assert accept.with_grant(late, claim(9), witness).receipt is None
+    assert accept.with_notice(granted, notice(version(5))).receipt is None

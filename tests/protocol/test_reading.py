@@ -5,6 +5,7 @@ import random
 from tenfold.format.statements import parse_statement
 from tenfold.protocol.messages import Report
 from tenfold.protocol.reading import Answer, Verdict, choose, is_settled
+from tenfold.protocol.view import Standing
 from tests.protocol.versions import claim, notice, version
 from tests.refusals import refused
 
@@ -18,7 +19,7 @@ def answer(server, text):
     """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness."""
     copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
     doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
-    report = Report(None, copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
+    report = Report(Standing(0, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
     return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
 
 
@@ -77,9 +78,23 @@ def test_a_version_is_settled_if_known_saved_or_unrivalled_on_seven():
         assert not is_settled(answers(f"12 12 12 12 12 12 {last}"), V2, V1.version)
 
 
+def test_receipts_settle_a_version_only_if_seven_witnesses_give_one_stamp():
+    def is_settled_with(last, receipt):
+        heard = answers(f"12c 12c 12c 12c 12c 12 {last}")
+        for claimed in heard[:5]:
+            claimed.receipt = V2.id, 0
+        heard[6].receipt = receipt
+        return is_settled(heard, V2, V1.version)
+
+    assert is_settled_with("12c", (V2.id, 0))
+    assert not is_settled_with("12c", (V2.id, 1))
+    assert not is_settled_with("12c", (V1.id, 0))
+    assert not is_settled_with("12cx", (V2.id, 0))
+
+
 def test_a_claim_cannot_pose_as_a_version():
     with refused("malformed"):
-        Answer.of(b"a", True, Report(None, [(claim(9).raw, 0)], [], b"", b"", 0), parse_statement)
+        Answer.of(b"a", True, Report(Standing(0, True, 0), [(claim(9).raw, 0)], [], b"", b"", 0), parse_statement)
 
 
 def test_a_saved_version_is_never_passed_over_whoever_answers_and_seven_outvote_three_liars():

@@ -6,7 +6,8 @@ import pytest
 
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import MAX_EDITORS, Header
-from tenfold.protocol.messages import Announce, Fetch, GetHashes, Propose, Stored, Write
+from tenfold.protocol.editors import ALWAYS_KEPT
+from tenfold.protocol.messages import Announce, Fetch, GetHashes, Propose, Refused, Stored, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -192,3 +193,64 @@ async def test_a_watch_learns_of_a_deletion_whose_notice_was_lost_behind_a_later
     assert isinstance(await outcome((await world.device().open(file.cap)).append(b"A")), NotFoundError)
     watcher.device.resume()
     assert isinstance(await asyncio.wait_for(outcome(watching), 10), NotFoundError)
+
+
+@pytest.mark.parametrize(("claimed", "written", "restarted"), [(10, 0, 0), (5, 0, 0), (10, 2, 0), (10, 0, 10)])
+@simulated()
+async def test_a_watch_learns_of_a_save_whose_writer_and_next_claimant_both_died(world, claimed, written, restarted):
+    file = await world.device().create(b"_")
+    watcher = await world.device().open(file.cap)
+    watching = watcher.watch(seen := [])
+    await world.until(lambda: seen)
+    watcher.device.pause()
+    world.hold(Announce)
+    saved = await file.append(b"A")
+    file.device.kill()
+    await asyncio.sleep(1)
+    hand = Hand(world, file)
+    base = (await hand.look(hand.holders[0])).head
+    for server in hand.holders[:claimed]:
+        assert await hand.claim(server, base.sequence + 10)
+    unfinished = hand.sign(base, b"unfinished", base.sequence + 10)
+    for server in hand.holders[:written]:
+        await hand.send(unfinished, server)
+    for server in hand.holders[:restarted]:
+        server.kill(power=True)
+        server.start()
+    watcher.device.resume()
+    await asyncio.sleep(20)
+    assert seen[-1] == saved
+    watching.cancel()
+
+
+@simulated()
+async def test_a_watch_skips_a_version_that_arrived_after_a_higher_claim(world):
+    """All ten have it, but the claimant never saw it, and may yet write over it."""
+    file = await world.device().create(b"_")
+    watching = (await world.device().open(file.cap)).watch(seen := [])
+    await world.until(lambda: seen)
+    hand = Hand(world, file)
+    base = (await hand.look(hand.holders[0])).head
+    late = hand.sign(base, b"late")
+    for at, server in enumerate(hand.holders):
+        if at < 4:
+            assert await hand.claim(server, base.sequence + 10)
+        await hand.send(late, server)
+    for server in hand.holders:
+        assert await hand.claim(server, base.sequence + 20)
+    await asyncio.sleep(40)
+    assert [stat.size for stat in seen] == [1]
+    watching.cancel()
+
+
+@simulated()
+async def test_a_writer_that_was_long_idle_learns_its_outcome_with_three_servers_silent(world):
+    """An attempt under its old number might be on those three, and the headers no longer go back so far."""
+    file = await world.device().create(b"_")
+    await file.append(b"A")
+    for _ in range(ALWAYS_KEPT + 2):
+        await (await world.device().open(file.cap)).append(b"x")
+        await asyncio.sleep(20)
+    world.hold(Stored, Refused, sources=world.holders(file)[:3])
+    await file.append(b"B")
+    assert await file.read() == b"_A" + b"x" * (ALWAYS_KEPT + 2) + b"B"

@@ -35,6 +35,8 @@ class Finder:
         self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
         self.latest: Snapshot | None = None
         """The newest version found or saved here, with whatever is cached of it."""
+        self.latest_at_us = 0
+        """When that was last seen to be current. By the wall clock, which also counts a suspension."""
         self.let_down: set[tuple[bytes, bytes]] = set()
         self._passed_over: set[tuple[bytes, bytes]] = set()
         """What the last choice of a version did not count on."""
@@ -75,6 +77,8 @@ class Finder:
             snapshot = Snapshot(Fetcher(self.peers, header, survey.sources(header)), self.read_key)
             if not self.latest or header.version > self.latest.header.version:
                 self.latest = snapshot
+        if snapshot is self.latest:
+            self.latest_at_us = self.peers.host.wall_us()
         snapshot.take_offers(offers)
         return snapshot
 
@@ -132,8 +136,9 @@ class Finder:
             await survey.signal.until(lambda: not survey.pending or survey.is_settled(header), survey.elapsed_s())
         if survey.is_settled(header):
             return header
-        known = (answer.known.get(survey.choice.floor) for answer in survey.answers.values())
-        return next(filter(None, known), None)
+        known = {version: older for answer in survey.answers.values() for version, older in answer.known.items()}
+        versions = (version for version in sorted(known, reverse=True) if version >= survey.choice.floor)
+        return next((known[version] for version in versions if survey.is_settled(known[version])), None)
 
     async def _changed(self, survey: Survey, *, wary: bool) -> None:
         """Return when the file may have changed since the survey. A save reaches one of any four witnesses.

@@ -32,7 +32,7 @@ from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.format.tree import EMPTY
-from tenfold.protocol.editors import last_by, next_editors
+from tenfold.protocol.editors import STANDING_US, last_by, next_editors
 from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
 
@@ -206,6 +206,7 @@ class Saver(EditQueue):
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)
         self._finder.latest = successor = upload.successor(delivery)
+        self._finder.latest_at_us = self._peers.host.wall_us()
         self._claimed = successor, sequence + 1
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._signer, header, soon=frees_space or delivery.watched)
@@ -230,6 +231,8 @@ class Saver(EditQueue):
         """The standing claim, once, unless a write under it is already known to be futile."""
         claimed, self._claimed = self._claimed, None
         if not claimed or claimed[0] is not self._finder.latest:
+            return None
+        if claimed[0] and abs(self._peers.host.wall_us() - self._finder.latest_at_us) > STANDING_US:
             return None
         links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
         return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, Statement
 from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.view import Standing
 
 MAX_HEADERS_BYTES = 3 << 19
 """A state that outgrew a message could be neither read, nor saved to, nor listed for a server that joins its group."""
@@ -37,7 +38,7 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
         return state
     check_newer(state, header)
     doubts = tuple(doubt for doubt in state.doubts if doubt.id != header.id)
-    kept = _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version))
+    kept = _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version, state.receipt))
     if len(kept.copies) > 2 and not _fits(kept):
         raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
     return kept
@@ -90,7 +91,7 @@ def _pruned(state: FileState) -> FileState:
     notice = state.notice if state.notice and state.notice.saved == floor else None
     # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.
     claim = state.claim if state.claim and state.claim.sequence > floor.sequence else None
-    return FileState(copies, doubts, claim, notice, state.high)
+    return FileState(copies, doubts, claim, notice, state.high, state.receipt if claim else None)
 
 
 def highest(state: FileState) -> Statement | None:
@@ -111,6 +112,14 @@ def with_claim(state: FileState, claim: Claim) -> FileState:
     """Hold the higher claim. Only `may_grant` says whether its sender may be told that it was granted."""
     held = max(state.floor().sequence, state.claim.sequence if state.claim else 0)
     return replace(state, claim=claim) if claim.sequence > held else state
+
+
+def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
+    """A claim ends this server's acknowledgement of its head, so keep a receipt: that version may have been saved."""
+    head = state.head
+    if head and standing.witness and acknowledges(state, head, standing.slot):
+        state = replace(state, receipt=(head.id, standing.stamp))
+    return with_claim(state, claim)
 
 
 def acknowledges(state: FileState, header: Header, share: int) -> bool:

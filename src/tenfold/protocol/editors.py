@@ -7,6 +7,9 @@ from tenfold.format.statements import MAX_EDITORS, Header
 
 ALWAYS_KEPT = 12
 RECENT_US = 120_000_000
+STANDING_US = RECENT_US * 3 // 4
+"""A session that has not seen its version current for this long claims afresh. Others may have saved since and been
+forgotten, and then no header could show what became of an attempt under the old number."""
 
 
 def next_editors(base: Header, session: bytes, sequence: int) -> tuple[dict[bytes, int], int]:

@@ -175,6 +175,8 @@ class Report(Message):
     mark: int
     granted: bool = False
     data: Records | None = None
+    receipt: tuple[Hash, int] | None = None
+    """The version that it would have acknowledged when it last granted a claim, and its stamp then."""
 
 
 class Stored(Message):

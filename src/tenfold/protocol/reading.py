@@ -24,6 +24,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
 from tenfold.protocol import accept
 from tenfold.protocol.messages import Report
+from tenfold.protocol.state import Receipt
 
 WRITE_QUORUM = 7
 LIARS = TOTAL_SHARES - WRITE_QUORUM
@@ -44,6 +45,8 @@ class Answer(msgspec.Struct, gc=False):
     known: dict[Version, Header]
     floor: Version
     claimed: int
+    receipt: Receipt | None = None
+    stamp: int = 0
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -57,7 +60,8 @@ class Answer(msgspec.Struct, gc=False):
             floors.append(getattr(verified(report.notice), "saved", NO_VERSION))
         claim = verified(report.claim) if report.claim else None
         claimed = claim.sequence if isinstance(claim, Claim) else 0
-        return cls(server, counts, copies, known, max(floors, default=NO_VERSION), claimed)
+        floor = max(floors, default=NO_VERSION)
+        return cls(server, counts, copies, known, floor, claimed, report.receipt, report.standing.stamp)
 
     def highest(self) -> int:
         return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
@@ -127,11 +131,17 @@ def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION
 def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> bool:
     """Whether every later version will descend from this one.
 
-    That holds if it is known to be saved, or if seven witnesses would acknowledge it now.
+    That holds if it is known to be saved, or if seven witnesses would acknowledge it now. A claim ends that, but
+    its receipt is as good as a late acknowledgement, and like one it counts only with others of the same stamp.
     """
-    alone = [answer for answer in answers if answer.counts and answer.highest() == header.sequence]
-    heads = [answer.copies[-1][0] for answer in alone if answer.copies]
-    return header.version == floor or heads.count(header) >= WRITE_QUORUM
+    now, by_stamp = 0, Counter[int]()
+    for answer in filter(lambda answer: answer.counts, answers):
+        if answer.highest() == header.sequence and answer.copies and answer.copies[-1][0] == header:
+            now += 1
+            by_stamp[answer.stamp] += 1
+        elif answer.receipt and answer.receipt[0] == header.id:
+            by_stamp[answer.receipt[1]] += 1
+    return header.version == floor or max((now, *by_stamp.values())) >= WRITE_QUORUM
 
 
 def forced_floor(answers: Sequence[Answer], base: Header) -> Version:

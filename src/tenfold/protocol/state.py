@@ -25,12 +25,17 @@ class Copy(msgspec.Struct, frozen=True, gc=False):
     """How many of its chunks it does not have in common with its base."""
 
 
+Receipt = tuple[bytes, int]
+"""A version's id, and the stamp of the view in which a witness would have acknowledged it."""
+
+
 class _Stored(msgspec.Struct, array_like=True):
     copies: list[tuple[bytes, int, int]]
     doubts: list[bytes]
     claim: bytes
     notice: bytes
     high: Version
+    receipt: Receipt | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -47,6 +52,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     """A statement that a version is saved, when no header above says as much."""
     high: Version = NO_VERSION
     """The newest version that this server has ever held a share of."""
+    receipt: Receipt | None = None
+    """What this server acknowledged until it granted a claim, which may never be used."""
 
     @property
     def head(self) -> Header | None:
@@ -103,7 +110,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     def encode(self) -> bytes:
         copies = [(copy.header.raw, copy.share, copy.added_chunks) for copy in self.copies]
         claim, notice = (statement.raw if statement else b"" for statement in (self.claim, self.notice))
-        return _encode(_Stored(copies, [header.raw for header in self.doubts], claim, notice, self.high))
+        doubts = [header.raw for header in self.doubts]
+        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt))
 
     @classmethod
     def decode(cls, raw: bytes) -> Self:
@@ -116,4 +124,5 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
             Claim.parse(stored.claim) if stored.claim else None,
             None if isinstance(notice, Claim) else notice,
             stored.high,
+            stored.receipt,
         )

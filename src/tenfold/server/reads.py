@@ -47,6 +47,7 @@ class Reads:
             state.notice.raw if state.notice else b"",
             _mark(state),
             granted,
+            receipt=state.receipt,
         )
         if count and state.copies:
             head = state.copies[-1]

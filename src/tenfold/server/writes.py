@@ -90,7 +90,7 @@ class Writes:
         granted = granted and accept.may_grant(state, claim)
         if granted:
             # The report still shows the claim before this one, which tells the writer whether its base is settled.
-            self._shares.update(index, state, accept.with_claim(state, claim))
+            self._shares.update(index, state, accept.with_grant(state, claim, self._standing(index, request.stamp)))
         else:
             self._turns.end(index, claim.session, claim.sequence)
         count = request.count if granted else 0
