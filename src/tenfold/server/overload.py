@@ -89,7 +89,8 @@ class Overload:
         if self._late > self._prompt and len(self._crowd) >= CROWD:
             self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, PROMPT_S * self._late / self._late_s)))
         else:
-            self.arc = min(1.0, before + periods * (0.02 if self._late else 0.06))
+            # Late answers fell in the first period. Any further ones had no requests at all.
+            self.arc = min(1.0, before + (0.02 if self._late else 0.06) + (periods - 1) * 0.06)
         if (before == 1.0) != (self.arc == 1.0):
             log.warning("overloaded; refusing some new work" if before == 1.0 else "no longer overloaded")
         self._since, self._prompt, self._late, self._late_s = now, 0, 0, 0.0
