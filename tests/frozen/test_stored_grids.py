@@ -89,3 +89,9 @@ def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):
             assert {place: grid.open(place).read() for place in contents} == contents
         for server in servers.servers:
             assert '"error"' not in servers.log(server.index) and "Traceback" not in servers.log(server.index)
+
+
+async def test_the_stored_digests_are_those_of_the_stored_files(frozen):
+    async with store_of(frozen.folder, 1) as store:
+        states = await store.scan(0, 1 << 16)
+        assert store.totals(0, 1 << 16).digest == sum(state.fingerprint() for _, state in states) > 0

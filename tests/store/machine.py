@@ -164,11 +164,11 @@ async def check_totals(store, files):
     sums = Counter()
     for index, state in known:
         sums[int.from_bytes(index[:2])] += state.fingerprint()
-    assert store.digests(0, 1 << 16) == {bucket: total % (1 << 128) for bucket, total in sums.items()}
+    assert store.digests(0, 1 << 16) == sums
     for lo, hi in (0, 1 << 16), *((bucket - bucket % 300, bucket + 1 + bucket % 700) for bucket in sums):
         inside = [state for index, state in known if lo <= int.from_bytes(index[:2]) < hi]
         current = sum(state.head is not None and state.head.version >= state.floor() for state in inside)
-        assert store.totals(lo, hi) == (sum(map(FileState.fingerprint, inside)) % (1 << 128), len(inside), current)
+        assert store.totals(lo, hi) == (sum(map(FileState.fingerprint, inside)), len(inside), current)
 
 
 async def check_live_bytes(store):

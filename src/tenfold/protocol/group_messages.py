@@ -16,6 +16,7 @@ MAX_RANGES = 256
 MAX_FILES = 512
 MAX_MARKS = 4096
 MAX_BEQUESTS = 32
+SHORT_DIGEST_BYTES = 16
 
 Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
 
@@ -95,11 +96,15 @@ class SumRanges(Message):
     """The digest of the files between each of these buckets and the next. Answered by Sums."""
 
     edges: Annotated[list[Bucket], msgspec.Meta(min_length=2, max_length=MAX_RANGES + 1)]
+    modulus: Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)] = b""
+    """Digests are long, so each comes as its remainder by this number, or if that is 0 as its hash."""
 
 
 class Sums(Message):
     boot: int
-    sums: Annotated[list[bytes], msgspec.Meta(max_length=MAX_RANGES)]
+    sums: Annotated[
+        list[Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)]], msgspec.Meta(max_length=MAX_RANGES)
+    ]
 
 
 class ListFiles(Message):

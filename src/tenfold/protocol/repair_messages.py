@@ -9,6 +9,7 @@ from tenfold.protocol.group_messages import Bucket
 from tenfold.protocol.message import Message
 from tenfold.protocol.placement import Group
 from tenfold.protocol.roster import Key
+from tenfold.protocol.state import DIGEST_BYTES
 from tenfold.protocol.view import Number, Record, Slot
 
 MAX_SUPPLY_CHUNKS = 256
@@ -20,7 +21,7 @@ ID_BYTES = 8
 
 class Tally(Record, frozen=True):
     group: Group
-    digest: Annotated[bytes, msgspec.Meta(max_length=16)]
+    digest: Annotated[bytes, msgspec.Meta(max_length=DIGEST_BYTES)]
     files: Number
     current: Number
     """How many of the files it holds a share of that is not known to be superseded."""

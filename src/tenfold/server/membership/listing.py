@@ -1,26 +1,32 @@
 """What a server tells its fellow holders of its files: digests of ranges, and the states in a range."""
 
+import hashlib
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.group_messages import MAX_FILES, MAX_RANGES, Files, ListFiles, SumRanges, Sums
+from tenfold.protocol.group_messages import MAX_FILES, SHORT_DIGEST_BYTES, Files, ListFiles, SumRanges, Sums
 from tenfold.protocol.placement import bucket_of
-from tenfold.protocol.state import DIGEST_MODULUS
+from tenfold.protocol.state import DIGEST_BYTES
 from tenfold.server.membership.local import Local
 from tenfold.store.store import Store
+from tenfold.store.tables import WIDE_BUCKETS
 
 MAX_PAGE_BYTES = 1 << 20
 
 
-def encode_digest(total: int) -> bytes:
-    return (total % DIGEST_MODULUS).to_bytes(16).lstrip(b"\0")
+def encode_digest(total: int, modulus: int = 0) -> bytes:
+    if not total:
+        return b""
+    if modulus:
+        return (total % modulus).to_bytes(SHORT_DIGEST_BYTES)
+    return hashlib.sha256(total.to_bytes(DIGEST_BYTES)).digest()[:SHORT_DIGEST_BYTES]
 
 
 def range_digests(store: Store, edges: Sequence[int]) -> list[int]:
     """Wide ranges have stored totals. Narrow ones are quicker to add up together, since most may be empty."""
-    if edges[-1] - edges[0] >= MAX_RANGES**2:
+    if not any(edge % WIDE_BUCKETS for edge in edges):
         return [store.totals(lo, hi).digest for lo, hi in pairwise(edges)]
     sums = [0] * (len(edges) - 1)
     for bucket, digest in store.digests(edges[0], edges[-1]).items():
@@ -32,7 +38,7 @@ async def sum_ranges(local: Local, request: SumRanges) -> Sums:
     if any(lo >= hi for lo, hi in pairwise(request.edges)):
         raise Refusal(Reason.MALFORMED, "the edges must rise")
     sums = range_digests(local.store, request.edges)
-    return Sums(local.boot, [encode_digest(total) if total else b"" for total in sums])
+    return Sums(local.boot, [encode_digest(total, int.from_bytes(request.modulus)) for total in sums])
 
 
 async def list_files(local: Local, request: ListFiles) -> Files:

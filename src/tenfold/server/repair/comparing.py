@@ -13,10 +13,10 @@ from tenfold.client.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import danger, succession
-from tenfold.protocol.group_messages import MAX_RANGES, SumRanges, Sums
+from tenfold.protocol.group_messages import SHORT_DIGEST_BYTES, SumRanges, Sums
 from tenfold.protocol.placement import Group
 from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
-from tenfold.protocol.state import DIGEST_MODULUS
+from tenfold.protocol.state import DIGEST_BYTES
 from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.membership.listing import range_digests
@@ -26,7 +26,7 @@ from tenfold.server.repair.jobs import REVIEW_S, Jobs
 from tenfold.server.repair.stock import Buckets
 from tenfold.server.shares import Shares
 from tenfold.store.store import StoreError
-from tenfold.store.tables import Totals
+from tenfold.store.tables import WIDE_BUCKETS, Totals
 
 PARTNERS = 3
 IDLE_S = 300.0
@@ -41,6 +41,8 @@ _RESTLESS_LOOKS = (8, 256)
 class _Partner:
     """What this server knows of one other holder's state of one group."""
 
+    modulus: int
+    """Shortens the digests of ranges. Only this partner is told it, so nobody else can craft files to suit it."""
     agreed: int | None = None
     """This server's digest when there was last nothing to learn."""
     compared_at: float = 0.0
@@ -60,7 +62,7 @@ class _Partner:
     """Each range's last difference, and how many looks in a row have found one."""
 
     def accounts_for(self, difference: int) -> bool:
-        return difference in (0, sum(self.explained.values()) % DIGEST_MODULUS)
+        return not difference or not (difference - sum(self.explained.values())) % self.modulus
 
 
 class Comparer:
@@ -100,7 +102,7 @@ class Comparer:
         tallies = []
         for theirs in request.tallies:
             if theirs.group in self._partners and key in self._membership.seat_of(theirs.group).holders:
-                partner = self._partners[theirs.group].setdefault(key, _Partner())
+                partner = self._partner(theirs.group, key)
                 if not partner.accounts_for(self._note(partner, theirs)):
                     partner.agreed, partner.asked_for = None, True
                 tallies.append(_wire(theirs.group, self._tally(theirs.group)))
@@ -121,6 +123,12 @@ class Comparer:
     async def close(self) -> None:
         await self._tasks.close()
 
+    def _partner(self, group: Group, key: bytes) -> _Partner:
+        known, bits = self._partners[group], 8 * SHORT_DIGEST_BYTES
+        if key not in known:
+            known[key] = _Partner(self._peers.host.random.randrange(1 << bits - 1, 1 << bits))
+        return known[key]
+
     def _tally(self, group: Group) -> Totals:
         return self._store.totals(group.lo, group.hi)
 
@@ -136,7 +144,7 @@ class Comparer:
             if key == self._key or self._membership.is_absent(key):
                 continue
             if wanted > 0 or (partner and partner.asked_for):
-                partner = chosen[key] = known.setdefault(key, _Partner())
+                partner = chosen[key] = self._partner(seat.group, key)
                 wanted -= partner.far_behind_at is None and not self._peers.link(key).down
         return chosen
 
@@ -148,7 +156,7 @@ class Comparer:
             partner.far_behind_at = None
         elif partner.far_behind_at is None:
             partner.far_behind_at = self._peers.host.now()
-        return (int.from_bytes(theirs.digest) - own.digest) % DIGEST_MODULUS
+        return int.from_bytes(theirs.digest) - own.digest
 
     async def _compare(self, key: bytes, tallies: list[Tally]) -> None:
         reply = await self._peers.ask(key, Compare(tallies), stock.TIMEOUT_S)
@@ -190,7 +198,7 @@ class Comparer:
 
     async def _look_into(self, group: Group, key: bytes, partner: _Partner, *, steady: bool) -> None:
         with suppress(Refusal, StoreError):
-            found = await self._differences(key, group.lo, group.hi)
+            found = await self._differences(key, partner, group.lo, group.hi)
             partner.explained = {span: amount for span, amount in partner.explained.items() if span in found}
             suspected, partner.suspected = partner.suspected, {}
             ripe = {}
@@ -204,16 +212,16 @@ class Comparer:
             if len(ripe) > max(len(found) // 2, danger.FEW_FILES // 4):
                 ripe = found
             if ripe:
-                await self._list(group, key, list(ripe))
+                await self._list(group, key, partner, list(ripe))
                 partner.explained |= ripe
                 partner.far_behind_at, partner.listed = None, True
 
-    async def _list(self, group: Group, key: bytes, spans: list[Buckets]) -> None:
+    async def _list(self, group: Group, key: bytes, partner: _Partner, spans: list[Buckets]) -> None:
         narrowed: list[Buckets] = []
         for lo, hi in spans:
             own = self._store.totals(lo, hi)
             worth_it = hi - lo > 1 and own.current > _LISTED_FILES
-            for span in await self._differences(key, lo, hi) if worth_it else [(lo, hi)]:
+            for span in await self._differences(key, partner, lo, hi) if worth_it else [(lo, hi)]:
                 touches = narrowed and narrowed[-1][1] == span[0]
                 narrowed.append((narrowed.pop()[0], span[1]) if touches else span)
         seat = self._membership.seat_of(group)
@@ -221,18 +229,20 @@ class Comparer:
             if seat.slot != NO_SLOT:
                 await self._gaps.fill(seat, seat.slot, key, narrowed[at : at + MAX_BUCKET_RANGES])
 
-    async def _differences(self, key: bytes, lo: int, hi: int) -> dict[Buckets, int]:
-        edges = list(range(lo, hi + 1, max(1, (hi - lo) // MAX_RANGES)))
-        reply = await self._peers.ask(key, SumRanges(edges), stock.TIMEOUT_S)
+    async def _differences(self, key: bytes, partner: _Partner, lo: int, hi: int) -> dict[Buckets, int]:
+        edges = list(range(lo, hi + 1, WIDE_BUCKETS if hi - lo > WIDE_BUCKETS else 1))
+        reply = await self._peers.ask(
+            key, SumRanges(edges, partner.modulus.to_bytes(SHORT_DIGEST_BYTES)), stock.TIMEOUT_S
+        )
         if not isinstance(reply, Sums) or len(reply.sums) != len(edges) - 1:
             raise Refusal(Reason.NOT_HELD)
         sums = zip(pairwise(edges), reply.sums, range_digests(self._store, edges), strict=True)
-        amounts = ((span, (int.from_bytes(theirs[:16]) - own) % DIGEST_MODULUS) for span, theirs, own in sums)
+        amounts = ((span, (int.from_bytes(theirs) - own) % partner.modulus) for span, theirs, own in sums)
         return {span: amount for span, amount in amounts if amount}
 
 
 def _wire(group: Group, totals: Totals) -> Tally:
-    return Tally(group, totals.digest.to_bytes(16), totals.files, totals.current)
+    return Tally(group, totals.digest.to_bytes(DIGEST_BYTES), totals.files, totals.current)
 
 
 def _is_overdue(looks: int) -> bool:
