@@ -1,6 +1,7 @@
 """What each call costs and promises, and the store on a real folder."""
 
 import asyncio
+import threading
 
 import pytest
 
@@ -119,4 +120,57 @@ async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path):
     await file.edit(store, 40, staged=[(0, 40)])
     with pytest.raises(ForgottenError):
         await store.durable(file.index)
+    await store.close()
+
+
+class ColdDisk(FolderDisk):
+    """Only what it has read is cached, and its reads can be held up."""
+
+    def __init__(self, path):
+        super().__init__(path)
+        self.seeks, self.turning = [], threading.Event()
+        self.turning.set()
+
+    def read(self, name, offset, length):
+        self.turning.wait()
+        self.seeks.append((name, offset, offset + length))
+        return super().read(name, offset, length)
+
+    def read_cached(self, name, offset, length):
+        hit = any(name == pack and start <= offset <= stop - length for pack, start, stop in self.seeks)
+        return super().read(name, offset, length) if hit else None
+
+    def is_quick(self):
+        return False
+
+
+async def cold_store(folder):
+    store, file = Store.open(FolderDisk(folder)), ModelFile(0)
+    await file.edit(store, 2048, staged=[(first, 256) for first in range(0, 2048, 256)])
+    await store.close()
+    return Store.open(disk := ColdDisk(folder)), disk, file
+
+
+async def test_a_save_does_not_queue_behind_reads(tmp_path):
+    store, disk, file = await cold_store(tmp_path)
+    await store.load(file.index)
+    disk.turning.clear()
+    version = file.head.header.id
+    reads = [asyncio.create_task(store.read(file.index, version, SHARE, at, 1)) for at in range(0, 1280, 32)]
+    try:
+        await asyncio.sleep(0)
+        await file.edit(store, 2048, runs=[(0, 1)])
+        await asyncio.wait_for(store.durable(file.index), 60)
+        assert not any(task.done() for task in reads)
+    finally:
+        disk.turning.set()
+    await asyncio.gather(*reads)
+    await store.close()
+
+
+async def test_a_cold_read_seeks_only_to_the_index_the_row_and_the_segment(tmp_path):
+    store, disk, file = await cold_store(tmp_path)
+    disk.seeks.clear()
+    assert await store.read(file.index, file.head.header.id, SHARE, 100, 1) == file.head.chunks[100][0]
+    assert len(disk.seeks) == 3
     await store.close()

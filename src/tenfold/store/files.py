@@ -21,6 +21,8 @@ RETIRED_S = 5.0
 MAX_RETIRED_BYTES = 32 << 20
 MAX_PINS = 4096
 LIKELY_ROW_BYTES = 2048
+BEFORE_ROW_BYTES = 56 << 10
+"""The upper pages that the row's checkpoint wrote, and the last segment, or all of a small file."""
 RETIRED_VERSION_BYTES = 2048
 RETIRED_FILE_BYTES = 12 << 10
 
@@ -112,12 +114,13 @@ class Files:
                 if before[1] == self._packs.removals:
                     raise
 
-    async def read_row(self, index: bytes, place: int) -> File:
-        return File(index, place, await self._packs.read_blob(place, LIKELY_ROW_BYTES) if place else b"")
+    async def read_row(self, index: bytes, place: int, before: int = 0) -> File:
+        return File(index, place, await self._packs.read_blob(place, LIKELY_ROW_BYTES, before) if place else b"")
 
     async def load(self, index: bytes, *, keep: bool = True) -> File:
         async def read() -> File:
-            return self.cached(index) or await self.read_row(index, await self._index.get(index))
+            before = BEFORE_ROW_BYTES if keep else 0
+            return self.cached(index) or await self.read_row(index, await self._index.get(index), before)
 
         file = await self.steadily(read)
         if cached := self.cached(index):

@@ -19,6 +19,7 @@ from tenfold.store.volume import Volume
 
 LOG_NAMES = ("log-0", "log-1")
 SALT_BYTES = 8
+BLOCK_BYTES = 4096
 MIN_LOG_BYTES = 32 << 10
 MAX_GROWTH_BYTES = 1 << 20
 MAX_INLINE_BYTES = 256 << 10
@@ -224,7 +225,11 @@ class Log:
         self._mark_end(file, end, number + 1)
 
     def _write_frame(self, file: int, offset: int, number: int, payload: bytes) -> None:
-        self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, payload) + payload)
+        # To change only a part of a block that is not cached, the kernel would first have to read it.
+        end = offset + _HEADER_BYTES + len(payload)
+        padding = bytes(min(_HEADER_BYTES + -(end + _HEADER_BYTES) % BLOCK_BYTES, self.sizes[file] - end))
+        frame = b"".join((_header(self._salt, number, payload), payload, padding))
+        self._volume.disk.write(LOG_NAMES[file], offset, frame)
         self._volume.sync(LOG_NAMES[file])
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:

@@ -185,8 +185,16 @@ class Packs:
             raise DamagedError(f"{pack.name} is cut short")
         return data
 
-    async def read_blob(self, place: int, likely_bytes: int) -> bytes:
-        data = await self.read(place, _BLOB.size + likely_bytes, or_fewer=True)
+    async def read_blob(self, place: int, likely_bytes: int, before_bytes: int = 0) -> bytes:
+        """What a blob points to was appended just before it. Reading that into the page cache spares later seeks."""
+        before_bytes = min(before_bytes, place & _OFFSET_MASK)
+        try:
+            data = await self.read(place - before_bytes, before_bytes + _BLOB.size + likely_bytes, or_fewer=True)
+        except DamagedError:
+            if not before_bytes:
+                raise
+            return await self.read_blob(place, likely_bytes)  # The bad sector may be a neighbour's.
+        data = data[before_bytes:]
         if len(data) >= _BLOB.size:
             length, checksum = _BLOB.unpack_from(data)
             if _BLOB.size + length > len(data) and length <= _OFFSET_MASK:

@@ -91,7 +91,7 @@ class Pages:
             if not len(self._cache) % SLOTS:
                 await self.volume.breathe()
 
-    async def load(self, place: Root) -> Page:
+    async def load(self, place: Root, before_bytes: int = 0) -> Page:
         if not isinstance(place, int):
             return place
         if not place:
@@ -100,7 +100,7 @@ class Pages:
         if page:
             self._cache.move_to_end(place)
             return page
-        raw = await self.packs.read_blob(place, SLOTS * _SLOT_BYTES)
+        raw = await self.packs.read_blob(place, SLOTS * _SLOT_BYTES, before_bytes)
         size, split = len(raw) + BLOB_OVERHEAD_BYTES, len(raw) // _SLOT_BYTES * HASH_BYTES
         hashes = raw[:split].ljust(SLOTS * HASH_BYTES, b"\0")
         places = array("Q", raw[split:].ljust(SLOTS * _PLACE_BYTES, b"\0"))
@@ -136,12 +136,12 @@ class Pages:
                 place = self.packs.append(pack, data[offset : offset + length])
                 page.places[at : at + count] = array("Q", range(place, place + length, RECORD_BYTES))
 
-    async def _find(self, key: int, seen: dict[int, Page]) -> Page:
+    async def _find(self, key: int, seen: dict[int, Page], before_bytes: int = 0) -> Page:
         page = seen[ROOT_KEY]
         for shift in range(key.bit_length() - 1 - SLOT_BITS, -1, -SLOT_BITS):
             at = (key >> shift) % SLOTS
-            child = seen.get(key >> shift) or page.children.get(at) or await self.load(page.places[at])
-            page = seen[key >> shift] = child
+            child = seen.get(key >> shift) or page.children.get(at)
+            page = seen[key >> shift] = child or await self.load(page.places[at], 0 if shift else before_bytes)
         return page
 
     async def nodes(self, root: Root, nodes: list[Node]) -> list[bytes]:
@@ -165,7 +165,7 @@ class Pages:
         parts: list[bytes] = []
         key, stop = MAX_CHUNKS + first, MAX_CHUNKS + first + count
         while key < stop:
-            page = await self._find(key >> SLOT_BITS, seen)
+            page = await self._find(key >> SLOT_BITS, seen, (SLOTS - key % SLOTS) * RECORD_BYTES)
             places = page.places[key % SLOTS : key % SLOTS + stop - key]
             start = end = 0
             for at, place in enumerate(places, key % SLOTS):

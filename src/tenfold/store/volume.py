@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import cached_property
 from typing import Any, TypeVar
 
-from tenfold.store.disk import Disk
+from tenfold.store.disk import MAX_THREADS, Disk
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 from tenfold.store.watermark import Watermark
 
@@ -23,6 +23,8 @@ RETRY_S = 1.0
 RECENT_S = 1.0
 GIVE_WAY_S = 0.001
 STEPS_PER_TURN = 4
+MAX_READS = MAX_THREADS - 2
+"""Further reads wait here. In the threads' queue they would stand before the log, and every acknowledgement."""
 
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
@@ -47,6 +49,7 @@ class Volume:
         self._marks: list[Watermark] = []
         self._writes_since: list[float] = []
         self._steps = 0
+        self._reads = asyncio.Semaphore(MAX_READS)
 
     @cached_property
     def loop(self) -> asyncio.AbstractEventLoop:
@@ -110,8 +113,9 @@ class Volume:
                 if self.blocking:
                     data = self.disk.read(name, offset, length)
                 else:
-                    self.check()
-                    data = await self.disk.run(lambda: self.disk.read(name, offset, length))
+                    async with self._reads:
+                        self.check()
+                        data = await self.disk.run(lambda: self.disk.read(name, offset, length))
             except OSError as error:
                 if error.errno in _BAD_SECTOR:
                     raise DamagedError(f"cannot read {name}: {error.strerror}") from error
