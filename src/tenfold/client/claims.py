@@ -5,14 +5,16 @@ import math
 
 from msgspec.structs import replace
 
-from tenfold.client.finder import Finder, absent_error
+from tenfold.client.edits import Edit
+from tenfold.client.finder import Finder, absent_error, bygone_error, check_exists
 from tenfold.client.round import LATE_S, TOO_MANY_SHED
 from tenfold.client.snapshot import Snapshot
-from tenfold.client.survey import Hint, Survey
+from tenfold.client.survey import Survey
 from tenfold.errors import OverloadedError, RefusedError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
+from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
 from tenfold.protocol.reading import WRITE_QUORUM, Verdict, forced_floor
 
@@ -71,14 +73,15 @@ class Claims:
     def note(self, sequence: int) -> None:
         """A number that has been used or promised."""
         self._highest = max(self._highest, sequence)
-        self._ahead_us = max(self._ahead_us, sequence - self._peers.host.wall_us())
+        self._ahead_us = max(self._ahead_us, sequence - self._clock_us())
 
-    async def claim(self, hint: Hint, losses: int, work_s: float, *, creating: bool) -> tuple[Snapshot | None, int]:
+    async def claim(self, edit: Edit, losses: int, work_s: float) -> tuple[Snapshot | None, int]:
         """One try for a base and the number to write above it. `work_s` is how long the last attempt took."""
         finder = self._finder
         floor = finder.floor
         self.note(floor.sequence)
         proposal = _Proposal(self._peers, finder.index, finder.take_let_down())
+        self.note(proposal.least_sequence)
         round_trips = sorted(self._peers.link(key).round_trip_s for key in proposal.holders.servers)
         round_trip_s = self._round_trip_s = round_trips[WRITE_QUORUM - 1] or self._refused_in_s
         patience = 1 << min(losses, 4)
@@ -86,7 +89,7 @@ class Claims:
         self._peers.trust(claim)
         turn_ms = min(int(1000 * ((_LEAST_TURN_S + 4 * round_trip_s) * patience + 2 * work_s)), MAX_TURN_MS)
         self._holding = proposal.holders.servers
-        proposal.ask(lambda *hint: Propose(proposal.holders.stamp, claim.raw, turn_ms, *hint), hint, patient=True)
+        proposal.ask(lambda *hint: Propose(proposal.holders.stamp, claim.raw, turn_ms, *hint), edit.hint, patient=True)
         await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(claim), LATE_S)
         if not proposal.complete and proposal.pending and proposal.elapsed_s() < LATE_S:
             await proposal.linger()
@@ -107,16 +110,22 @@ class Claims:
         self._granted_at = self._peers.host.now()
         proposal.started_at = self._granted_at - round_trip_s
         header = await proposal.decide(floor)
-        if header and header.sequence >= claim.sequence:
-            self.note(header.sequence)
+        if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
+            self.note(passed)
             raise Contended
         if header:
             settled = proposal.is_settled(header)
             finder.note_saved(header.version if settled else forced_floor(list(proposal.answers.values()), header))
             return await finder.snapshot_of(proposal, header), claim.sequence
+        if edit.anew and proposal.shed < TOO_MANY_SHED:
+            if proposal.choice.header:
+                check_exists(proposal.choice.header)
+            return None, claim.sequence
+        if proposal.choice.verdict is Verdict.BYGONE:
+            raise bygone_error()
         if proposal.choice.verdict is not Verdict.ABSENT:
             raise UnavailableError("the servers that answered hold too few shares of the file's current version")
-        if not creating:
+        if not edit.creates:
             raise absent_error()
         return None, claim.sequence
 
@@ -152,13 +161,17 @@ class Claims:
         for key in holding:
             self._peers.link(key).send(request, lambda reply: None)
 
+    def _clock_us(self) -> int:
+        """A clock that is centuries ahead must not reach the numbers of the next era."""
+        return min(self._peers.host.wall_us(), ERA_SEQUENCES // 2)
+
     def _next_number(self, lead_s: float) -> int:
         waiting_with, self._waiting_with = self._waiting_with, 0
         if waiting_with > self._highest + 1:
             return waiting_with
         host = self._peers.host
         # The lead keeps the claim of a distant device from being out of date when it arrives.
-        number = max(self._highest, host.wall_us() + self._ahead_us) + int(lead_s * 1e6) + host.random.randint(2, 64)
+        number = max(self._highest, self._clock_us() + self._ahead_us) + int(lead_s * 1e6) + host.random.randint(2, 64)
         if number > MAX_SEQUENCE:
             raise RefusedError("the file has used up its sequence numbers")
         return number

@@ -28,6 +28,8 @@ class Edit:
     """It gets a version of its own."""
     creates: bool = False
     """It may find no file."""
+    anew: bool = False
+    """If the file's current version cannot be had, it starts from nothing."""
     progress: Progress | None = None
     queued_at: float = 0.0
     done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)

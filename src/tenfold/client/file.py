@@ -19,7 +19,7 @@ from tenfold.client.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.client.source import WINDOW_BYTES, Data, Progress, Source, check_size
 from tenfold.client.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
 from tenfold.client.waiting import Patience
-from tenfold.errors import BadInputError, ConflictError, OverloadedError, TenfoldError
+from tenfold.errors import BadInputError, ConflictError, OverloadedError, TenfoldError, UnavailableError
 from tenfold.format import tree
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
@@ -236,6 +236,39 @@ class File:
                 if new_key:
                     await self._saver.abandon_new_file()
                 raise
+
+    async def revive(self, data: Data | None = None, *, progress: Progress | None = None) -> bool:
+        """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.
+
+        That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
+        """
+        from tenfold.client.health import salvage
+
+        self.cap.write_cap()
+        if data is not None and self.cap.directory:
+            raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
+        with contextlib.suppress(UnavailableError):
+            await self.read(0, 1)
+            return False
+        with contextlib.closing(await Source.of(self._peers.host, data or b"", self._scratch)) as source:
+            check_size(source.size)
+
+            async def apply(draft: Draft) -> None:
+                if draft.snapshot:
+                    raise FileExistsError
+                if data is not None:
+                    return await source.write_to(draft.write, 0)
+                snapshot = await salvage(self._peers, self.cap.read_cap())
+                with self.pinned(snapshot):
+                    async with contextlib.aclosing(snapshot.stream()) as parts:
+                        async for part in parts:
+                            await draft.write(draft.size, part)
+
+            try:
+                await self._saver.save(Edit(apply, alone=True, creates=True, anew=True, progress=progress))
+            except FileExistsError:
+                return False
+        return True
 
     # ---- Internals ----
 

@@ -28,6 +28,13 @@ def absent_error() -> NotFoundError:
     return NotFoundError("no server that should hold this file has it")
 
 
+def bygone_error() -> UnavailableError:
+    return UnavailableError(
+        "the file is unavailable: seven of its servers lost their disks, and what is left may be old;"
+        " 'tenfold revive' saves it anew"
+    )
+
+
 class Finder:
     def __init__(self, peers: Peers, floors: Floors, cap: Cap) -> None:
         self.peers = peers
@@ -95,6 +102,8 @@ class Finder:
                 return await self.snapshot_of(survey, header), survey
             if survey.choice.verdict is Verdict.ABSENT:
                 raise absent_error()
+            if survey.choice.verdict is Verdict.BYGONE:
+                raise bygone_error()
             if refusal := survey.lasting_refusal():
                 raise refusal
             if patience.spent():
@@ -137,7 +146,8 @@ class Finder:
         if survey.is_settled(header):
             return header
         known = {version: older for answer in survey.answers.values() for version, older in answer.known.items()}
-        versions = (version for version in sorted(known, reverse=True) if version >= survey.choice.floor)
+        least = max(survey.choice.floor, Version(survey.least_sequence, b""))
+        versions = (version for version in sorted(known, reverse=True) if version >= least)
         return next((known[version] for version in versions if survey.is_settled(known[version])), None)
 
     async def _changed(self, survey: Survey, *, wary: bool) -> None:

@@ -80,12 +80,7 @@ class _Inspection:
         await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
         if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
             raise refusal
-        for header in recovery.candidates(inquiry.heard):
-            offers = await self._prove_all(header)
-            if not self.header or distinct_shares(offers) > distinct_shares(self.offers):
-                self.header, self.offers = header, offers
-            if distinct_shares(offers) >= NEEDED_SHARES:
-                break
+        await self.choose(recovery.candidates(inquiry.heard))
         holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
         servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
         damaged = sorted({key.hex() for (key, _, _), proved in self._proofs.items() if not proved})
@@ -95,6 +90,15 @@ class _Inspection:
         return Health(
             len(recovery.placed(self.offers)), servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged
         )
+
+    async def choose(self, headers: list[Header]) -> None:
+        """Take the first that proves three shares, or else the one with the most."""
+        for header in headers:
+            offers = await self._prove_all(header)
+            if not self.header or distinct_shares(offers) > distinct_shares(self.offers):
+                self.header, self.offers = header, offers
+            if distinct_shares(offers) >= NEEDED_SHARES:
+                break
 
     async def _prove_all(self, header: Header) -> list[Source]:
         """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
@@ -135,9 +139,13 @@ async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:
     """The newest version that has three shares within reach. Unlike a read, it may be older than the last save."""
     inspection = _Inspection(peers, cap.index)
     health = await inspection.run()
+    if inspection.header:
+        check_exists(inspection.header)
+    if distinct_shares(inspection.offers) < NEEDED_SHARES:
+        held = {header.version: header for answer in inspection.inquiry.heard for header, _ in answer.copies}
+        await inspection.choose([held[version] for version in sorted(held, reverse=True)])
     if not inspection.header or distinct_shares(inspection.offers) < NEEDED_SHARES:
         raise UnavailableError(health.summary())
-    check_exists(inspection.header)
     return Snapshot(Fetcher(peers, inspection.header, inspection.offers), cap.read_key)
 
 

@@ -8,7 +8,7 @@ from tenfold.client.peers import Peers
 from tenfold.client.waiting import Signal
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
-from tenfold.protocol import quorum
+from tenfold.protocol import eras, quorum
 from tenfold.protocol.messages import Message, Refused
 from tenfold.protocol.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.view import Standing
@@ -95,6 +95,11 @@ class Round:
     def agrees(self, key: bytes, reply: Message) -> bool:
         """Take a reply in, and say whether it is the yes that this round asks for."""
         return False
+
+    @property
+    def least_sequence(self) -> int:
+        """The witnesses vouch for no version below this number."""
+        return eras.least_sequence(self._asked_with, self.counted.values())
 
     @property
     def hopeless(self) -> bool:

@@ -33,6 +33,8 @@ from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.format.tree import EMPTY
 from tenfold.protocol.editors import STANDING_US, last_by, next_editors
+from tenfold.protocol.eras import ERA_SEQUENCES
+from tenfold.protocol.group_messages import Reopen
 from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
 
@@ -78,7 +80,7 @@ class Saver(EditQueue):
 
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
-        self._claimed = None, 1
+        self._claimed = None, self._peers.groups.view(self._finder.index).era * ERA_SEQUENCES + 1
 
     def expect_write(self, offset: int, length: int) -> None:
         """Let the servers work on the fetch while this device sets the save up."""
@@ -156,14 +158,19 @@ class Saver(EditQueue):
             except UnavailableError:
                 if patience.spent():
                     raise
+                if save.edits[0].creates:
+                    self._reopen()
                 if not await peers.groups.refresh(self._finder.index):
                     await patience.pause()
 
+    def _reopen(self) -> None:
+        index = self._finder.index
+        for key in self._peers.groups.holders(index).servers:
+            self._peers.link(key).send(Reopen(index), lambda reply: None)
+
     async def _attempt(self, save: _Save, patience: Patience) -> tuple[Results, Stat]:
         claimed = self._take_claimed()
-        base, sequence = claimed or await self._claims.claim(
-            save.edits[0].hint, save.losses, save.work_s, creating=save.edits[0].creates
-        )
+        base, sequence = claimed or await self._claims.claim(save.edits[0], save.losses, save.work_s)
         started_at = self._peers.host.now()
         if claimed and base:
             await self._lookahead.hand_to(base)
@@ -191,7 +198,7 @@ class Saver(EditQueue):
         sealed_at = self._peers.host.now()
         async with self._peers.sending:
             patience.excuse(self._peers.host.now() - sealed_at)
-            header = self._sign(draft, sequence, upload.root)
+            header = self._sign(draft, sequence, upload.root, save.edits[0].anew)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
             save.attempts[sequence] = results
@@ -199,9 +206,11 @@ class Saver(EditQueue):
             self._claims.note(sequence)
             more = not draft.slots and self._claims.keeps_turn(save.edits[0].queued_at)
             saved = await upload.send(delivery, save.edits[0].progress, more=more)
-        if not saved:
+        least = delivery.least_sequence
+        if not saved or sequence < least:
             if claimed and not base and not delivery.highest:
-                self._claimed = None, sequence + 1  # The key is still new, and servers ration claims on unknown files.
+                # The key is still new, and servers ration claims on unknown files.
+                self._claimed = None, max(sequence, least) + 1
             self._explain_failure(save, delivery, patience, started_at)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)
@@ -261,12 +270,12 @@ class Saver(EditQueue):
                 results.append((None, failure))
         return results
 
-    def _sign(self, draft: Draft, sequence: int, root: bytes) -> Header:
+    def _sign(self, draft: Draft, sequence: int, root: bytes, anew: bool) -> Header:
         base = draft.snapshot.header if draft.snapshot else None
         floor = self._finder.floor
         if floor.sequence >= sequence:
             raise Contended
-        editors, forgotten = next_editors(base, self._session, sequence) if base else ({}, 0)
+        editors, forgotten = next_editors(base, self._session, sequence) if base else ({}, sequence - 1 if anew else 0)
         header = Header.sign(
             self._signer,
             sequence=sequence,

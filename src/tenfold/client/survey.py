@@ -65,6 +65,14 @@ class Survey(Round):
     async def decide(self, floor: Version) -> Header | None:
         """The version to use, or None; `choice` then says why."""
         self._floor = floor
+        header = await self._decide()
+        newest = header or self.choice.header
+        if newest and newest.sequence < self.least_sequence:
+            self.choice = Choice(Verdict.BYGONE, newest)
+            return None
+        return header
+
+    async def _decide(self) -> Header | None:
         if not await self.signal.until(self._ripe, LATE_S - self.elapsed_s()):
             self._choose(more=False)
         if self.misaddressed and self.choice.verdict is Verdict.WAIT:

@@ -75,6 +75,12 @@ class Invite(Message):
     urgent: bool
 
 
+class Reopen(Message):
+    """A member needs this file's group: if it is bereft, begin a new era. Answered by Done, at once."""
+
+    index: Key
+
+
 class Beat(Message):
     """A heartbeat, and its answer. Has the marks of the views of the groups that the two servers share."""
 
@@ -160,5 +166,5 @@ class Testimony(Message):
     bequests: Annotated[tuple[Bequest, ...], msgspec.Meta(max_length=MAX_BEQUESTS)] = ()
 
 
-GroupRequest = Poll | Endorse | Invite | Beat | News | SumRanges | ListFiles | Question
+GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | SumRanges | ListFiles | Question
 GroupReply = Seen | Endorsed | Beat | News | Sums | Files | Testimony

@@ -11,7 +11,7 @@ numbers that outvote three such disks.
 5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
 """
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from tenfold.protocol.group_messages import Seen
 from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
@@ -59,13 +59,18 @@ def holders_among(view: View, answers: Mapping[bytes, Seen]) -> dict[bytes, Seen
     return {key: seen for key, seen in answers.items() if seen.kept != NO_SLOT and view.servers[seen.kept] == key}
 
 
-def may_adopt_from(view: View, answers: Mapping[bytes, Seen]) -> bool:
+def is_roll_called(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+    """Whether no holder is left to wait for. A newcomer that answered before it took its slot has not answered."""
+    own_views = (answers[key].view if key in answers else None for key in view.servers)
+    return all(
+        holder.server in revoked or (own and own.holders[slot].rank == holder.rank)
+        for slot, (holder, own) in enumerate(zip(view.holders, own_views, strict=True))
+    )
+
+
+def may_adopt_from(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
     """Whether these servers, between them, know of every save and every claim that was ever complete."""
     holders = holders_among(view, answers)
     if sum(seen.witness for seen in holders.values()) >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
         return True
-    # When the other disks are empty there is nobody left to wait for. A newcomer that answered before it took its
-    # slot is not such a disk.
-    own_views = (answers[key].view if key in answers else None for key in view.servers)
-    listed = (own and own.holders[slot].rank == view.holders[slot].rank for slot, own in enumerate(own_views))
-    return len(holders) >= READ_QUORUM and all(listed)
+    return len(holders) >= READ_QUORUM and is_roll_called(view, answers, revoked)

@@ -73,6 +73,8 @@ class Verdict(enum.Enum):
     SHORT = enum.auto()
     """The version cannot be passed over, but these answers do not show three shares of it on three servers."""
     ABSENT = enum.auto()
+    BYGONE = enum.auto()
+    """The version is of an earlier era, so newer ones may have been lost without trace. See `eras.py`."""
     UNAVAILABLE = enum.auto()
 
 

@@ -18,6 +18,8 @@ from tenfold.protocol.roster import Key, Roster
 NO_SLOT = -1
 MAX_COUNCILS = 32
 _GENERATION_SHIFT = 32
+_ERA_SHIFT = 22
+ERAS = 1 << (_GENERATION_SHIFT - _ERA_SHIFT)
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
@@ -41,7 +43,7 @@ class Tenure(Record, frozen=True):
     """One server's spell in a slot. It has one warrant as a bid and another as a holder; a founder's has none."""
 
     number: Number
-    """Its high bits are its generation, so any tenure of a later generation outranks it."""
+    """Its high bits are its generation, so any tenure of a later generation outranks it. Then comes its era."""
     server: Key
     warrant: Warrant | None = None
 
@@ -53,8 +55,12 @@ class Tenure(Record, frozen=True):
     def generation(self) -> int:
         return self.number >> _GENERATION_SHIFT
 
-    def next_number(self, generation: int) -> int:
-        return max(self.number + 1, generation << _GENERATION_SHIFT)
+    @property
+    def era(self) -> int:
+        return (self.number >> _ERA_SHIFT) % ERAS
+
+    def next_number(self, generation: int, era: int) -> int:
+        return max(self.number + 1, max(self.generation, generation) << _GENERATION_SHIFT | era << _ERA_SHIFT)
 
 
 class Term(Record, frozen=True):
@@ -95,8 +101,13 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def stamp(self) -> int:
-        """A short name for the bids and councils, never 0."""
-        return _name(([bid.rank for bid in self.bids], [(c.serial, c.members) for c in self.councils]))
+        """A short name for the bids, the councils and the era, never 0."""
+        return _name(([bid.rank for bid in self.bids], [(c.serial, c.members) for c in self.councils], self.era))
+
+    @cached_property
+    def era(self) -> int:
+        """It rises when the group starts afresh, having lost too many disks to know its files. See `eras.py`."""
+        return max(tenure.era for tenure in (*self.holders, *(bid.tenure for bid in self.bids)))
 
     @cached_property
     def mark(self) -> int:

@@ -55,6 +55,10 @@ class Aliases:
         name = clean_alias(name)
         return _cap_of(await self._swap(name, lambda _: None), name)
 
+    async def revive(self) -> bool:
+        """As `File.revive`, for the list itself."""
+        return await self._table.file.revive()
+
     async def _swap(self, name: str, change: Change) -> Entry | None:
         try:
             return await self._table.swap(name, change)

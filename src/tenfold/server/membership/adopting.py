@@ -10,7 +10,7 @@ import msgspec
 from tenfold.client.polls import Answers
 from tenfold.client.waiting import together
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import adoption, quorum
+from tenfold.protocol import adoption, eras, quorum
 from tenfold.protocol.adoption import Source
 from tenfold.protocol.group_messages import MAX_RANGES, Files, ListFiles, SumRanges, Sums
 from tenfold.protocol.placement import bucket_of
@@ -44,7 +44,9 @@ class _Listing(NamedTuple):
 
 
 class Adoption:
-    def __init__(self, seat: Seat, told: Answers) -> None:
+    def __init__(self, seat: Seat, told: Answers, *, afresh: bool) -> None:
+        """`afresh` says that a new era has begun, so that the few sources of a bereft group will do."""
+        self._afresh = afresh
         self._seat = seat
         self._local = seat.local
         self._view = seat.view
@@ -67,10 +69,16 @@ class Adoption:
     def _sources(self) -> Answers:
         return quorum.holders_among(self._view, self._told)
 
+    def _suffice(self, told: Answers) -> bool:
+        barred = self._local.book.roster.barred
+        return quorum.may_adopt_from(self._view, told, barred) or (
+            self._afresh and eras.is_bereft(self._view, told, barred)
+        )
+
     def _drop(self, keys: Sequence[bytes]) -> None:
         for key in keys:
             self._told.pop(key, None)
-        if not quorum.may_adopt_from(self._view, self._told):
+        if not self._suffice(self._told):
             raise Setback("too few holders answered")
 
     async def _differing(self, lo: int, hi: int, parts: int = MAX_RANGES) -> dict[tuple[int, int], dict[bytes, bytes]]:
@@ -84,7 +92,7 @@ class Adoption:
             for key, reply in (await self._local.ask_all(missing, request, Sums, timeout_s)).items():
                 if reply.boot == sources[key].boot and len(reply.sums) == len(own):
                     sums[key] = reply.sums
-            if quorum.may_adopt_from(self._view, {key: sources[key] for key in sums}):
+            if self._suffice({key: sources[key] for key in sums}):
                 break
         self._drop([key for key in sources if key not in sums])
         return {
@@ -106,7 +114,7 @@ class Adoption:
             whole = {key: listing.states for key, listing in listings.items() if listing.whole}
             # Liars may list without end. If an honest source ran out of pages too, take less at a time.
             middles = sorted(list(states)[len(states) // 2 - 1] for states, ended in listings.values() if not ended)
-            enough = quorum.may_adopt_from(self._view, {key: self._told[key] for key in whole})
+            enough = self._suffice({key: self._told[key] for key in whole})
             if len(middles) > LIARS or (middles and not enough):
                 window = window._replace(until=middles[: LIARS + 1][-1])
                 continue

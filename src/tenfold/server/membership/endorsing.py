@@ -21,14 +21,23 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         tenure = Tenure(request.number, asker)
         subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
-        subject = warrants.about_tenure(request.slot, Tenure(request.number, asker))
-        agreed = request.number == seat.view.bids[request.slot].tenure.next_number(seat.generation) and (
+        tenure = Tenure(request.number, asker)
+        subject = warrants.about_tenure(request.slot, tenure)
+        agreed = await _is_next(seat, request.slot, tenure) and (
             asker == seat.view.servers[request.slot]
+            or (asker == seat.view.bidders[request.slot] and tenure.era > seat.view.bids[request.slot].tenure.era)
             or (asker in council and await _may_take(seat, asker, request.slot))
         )
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")
     return Endorsed(warrants.endorse(seat.local.signer, seat.group, subject))
+
+
+async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
+    """A new era puts every file of the group out of reach, so it is only for a group that is seen to be bereft."""
+    opens = tenure.era > seat.view.era and seat.is_bereft(await seat.poll(seat.is_bereft))
+    era = seat.view.era + (opens and tenure.era > seat.view.era)
+    return tenure.era == era and tenure.number == seat.view.bids[slot].tenure.next_number(seat.generation, era)
 
 
 async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:

@@ -9,7 +9,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum, warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed
 from tenfold.protocol.reading import LIARS
-from tenfold.protocol.view import NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.protocol.view import ERAS, NO_SLOT, Council, Tenure, Term, View, Warrant
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback
@@ -72,44 +72,66 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
     raise Setback("too few of the council recorded the view")
 
 
-async def join(seat: Seat, slot: int) -> None:
-    """Become the slot's witness. One that already is begins a new tenure."""
+async def join(seat: Seat, slot: int, era: int = 0) -> None:
+    """Become the slot's witness, in a tenure of at least that era. One that already is begins a new tenure."""
     local = seat.local
-    term = await _next_term(seat, slot)
+    term = await _next_term(seat, slot, era)
     held = seat.view.holders[slot].rank == term.tenure.rank
 
     def check_highest() -> None:
         if seat.view.bids[slot].rank != term.rank:
             raise Setback("outbid")
 
-    told = await publish(seat, seat.view.with_bid(slot, term), lambda told: quorum.may_adopt_from(seat.view, told))
+    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from)
     check_highest()
-    await Adoption(seat, told).run()
+    afresh = seat.is_bereft(told)
+    needed_era = _era_after_loss(seat, slot) if afresh else 0 if held else seat.view.era
+    if term.tenure.era < needed_era:
+        if era or needed_era == ERAS:
+            raise Setback("the era has changed")
+        return await join(seat, slot, needed_era)
+    await Adoption(seat, told, afresh=afresh).run()
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
     # The files must be on disk before the record that says so, and that before anyone is told.
     await local.store.sync()
+    if afresh and not held:
+        await _hold(seat, slot, term.tenure, told)  # No later bid can hide the era from those that adopt from here.
     seat.keep(slot)
     await local.store.sync()
-    if not held:
-        request, subject = Endorse(seat.group, slot, term.tenure.number, True), warrants.about_holder(slot, term.tenure)
-        # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
-        entitled = _entitled(seat, told)
-        endorsers = local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
-        holder = replace(term.tenure, warrant=await _warrant(seat, request, subject, endorsers))
-        await publish(seat, seat.view.with_holder(slot, holder))
+    if not (afresh or held):
+        await _hold(seat, slot, term.tenure, told)
     seat.enter(term)
 
 
-async def _next_term(seat: Seat, slot: int) -> Term:
+def _era_after_loss(seat: Seat, slot: int) -> int:
+    """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
+    if not seat.bereft or seat.bereft[0] != seat.view.holders[slot]:
+        seat.bereft = seat.view.holders[slot], seat.view.era
+    era = seat.bereft[1] + 1
+    if era > seat.view.era and not (seat.is_needed or seat.invitation):
+        raise Setback("too few holders have their disks")
+    return max(era, seat.view.era)
+
+
+async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
+    request, subject = Endorse(seat.group, slot, tenure.number, True), warrants.about_holder(slot, tenure)
+    # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
+    entitled = _entitled(seat, told)
+    endorsers = seat.local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
+    holder = replace(tenure, warrant=await _warrant(seat, request, subject, endorsers))
+    await publish(seat, seat.view.with_holder(slot, holder))
+
+
+async def _next_term(seat: Seat, slot: int, era: int) -> Term:
     local, highest = seat.local, seat.view.bids[slot]
-    if highest.tenure.server == local.key and not seat.witness:
+    if highest.tenure.server == local.key and not seat.witness and highest.tenure.era >= era:
         if highest.nonce == local.boot:
             return highest  # A new bid for every try would keep changing the stamp under the witnesses.
         term = Term(highest.tenure, highest.run + 1, local.boot)
     else:
-        tenure = Tenure(highest.tenure.next_number(seat.generation), local.key)
+        tenure = Tenure(highest.tenure.next_number(seat.generation, max(era, seat.view.era)), local.key)
         warrant = await _warrant(seat, Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure))
         term = Term(replace(tenure, warrant=warrant), 1, local.boot)
     signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))

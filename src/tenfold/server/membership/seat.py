@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.client.polls import POLL_TIMEOUT_S, Known
+from tenfold.client.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
+from tenfold.protocol import eras, quorum
 from tenfold.protocol.group_messages import Poll, Seen
 from tenfold.protocol.placement import Group
 from tenfold.protocol.view import NO_SLOT, Standing, Tenure, Term, View
@@ -78,6 +79,10 @@ class Seat(Known):
         self.informed = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
+        self.needed_until = 0.0
+        """A member has just asked for a new era. Without that, lost disks can still be put back with no harm done."""
+        self.bereft: tuple[Tenure, int] | None = None
+        """If a join found the group bereft: the holder that it was to follow, and the era at that time."""
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.wake = asyncio.Event()
@@ -122,6 +127,16 @@ class Seat(Known):
         councils = self.view.councils
         return [set(council.members) for council in councils] == [wanted] and councils[0].serial >= self.generation
 
+    @property
+    def is_needed(self) -> bool:
+        return self.local.host.now() < self.needed_until
+
+    def may_adopt_from(self, answers: Answers) -> bool:
+        return quorum.may_adopt_from(self.view, answers, self.local.book.roster.barred)
+
+    def is_bereft(self, answers: Answers) -> bool:
+        return eras.is_bereft(self.view, answers, self.local.book.roster.barred)
+
     def rise(self, view: View) -> None:
         before = self.view
         if view is before or self._closed:
@@ -136,7 +151,7 @@ class Seat(Known):
         self._store(self.view, slot, self.former)
 
     def enter(self, term: Term) -> None:
-        self.term = term
+        self.term, self.bereft = term, None
         self.restate()
 
     def close(self) -> None:

@@ -23,6 +23,7 @@ from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.store.store import DiskFullError, Store, StoreError
 
 HURRY_S = 20.0
+NEEDED_S = 30.0
 
 
 class Peer(Protocol):
@@ -245,6 +246,9 @@ class Membership:
             raise Refusal(Reason.BUSY, "this server's disk has hung")
         if isinstance(request, asked.Poll):
             return await self._answer_poll(server, request)
+        if isinstance(request, asked.Reopen):
+            self._reopen(self.seat(request.index))
+            return Done()
         if not server:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
         match request:
@@ -265,6 +269,11 @@ class Membership:
                 self._duties[request.group.prefix].invite(request)
                 return Done()
         raise Refusal(Reason.STALE, "this server has another roster or view")
+
+    def _reopen(self, seat: Seat) -> None:
+        if not seat.is_needed and (seat.bereft or not self.roster.barred.isdisjoint(seat.holders)):
+            seat.wake.set()
+        seat.needed_until = self._local.host.now() + NEEDED_S
 
     async def _answer_poll(self, server: bytes | None, request: asked.Poll) -> asked.Seen:
         # Someone who has not heard that the group has split learns it from the answer's bits and roster.

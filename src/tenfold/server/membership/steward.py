@@ -2,7 +2,7 @@
 
 from tenfold.client.polls import Answers
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol import quorum, succession
+from tenfold.protocol import succession
 from tenfold.protocol.group_messages import Invite
 from tenfold.protocol.view import NO_SLOT
 from tenfold.server.membership import joining
@@ -44,7 +44,8 @@ class Steward:
         view, council = seat.view, local.book.roster.placement.council(seat.group)
         hurried = now < seat.hurried_until
         vacant, rest_s = self._vacancies(answers, hurried)
-        changes = succession.plan(view, council, answers, vacant) if quorum.may_adopt_from(view, answers) else []
+        joinable = seat.may_adopt_from(answers) or (seat.is_needed and seat.is_bereft(answers))
+        changes = succession.plan(view, council, answers, vacant) if joinable else []
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
         if not urgent:
