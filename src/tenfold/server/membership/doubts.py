@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from tenfold.client.polls import POLL_TIMEOUT_S
+from tenfold.client.waiting import together
 from tenfold.format.statements import Header, Version
 from tenfold.protocol import accept, refutation
 from tenfold.protocol.group_messages import MAX_BEQUESTS, Bequest, Jury, Past, Question, Testimony
@@ -15,6 +16,7 @@ _PREFIX = b"doubt/"
 _REPAIR_S = 300.0
 _REPAIR_BYTES_S = 100_000
 _MAX_JURORS = 256
+_AT_ONCE = 32
 
 
 class _Case(msgspec.Struct, array_like=True):
@@ -65,17 +67,21 @@ async def testify(seat: Seat, question: Question, *, rotten: bool) -> Testimony:
 
 async def examine(seat: Seat) -> None:
     """Drop each doubt that is refuted, and close the cases that no longer matter. Call it after a poll."""
+    cases = _cases(seat)
+    await together((_examine(seat, case) for case in cases), min(len(cases), _AT_ONCE))
+
+
+async def _examine(seat: Seat, case: _Case) -> None:
     local, store = seat.local, seat.local.store
-    for case in _cases(seat):
+    state = await store.load(case.index)
+    header = next((doubt for doubt in state.doubts if doubt.id == case.version), None)
+    if header and header.version > state.floor():
+        if not await _is_refuted(seat, header):
+            return
         state = await store.load(case.index)
-        header = next((doubt for doubt in state.doubts if doubt.id == case.version), None)
-        if header and header.version > state.floor():
-            if not await _is_refuted(seat, header):
-                continue
-            state = await store.load(case.index)
-            if header in state.doubts and header.version > state.floor():
-                local.update(case.index, state, accept.without_doubt(state, header))
-        store.put_meta(_PREFIX + case.index + case.version, None)
+        if header in state.doubts and header.version > state.floor():
+            local.update(case.index, state, accept.without_doubt(state, header))
+    store.put_meta(_PREFIX + case.index + case.version, None)
 
 
 async def _is_refuted(seat: Seat, header: Header) -> bool:
