@@ -85,9 +85,9 @@ def check(old, new, written, holes, source):
     for first, count in spans(written):
         covering |= tree.cover_hashes(first, b"".join(new[first : first + count]))
     change.check(header_of(new), kept, covering)
-    tiling = change.new_tiling(kept, covering)
+    tiling = change.new_tiling(tree.unpack(change.kept, kept), covering)
     tree.fold(tiling, len(new))
-    return change, {node: hashed for node, hashed in tiling.items() if node not in kept}
+    return change, {node: hashed for node, hashed in tiling.items() if node not in change.kept}
 
 
 def test_any_true_change_is_accepted_and_yields_the_new_trees_nodes():
@@ -127,3 +127,21 @@ def test_proofs_for_the_largest_file_are_logarithmic():
     for old, new in (3, MAX_CHUNKS - 1), (MAX_CHUNKS - 1, 3):
         change = validate.Change(old, new, [])
         assert len(change.new_tiling(dict.fromkeys(change.kept + change.replaced), {})) <= 40
+
+
+@pytest.mark.parametrize(
+    "nodes",
+    [
+        [(1, 0), (0, 3)],
+        [(1, 0), (0, 1), (1, 1)],
+        [(1, 0), (1, 1), (1, 1)],
+        [(2, 0), (0, 3)],
+        [(2, 0), (0, 4)],
+        [(3, 0)],
+        [],
+    ],
+)
+def test_a_root_needs_every_chunk_covered_and_every_node_used(nodes):
+    """A node that the fold passed over would be data that nothing had checked."""
+    with pytest.raises(Refusal, match="exactly once"):
+        tree.root_of(nodes, b"x" * 32 * len(nodes), 4)

@@ -30,3 +30,15 @@ static void parent(u8 *out, const u8 *pair) {
     else
         hash(out, HASH, 'T', pair, HASH, pair + HASH, HASH);
 }
+
+/* Reads the tuple (level, index). Raises ValueError unless a tree of that height has such a node. */
+static inline int read_node(PyObject *node, int height, int *level, long long *index) {
+    if (PyTuple_Check(node) && PyTuple_GET_SIZE(node) == 2 && PyLong_Check(PyTuple_GET_ITEM(node, 0)) &&
+        PyLong_Check(PyTuple_GET_ITEM(node, 1))) {
+        int overflow; /* That gives -1. */
+        long wanted = PyLong_AsLongAndOverflow(PyTuple_GET_ITEM(node, 0), &overflow);
+        *level = (int)wanted, *index = PyLong_AsLongLongAndOverflow(PyTuple_GET_ITEM(node, 1), &overflow);
+        if (wanted >= 0 && wanted <= height && *index >= 0 && *index < 1LL << (height - wanted)) return 1;
+    }
+    return PyErr_Format(PyExc_ValueError, "there is no node %R", node), 0;
+}

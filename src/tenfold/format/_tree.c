@@ -1,4 +1,4 @@
-/* The three loops behind tree.py that every request runs once for each level of the tree. */
+/* The loops behind tree.py that every request runs once for each level of the tree. */
 
 #include "_hash.h"
 
@@ -17,19 +17,51 @@ static int check_range(long long chunk) {
     return PyErr_SetString(PyExc_ValueError, "no file has such a chunk"), 0;
 }
 
+/* The level of the largest node that starts at `at` and has at most `count` chunks. */
+static int widest(long long at, long long count) {
+    int level = 63 - __builtin_clzll(count);
+    return at && __builtin_ctzll(at) < level ? __builtin_ctzll(at) : level;
+}
+
 static PyObject *cover(PyObject *module, PyObject *args) {
     long long at, count, end = 1LL << MAX_LEVEL;
     if (!PyArg_ParseTuple(args, "LL|L", &at, &count, &end)) return NULL;
     if (count > 0 && (!check_range(at) || !check_range(count))) return NULL;
     PyObject *nodes = PyList_New(0);
     while (nodes && count > 0 && at < end) {
-        int level = 63 - __builtin_clzll(count);
-        if (at && __builtin_ctzll(at) < level) level = __builtin_ctzll(at);
+        int level = widest(at, count);
         PyObject *node = new_node(level, at >> level);
         if (!node || PyList_Append(nodes, node) < 0) Py_CLEAR(nodes);
         Py_XDECREF(node);
         at += 1LL << level;
         count -= 1LL << level;
+    }
+    return nodes;
+}
+
+static void hash_leaves(u8 *out, const u8 *leaves, int level) {
+    u8 pair[2 * HASH];
+    if (!level) return (void)memcpy(out, leaves, HASH);
+    hash_leaves(pair, leaves, level - 1);
+    hash_leaves(pair + HASH, leaves + ((size_t)HASH << (level - 1)), level - 1);
+    parent(out, pair);
+}
+
+static PyObject *cover_hashes(PyObject *module, PyObject *args) {
+    long long at;
+    const u8 *leaves;
+    Py_ssize_t length;
+    if (!PyArg_ParseTuple(args, "Ly#", &at, &leaves, &length) || !check_range(at)) return NULL;
+    PyObject *nodes = PyDict_New();
+    for (long long count = length / HASH; nodes && count > 0;) {
+        int level = widest(at, count);
+        u8 top[HASH];
+        hash_leaves(top, leaves, level);
+        PyObject *node = new_node(level, at >> level), *value = PyBytes_FromStringAndSize((const char *)top, HASH);
+        if (!node || !value || PyDict_SetItem(nodes, node, value) < 0) Py_CLEAR(nodes);
+        Py_XDECREF(node);
+        Py_XDECREF(value);
+        at += 1LL << level, count -= 1LL << level, leaves += (size_t)HASH << level;
     }
     return nodes;
 }
@@ -86,7 +118,61 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return PyBytes_FromStringAndSize((const char *)root, HASH);
 }
 
+/* ---- The root alone, which needs no object for each node on the way ---- */
+
+typedef struct {
+    long long start;
+    int level;
+    const u8 *hash;
+} Tile;
+
+static int by_start(const void *a, const void *b) {
+    long long left = ((const Tile *)a)->start, right = ((const Tile *)b)->start;
+    return (left > right) - (left < right);
+}
+
+/* Uses up tiles from left to right. Returns 0 if the next one does not start where this node does. */
+static int fold_tiles(u8 *out, const Tile **next, int level, long long start, long long chunks) {
+    u8 pair[2 * HASH];
+    if (start >= chunks) return memset(out, 0, HASH), 1;
+    if ((*next)->start != start || (*next)->level > level) return 0;
+    if ((*next)->level == level) return memcpy(out, (*next)++->hash, HASH), 1;
+    return fold_tiles(pair, next, level - 1, start, chunks) &&
+           fold_tiles(pair + HASH, next, level - 1, start + (1LL << (level - 1)), chunks) && (parent(out, pair), 1);
+}
+
+static PyObject *root(PyObject *module, PyObject *args) {
+    PyObject *nodes;
+    const u8 *hashes;
+    Py_ssize_t length;
+    int height, good = 1;
+    long long chunks, index;
+    u8 top[HASH];
+    if (!PyArg_ParseTuple(args, "O!y#iL", &PyList_Type, &nodes, &hashes, &length, &height, &chunks)) return NULL;
+    Py_ssize_t count = PyList_GET_SIZE(nodes);
+    if (length != count * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
+    if (height < 0 || height > MAX_LEVEL) return PyErr_Format(PyExc_ValueError, "no file has such a tree");
+    Tile *tiles = PyMem_New(Tile, count + 1);
+    if (!tiles) return PyErr_NoMemory();
+    for (Py_ssize_t i = 0; good && i < count; i++) {
+        tiles[i].hash = hashes + i * HASH;
+        if ((good = read_node(PyList_GET_ITEM(nodes, i), MAX_LEVEL, &tiles[i].level, &index)))
+            tiles[i].start = index << tiles[i].level;
+    }
+    if (good) {
+        const Tile *next = tiles;
+        qsort(tiles, count, sizeof *tiles, by_start);
+        tiles[count].start = -1;
+        good = fold_tiles(top, &next, height, 0, chunks) && next == tiles + count;
+        if (!good) PyErr_SetString(PyExc_LookupError, "the nodes do not cover the file exactly once");
+    }
+    PyMem_Free(tiles);
+    return good ? PyBytes_FromStringAndSize((const char *)top, HASH) : NULL;
+}
+
 static PyMethodDef methods[] = {
+    {"cover_hashes", cover_hashes, METH_VARARGS, NULL},
+    {"root", root, METH_VARARGS, NULL},
     {"cover", cover, METH_VARARGS, NULL},
     {"pair_up", pair_up, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},

@@ -8,7 +8,7 @@ and not on the file's size. Every proof is a *tiling*: nodes that cover the file
 from collections.abc import Iterable, Sequence
 
 from tenfold.format import _tree
-from tenfold.format.chunks import HASH_BYTES, parents
+from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.refusal import Reason, Refusal
 
 Node = tuple[int, int]
@@ -18,6 +18,7 @@ Span = tuple[int, int]
 EMPTY = bytes(HASH_BYTES)
 
 cover = _tree.cover
+cover_hashes = _tree.cover_hashes
 
 
 def height(chunks: int) -> int:
@@ -72,18 +73,6 @@ def subtract(spans: Iterable[Span], others: Sequence[Span]) -> list[Span]:
     return left
 
 
-def cover_hashes(first: int, leaves: bytes) -> dict[Node, bytes]:
-    """The hashes of the nodes that cover consecutive leaves."""
-    nodes = {}
-    for level, index in cover(first, len(leaves) // HASH_BYTES):
-        start = ((index << level) - first) * HASH_BYTES
-        hashes = leaves[start : start + (HASH_BYTES << level)]
-        for _ in range(level):
-            hashes = parents(hashes)
-        nodes[level, index] = hashes
-    return nodes
-
-
 def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:
     """Pair nodes with their hashes as they came over the wire."""
     try:
@@ -96,5 +85,15 @@ def fold(tiling: dict[Node, bytes], chunks: int) -> bytes:
     """The root above a tiling. Adds every node between them to `tiling`."""
     try:
         return _tree.fold(tiling, height(chunks), chunks)
+    except LookupError as error:
+        raise Refusal(Reason.INCOMPLETE, str(error)) from None
+
+
+def root_of(nodes: list[Node], hashes: bytes, chunks: int) -> bytes:
+    """The same, for a tiling given as nodes in any order and their hashes."""
+    try:
+        return _tree.root(nodes, hashes, height(chunks), chunks)
+    except ValueError:
+        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length") from None
     except LookupError as error:
         raise Refusal(Reason.INCOMPLETE, str(error)) from None

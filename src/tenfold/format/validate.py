@@ -31,10 +31,19 @@ def check_spans(spans: Sequence[Span], chunk_count: int) -> None:
         at = first + count
 
 
+def _check_root(header: Header, root: bytes) -> None:
+    if root != header.root:
+        raise Refusal(Reason.BAD_PROOF, "the data does not lead to the signed root")
+
+
+def _check_beside(header: Header, nodes: list[Node], hashes: bytes, known: dict[Node, bytes]) -> None:
+    """As `check_tiling`, for whoever has no use for the nodes in between."""
+    _check_root(header, tree.root_of([*known, *nodes], b"".join([*known.values(), hashes]), header.chunks))
+
+
 def check_tiling(header: Header, tiling: dict[Node, bytes]) -> None:
     """Check that a tiling folds to the signed root. Afterwards it also holds the nodes in between."""
-    if tree.fold(tiling, header.chunks) != header.root:
-        raise Refusal(Reason.BAD_PROOF, "the data does not lead to the signed root")
+    _check_root(header, tree.fold(tiling, header.chunks))
 
 
 def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes) -> dict[Node, bytes]:
@@ -49,9 +58,13 @@ def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes) -> dic
 def check_records(
     header: Header, share: int, first: int, records: bytes, proof: bytes
 ) -> tuple[bytes, dict[Node, bytes]]:
-    """Check consecutive records of one share against the root. Returns their leaves and every node now proved."""
+    """Check consecutive records of one share against the root. Returns their leaves and the nodes that cover them."""
     leaves = leaves_of(records, share)
-    return leaves, check_leaves(header, first, leaves, proof)
+    spans = [(first, len(leaves) // HASH_BYTES)]
+    check_spans(spans, header.chunks)
+    covering = tree.cover_hashes(first, leaves)
+    _check_beside(header, tree.around(spans, header.chunks), proof, covering)
+    return leaves, covering
 
 
 class Change:
@@ -85,13 +98,13 @@ class Change:
             tiling |= dict.fromkeys(tree.cover(first, count), tree.EMPTY)
         return tiling
 
-    def check_kept(self, base: Header | None, hashes: bytes) -> dict[Node, bytes]:
+    def check_kept(self, base: Header | None, hashes: bytes) -> bytes:
         """Check a sender's hashes of the kept and then the replaced nodes against the base. Returns the kept ones."""
-        tiling = tree.unpack(self.kept + self.replaced, hashes)
+        root = tree.root_of(self.kept + self.replaced, hashes, base.chunks if base else 0)
         if base:
-            check_tiling(base, tiling)
-        return {node: tiling[node] for node in self.kept}
+            _check_root(base, root)
+        return hashes[: len(self.kept) * HASH_BYTES]
 
-    def check(self, header: Header, kept: dict[Node, bytes], written: dict[Node, bytes]) -> None:
+    def check(self, header: Header, kept: bytes, written: dict[Node, bytes]) -> None:
         """Check that the base's kept nodes and the written ones make up the version."""
-        check_tiling(header, self.new_tiling(kept, written))
+        _check_beside(header, self.kept, kept, self.new_tiling({}, written) if self.holes else written)

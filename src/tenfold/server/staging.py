@@ -49,8 +49,7 @@ class Staging:
         header = self.header
         check = partial(validate.check_records, header, self.share, first, records, proof)
         count = len(records) // RECORD_BYTES
-        leaves, proved = await compute(self._shares.peers.host, count, check)
-        nodes = {node: proved[node] for node in tree.cover(first, count)}
+        leaves, nodes = await compute(self._shares.peers.host, count, check)
         if count <= self.memory_chunks:
             self.memory_chunks -= count
             part = StagedPart(count, nodes, Run(first, records, leaves))
@@ -88,7 +87,7 @@ class Staging:
         kept = await shares.hashes(base, self.share, change.kept) if base else []
         written = {node: hashed for part in chosen.values() for node, hashed in part.nodes.items()}
         try:
-            change.check(header, dict(zip(change.kept, kept, strict=True)), written)
+            change.check(header, b"".join(kept), written)
         except Refusal:
             raise Refusal(Reason.INCOMPLETE, "the parts received do not make up the version") from None
         state = await shares.store.load(header.index)

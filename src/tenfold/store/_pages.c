@@ -2,9 +2,16 @@
 
 #include "../format/_hash.h"
 
-enum { SLOTS = 32 };
+enum { SLOT_BITS = 5, SLOTS = 1 << SLOT_BITS, HEIGHT = 20 };
 typedef unsigned long long Place;
 typedef Place Places[SLOTS];
+
+/* Takes over `item`, which may be NULL after an error. */
+static int append(PyObject *list, PyObject *item) {
+    int good = item && PyList_Append(list, item) == 0;
+    Py_XDECREF(item);
+    return good;
+}
 
 static int copy_exactly(void *out, Py_ssize_t length, PyObject *source) {
     Py_buffer view;
@@ -29,6 +36,55 @@ static PyObject *nodes_over(PyObject *hashes, int first, int stop) {
 
 static PyObject *top(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 1, 2); }
 static PyObject *tree(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 0, 2 * SLOTS); }
+
+/* ---- Finding nodes of the file's tree in pages ---- */
+
+/* The key of the page that has a node, and the node's number in that page's tree. */
+static int locate(PyObject *node, long *key, int *number) {
+    int level;
+    long long index;
+    if (!read_node(node, HEIGHT, &level, &index)) return 0;
+    int width = level == HEIGHT ? 1 : SLOTS >> level % SLOT_BITS;
+    *key = (1L << (HEIGHT - level) | index) / width, *number = width + index % width;
+    return 1;
+}
+
+static PyObject *keys_of(PyObject *module, PyObject *args) {
+    PyObject *nodes;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &nodes)) return NULL;
+    PyObject *keys = PyDict_New();
+    long key, last = 0;
+    int number;
+    for (Py_ssize_t i = 0; keys && i < PyList_GET_SIZE(nodes); i++, last = key) {
+        if (!locate(PyList_GET_ITEM(nodes, i), &key, &number)) return Py_DECREF(keys), NULL;
+        if (key == last) continue;
+        PyObject *boxed = PyLong_FromLong(key);
+        if (!boxed || PyDict_SetItem(keys, boxed, Py_None) < 0) Py_CLEAR(keys);
+        Py_XDECREF(boxed);
+    }
+    return keys;
+}
+
+static PyObject *pick_one(PyObject *node, PyObject *trees) {
+    long key;
+    int number;
+    PyObject *boxed = locate(node, &key, &number) ? PyLong_FromLong(key) : NULL;
+    if (!boxed) return NULL;
+    PyObject *tree = PyDict_GetItem(trees, boxed);
+    Py_DECREF(boxed);
+    if (!tree || !PyBytes_Check(tree) || PyBytes_GET_SIZE(tree) != 2 * SLOTS * HASH)
+        return PyErr_Format(PyExc_ValueError, "no tree is given for page %ld", key);
+    return PyBytes_FromStringAndSize(PyBytes_AS_STRING(tree) + number * HASH, HASH);
+}
+
+static PyObject *pick(PyObject *module, PyObject *args) {
+    PyObject *nodes, *trees;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &nodes, &PyDict_Type, &trees)) return NULL;
+    PyObject *hashes = PyList_New(0);
+    for (Py_ssize_t i = 0; hashes && i < PyList_GET_SIZE(nodes); i++)
+        if (!append(hashes, pick_one(PyList_GET_ITEM(nodes, i), trees))) Py_CLEAR(hashes);
+    return hashes;
+}
 
 /* ---- Comparing the pages that two sets of trees have under one key ---- */
 
@@ -69,13 +125,6 @@ static int differs(const Sides *sides, int slot) {
         if (fate == GONE || fate == COME) return 1;
     }
     return 0;
-}
-
-/* Takes over `item`, which may be NULL after an error. */
-static int append(PyObject *list, PyObject *item) {
-    int good = item && PyList_Append(list, item) == 0;
-    Py_XDECREF(item);
-    return good;
 }
 
 static PyObject *describe(const Sides *sides, int slot, long key) {
@@ -133,6 +182,8 @@ static PyObject *changed_records(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"top", top, METH_O, NULL},
     {"tree", tree, METH_O, NULL},
+    {"keys_of", keys_of, METH_VARARGS, NULL},
+    {"pick", pick, METH_VARARGS, NULL},
     {"changed_slots", changed_slots, METH_VARARGS, NULL},
     {"changed_records", changed_records, METH_VARARGS, NULL},
     {NULL},

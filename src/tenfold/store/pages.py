@@ -20,15 +20,12 @@ from tenfold.store.volume import Volume
 
 SLOTS = SEGMENT_CHUNKS
 SLOT_BITS = height(SLOTS)
-HEIGHT = height(MAX_CHUNKS)
 ROOT_KEY = 1
 FIRST_SEGMENT_KEY = MAX_CHUNKS // SLOTS
 CACHED_PAGES = 2048
 
 _PLACE_BYTES = 8
 _SLOT_BYTES = HASH_BYTES + _PLACE_BYTES
-_WIDTHS = [SLOTS >> level % SLOT_BITS for level in range(HEIGHT)] + [1]
-"""How many nodes of each level a page has."""
 _HOLE = bytes(RECORD_BYTES)
 
 Root: TypeAlias = "int | Page"
@@ -146,17 +143,10 @@ class Pages:
 
     async def nodes(self, root: Root, nodes: list[Node]) -> list[bytes]:
         seen = {ROOT_KEY: await self.load(root)}
-        hashes, last, tree = [], 0, b""
-        for level, index in nodes:
-            if not (0 <= level <= HEIGHT and 0 <= index < MAX_CHUNKS >> level):
-                raise ValueError(f"there is no node {level, index}")
-            width = _WIDTHS[level]
-            key = (MAX_CHUNKS >> level | index) // width
-            if key != last:
-                last, tree = key, (seen.get(key) or await self._find(key, seen)).tree()
-            at = (width + index % width) * HASH_BYTES
-            hashes.append(tree[at : at + HASH_BYTES])
-        return hashes
+        trees = {}
+        for key in _pages.keys_of(nodes):
+            trees[key] = (seen.get(key) or await self._find(key, seen)).tree()
+        return _pages.pick(nodes, trees)
 
     async def records(self, root: Root, first: int, count: int) -> bytes:
         if not 0 <= first <= first + count <= MAX_CHUNKS:
