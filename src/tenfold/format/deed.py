@@ -1,6 +1,7 @@
 """Who may use the grid, and who pays for a file."""
 
 import enum
+import functools
 import struct
 from typing import Self
 
@@ -47,6 +48,7 @@ def make_deed(member: Signer, admission: Pass, index: bytes) -> bytes:
     return admission.raw + member.sign("deed", index)
 
 
+@functools.lru_cache(1024)
 def owner_of(deed: bytes) -> Pass:
     return Pass.parse(deed[:PASS_BYTES])
 

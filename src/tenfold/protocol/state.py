@@ -77,7 +77,10 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     def floor(self) -> Version:
         """The newest version that a signed statement shows to be saved."""
         floor = self.notice.saved if self.notice else NO_VERSION
-        for header in self.headers():
+        for copy in self.copies:
+            if copy.header.saved > floor:
+                floor = copy.header.saved
+        for header in self.doubts:
             if header.saved > floor:
                 floor = header.saved
         return floor

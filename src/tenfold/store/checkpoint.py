@@ -39,7 +39,7 @@ class Checkpoint:
         files = parts.files
         self._number = files.next_checkpoint
         self._position = parts.log.cut()
-        self._tables = msgspec.Raw(msgspec.msgpack.encode(parts.tables))
+        self._tables = msgspec.Raw(msgspec.msgpack.encode(files.counted()))
         self._frozen = []
         for file in files.dirty.values():
             held = [file.versions[key] for key in file.held]

@@ -82,6 +82,8 @@ class Files:
         self._packs = packs
         self._index = index
         self._tables = tables
+        self._uncounted: dict[File, FileState] = {}
+        """Changed files, each with the state that the tables still count."""
         self._idle: OrderedDict[bytes, File] = OrderedDict()
         self.busy: dict[bytes, File] = {}
         """Files with unwritten changes or retired versions, which must stay in memory."""
@@ -155,8 +157,8 @@ class Files:
         return [file.versions[key] for key in keys]
 
     def change(self, file: File, state: FileState, delta: Delta | None, weight: int, now: float) -> None:
-        tally, versions = Tally.of(state), file.versions
-        self._tables.count(file.index, file.tally or Tally.of(file.state), tally)
+        versions = file.versions
+        self._uncounted.setdefault(file, file.state)
         held = [(copy.header.id, copy.share) for copy in state.copies]
         leaving = set(file.held).difference(held)
         if delta:
@@ -173,8 +175,17 @@ class Files:
         for key in file.held:
             if key in leaving:
                 self._retire(file, key, now)
-        file.state, file.tally, file.held = state, tally, held
+        file.state, file.held = state, held
         self.touch(file)
+
+    def counted(self) -> Tables:
+        """The tables, brought up to date. An acknowledgement does not wait for this."""
+        for file, old in self._uncounted.items():
+            tally = Tally.of(file.state)
+            self._tables.count(file.index, file.tally or Tally.of(old), tally)
+            file.tally = tally
+        self._uncounted.clear()
+        return self._tables
 
     def _retire(self, file: File, key: CopyKey, now: float) -> None:
         version = file.versions[key]

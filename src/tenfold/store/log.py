@@ -8,6 +8,7 @@ was once whole and has rotted, whereas a bad frame with none was torn and was ne
 import struct
 import zlib
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -73,6 +74,8 @@ class Log:
         """Where the newest durable checkpoint ends."""
         self.sizes = [0, 0]
         self.synced = volume.watermark(start.number - 1)
+        self.after_replies: Callable[[], object] = lambda: None
+        """Called after each sync, once those who waited for it have had their turn."""
         self._entries: list[Saved | MetaPut] = []
         self._entries_bytes = 0
         self._frames: deque[tuple[int, int, int, bytes]] = deque()
@@ -195,6 +198,7 @@ class Log:
                 self.synced.advance(number)
                 # After the waiters have replied, and before the next commit.
                 volume.loop.call_soon(volume.write_now, self._mark_end, file, self._offset, number + 1)
+                volume.loop.call_soon(self.after_replies)
                 return
         if not volume.failure:
             volume.spawn(self._write_frames())
@@ -211,6 +215,7 @@ class Log:
                     self._volume.quick_save_at = now
                 self._volume.log_due = 0.0
                 self.synced.advance(frame[2])
+                self._volume.loop.call_soon(self.after_replies)
             else:
                 self._trim = False
                 if not self.needs_checkpoint_to_trim:
@@ -220,7 +225,8 @@ class Log:
     def _grow_write_and_mark(self, file: int, offset: int, number: int, payload: bytes) -> None:
         end = offset + _HEADER_BYTES + len(payload)
         if end + _HEADER_BYTES > self.sizes[file]:
-            self._grow(file, end + min(end, MAX_GROWTH_BYTES))
+            # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
+            self._grow(file, end + min(end, MAX_GROWTH_BYTES) * (256 + self._salt[1]) // 512)
         self._write_frame(file, offset, number, payload)
         self._mark_end(file, end, number + 1)
 

@@ -51,6 +51,7 @@ class Parts:
         self.pages = Pages(volume, self.packs)
         self.index = Index(self.packs, manifest.index_keys, manifest.index_places)
         self.files = Files(self.packs, self.index, self.tables, manifest.number)
+        self.log.after_replies = self.files.counted
         self.checkpoints = volume.watermark(manifest.number)
         self.wanted_checkpoint = 0
         self.needed_checkpoint = 0

@@ -192,11 +192,11 @@ class Store:
 
     def digests(self, lo: int, hi: int) -> dict[int, int]:
         """The sum of the fingerprints in each bucket from `lo` up to `hi`, in order, leaving out the zeros."""
-        return self._tables.digests(lo, hi)
+        return self._files.counted().digests(lo, hi)
 
     def totals(self, lo: int, hi: int) -> Totals:
         """The same buckets taken together. Cheap however many they are."""
-        return self._tables.totals(lo, hi)
+        return self._files.counted().totals(lo, hi)
 
     async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
         """Files in those buckets with an index above `after`, in order. Fewer than `limit` means no more."""
@@ -216,7 +216,7 @@ class Store:
         return found
 
     def usage(self, member: bytes) -> int:
-        return self._tables.usage.get(member, 0)
+        return self._files.counted().usage.get(member, 0)
 
     @property
     def used_bytes(self) -> int:

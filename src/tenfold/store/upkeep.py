@@ -24,6 +24,7 @@ class Upkeep:
         # A file's ten holders see the same saves. If they checkpointed in step, no seven would be quick.
         spread = 0.75 + parts.log.start.salt[0] / 512
         self._checkpoint_s = CHECKPOINT_S * spread
+        self._tick_s = TICK_S * (0.75 + parts.log.start.salt[2] / 1024)
         self._pressing_bytes = parts.log_limit_bytes / 3 * spread
         self._saves = -1
         """How many saves there had been at the last tick."""
@@ -57,7 +58,7 @@ class Upkeep:
             if not self._pressing():
                 self._urgent.clear()
                 with suppress(TimeoutError):
-                    async with asyncio.timeout_at(ticked + TICK_S):
+                    async with asyncio.timeout_at(ticked + self._tick_s):
                         await self._urgent.wait()
             if self._pressing() or self._overdue():
                 await self._checkpoint()
