@@ -16,7 +16,8 @@ from tenfold.net.host import Host
 from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
 from tenfold.protocol.roster import Roster
-from tenfold.server.overload import Overload
+from tenfold.server.eager import Eager
+from tenfold.server.overload import Overload, is_small
 from tenfold.server.pacing import Pacer
 from tenfold.server.pool import Pool
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
@@ -55,6 +56,9 @@ class Connections:
         self.admitted: dict[Connection, None] = {}
         self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
+        self.eager = Eager()
+        self.has_served = False
+        """Whether a request has arrived in this turn of the event loop."""
         self.places = Pool(MAX_CONNECTIONS)
         self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
@@ -82,6 +86,7 @@ class Connections:
         for connection in (*self.admitted, *self.strangers):
             connection.channel.close()
         await stop(self.tasks)
+        await self.eager.close()
 
 
 class Connection:
@@ -96,7 +101,8 @@ class Connection:
         self._all = connections
         self._requests = 0
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
-        self._timer = asyncio.get_running_loop().call_later(HELLO_S, channel.close)
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(HELLO_S, channel.close)
         channel.limit_frames(_HELLO_BYTES)
 
     def on_frame(self, number: int, body: bytes) -> None:
@@ -111,14 +117,31 @@ class Connection:
         ):
             self.channel.send(number, messages.encode(Refused(Reason.BUSY, "too many requests are in flight")))
         else:
-            self._requests += 1
-            everyone.requests.take(self.admission.key)
-            everyone.request_bytes.take(self.admission.key, len(body))
-            task = asyncio.create_task(self._serve(number, body, everyone.now()))
-            if self.admission.role == Role.MEMBER:
-                everyone.member_request_at = task.get_loop().time()
+            self._take(number, body)
+
+    def _take(self, number: int, body: bytes) -> None:
+        everyone = self._all
+        try:
+            request = messages.decode_request(body)
+        except Refusal as refusal:
+            self._reply(number, Refused(refusal.reason, refusal.detail))
+            return
+        self._requests += 1
+        everyone.requests.take(self.admission.key)
+        everyone.request_bytes.take(self.admission.key, len(body))
+        if self.admission.role == Role.MEMBER:
+            everyone.member_request_at = self._loop.time()
+        work = self._serve(number, request, len(body), everyone.now())
+        # Only the first of a turn is served at once. The rest keep their order, and their wait shows as overload.
+        first, everyone.has_served = not everyone.has_served, True
+        if is_small(request):
+            everyone.eager.start(work, at_once=first)
+        else:
+            task = self._loop.create_task(work)
             everyone.tasks[task] = None
             task.add_done_callback(everyone.tasks.pop)
+        if first:
+            self._loop.call_soon(setattr, everyone, "has_served", False)
 
     def on_close(self) -> None:
         self.closed = True
@@ -149,7 +172,7 @@ class Connection:
         self._all.admitted.pop(self, None)
         self.channel.send(0, messages.encode(Refused(refusal.reason, refusal.detail)))
         self._timer.cancel()
-        self._timer = asyncio.get_running_loop().call_later(_FAREWELL_S, self.channel.close)
+        self._timer = self._loop.call_later(_FAREWELL_S, self.channel.close)
 
     def _greet(self, body: bytes) -> None:
         everyone = self._all
@@ -182,10 +205,9 @@ class Connection:
         roster.check_admitted(admission)
         return admission
 
-    async def _serve(self, number: int, body: bytes, arrived_at: float) -> None:
+    async def _serve(self, number: int, request: Message, request_bytes: int, arrived_at: float) -> None:
         reply: Message
         try:
-            request = messages.decode_request(body)
             handler = self._all.handlers.get(type(request))
             if not handler:
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
@@ -209,7 +231,10 @@ class Connection:
         finally:
             self._requests -= 1
             self._all.requests.take(self.admission.key, -1)
-            self._all.request_bytes.take(self.admission.key, -len(body))
+            self._all.request_bytes.take(self.admission.key, -request_bytes)
+        self._reply(number, reply)
+
+    def _reply(self, number: int, reply: Message) -> None:
         if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
             self.channel.close()
         else:

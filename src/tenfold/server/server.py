@@ -77,5 +77,6 @@ class Server:
         await self.connections.close()
         await self.repair.close()
         await self.quota.close()
+        await self.shares.eager.close()
         self.writes.close()
         self.peers.close()

@@ -16,6 +16,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.protocol import accept
 from tenfold.protocol.state import Copy, FileState
+from tenfold.server.eager import Eager
 from tenfold.server.pins import PIN_S, Pins
 from tenfold.store.errors import DamagedError
 from tenfold.store.store import Delta, Extent, Run, Store
@@ -41,7 +42,8 @@ class Shares:
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._superseded: dict[bytes, tuple[Header, float]] = {}
         self._fetched: deque[bytes] = deque(maxlen=16)
-        self._preparing: asyncio.Task[None] | None = None
+        self._preparing = False
+        self.eager = Eager()
         self._pins = Pins()
 
     # ---- In ----
@@ -84,7 +86,7 @@ class Shares:
         now = self.peers.host.now()
         superseded = self._superseded
         for copy in old.copies:
-            if not any(copy is kept for kept in new.copies):
+            if copy not in new.copies:
                 superseded[copy.header.id] = copy.header, now
         while superseded and (oldest := next(iter(superseded.values())))[1] < now - _GRACE_S:
             del superseded[oldest[0].id]
@@ -146,13 +148,16 @@ class Shares:
     def prepare(self, header: Header, share: int) -> None:
         """A writer that fetched from this version's parent will fetch from it too, so build its tree meanwhile."""
 
-        async def build() -> None:
+        if header.parent in self._fetched and not self._preparing:
+            self._preparing = True
+            self.eager.start(self._build_tree(header, share), at_once=False)
+
+    async def _build_tree(self, header: Header, share: int) -> None:
+        try:
             with contextlib.suppress(KeyError, TenfoldError):
                 await self.store.nodes(header.index, header.id, share, [])
-
-        if header.parent in self._fetched and not self._preparing:
-            self._preparing = asyncio.create_task(build())
-            self._preparing.add_done_callback(lambda _: setattr(self, "_preparing", None))
+        finally:
+            self._preparing = False
 
     async def hashes(self, header: Header, share: int, nodes: Sequence[Node]) -> list[bytes]:
         if any(level > tree.height(header.chunks) or index << level >= header.chunks for level, index in nodes):
