@@ -101,9 +101,7 @@ class Duty:
             return None
         if not seat.witness:
             return 0.0
-        if doubts.has_cases(seat):
-            await doubts.examine(seat)
-            answers = await joining.look(seat, STRAGGLERS_S)  # Silent jurors have made the first poll old.
+        await doubts.examine(seat)
         rest_s, awaiting = await self._steward.supervise(answers)
         if await self._renewal.attend(answers) or awaiting or doubts.has_cases(seat):
             return min(rest_s, self._backoff_s(STEWARD_S))

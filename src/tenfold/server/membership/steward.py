@@ -48,7 +48,7 @@ class Steward:
         changes = succession.plan(view, council, answers, vacant) if joinable else []
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
-        if not urgent:
+        if not (urgent or seat.wake.is_set()):  # A request that came during the poll gets a poll of its own.
             seat.hurried_until = 0.0
         overdue = self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S
         if not (
