@@ -17,6 +17,7 @@ _WEIGHTS = {
     "update": 2,
     "conditional": 3,
     "burst": 1,
+    "volley": 2,
     "read": 5,
     "part": 2,
     "stat": 1,
@@ -48,16 +49,21 @@ class Workload:
         length = rng.choice((rng.randint(8, 64), rng.randint(8, 64), CHUNK_BYTES, rng.randint(8, 3 * CHUNK_BYTES)))
         return bytes(length) if rng.random() < 0.03 else rng.randbytes(length)
 
-    async def step(self, file):
+    async def step(self, file, kind=None):
         """Make one call, and perhaps give up on it. The history has the outcome, whatever it is."""
         timeout_s = self.random.random() * self.patience_s if self.random.random() < self.cancel else None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
-                await self._try(file, *self.random.choices(list(_WEIGHTS), _WEIGHTS.values()))
+                await self._try(file, kind or self.random.choices(list(_WEIGHTS), _WEIGHTS.values())[0])
 
     async def _try(self, file, kind):
         with contextlib.suppress(TenfoldError):
             await self._call(file, kind)
+
+    async def _soon(self, file, delay_s):
+        """A small edit that may find earlier ones sent but not confirmed."""
+        await asyncio.sleep(delay_s)
+        await self.step(file, self.random.choice(("append", "write")))
 
     async def _call(self, file, kind, if_read=None):
         rng = self.random
@@ -81,6 +87,9 @@ class Workload:
             case "burst":
                 kinds = rng.choices(("append", "write", "truncate", "update", "read"), k=3)
                 await asyncio.gather(*(self._try(file, kind) for kind in kinds))
+            case "volley":
+                gap_s = rng.choice((0.0002, 0.002, 0.02))
+                await asyncio.gather(*(self._soon(file, gap_s * rng.uniform(0, 5)) for _ in range(rng.randint(2, 5))))
             case "read":
                 await file.read()
             case "part":

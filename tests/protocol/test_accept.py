@@ -77,9 +77,13 @@ def test_surplus_copies_are_freed_oldest_first():
     assert accept.may_free(accept.without_share(state, SHARE), SHARE + 1, version(5))
 
 
-def test_holding_a_version_promises_the_next_number():
+def test_holding_a_version_promises_the_next_sixteen_numbers():
     state = holding(version(5))
-    assert [accept.may_grant(state, claim(number, by=1)) for number in (4, 5, 6, 7)] == [False, False, False, True]
+    assert [number for number in range(1, 24) if accept.may_grant(state, claim(number, by=1))] == [22, 23]
+
+
+def test_a_promised_number_is_not_granted_to_a_claim_that_came_from_a_peer():
+    assert not accept.may_grant(accept.with_claim(holding(version(5)), claim(6, by=1)), claim(6, by=1))
 
 
 def test_a_claim_is_granted_again_only_to_its_session_and_only_until_it_is_used():
@@ -103,7 +107,7 @@ def test_an_overtaken_write_is_stored_but_not_acknowledged_and_neither_is_a_rese
 def test_no_sequence_of_events_takes_back_what_a_server_has_said():
     rng = random.Random(1)
     headers = [version(1)]
-    for number in range(2, 16):
+    for number in range(16, 16 * 15, 16):
         headers += [version(number, by, rng.choice([h for h in headers if h.sequence < number])) for by in range(2)]
     notices = {header.id: notice(header) for header in headers}
     for _ in range(500):
@@ -111,6 +115,7 @@ def test_no_sequence_of_events_takes_back_what_a_server_has_said():
         for step in range(30):
             old, event = state, rng.randrange(7)
             header = rng.choice(headers[max(0, step - 6) : step + 4])
+            asked = claim(header.sequence + rng.choice((0, 1, 16, 17)), rng.randrange(2))
             if event < 2:
                 with contextlib.suppress(Refusal):
                     state = holding(header, state=state)
@@ -118,8 +123,9 @@ def test_no_sequence_of_events_takes_back_what_a_server_has_said():
                 if accept.acknowledges(state, header, SHARE):
                     assert header.sequence >= promised
                     assert header.version == max(other.version for other in stored)
-                    granted.setdefault(header.sequence + 1, "the writer's next")
-            elif event == 2 and accept.may_grant(state, asked := claim(header.sequence + 1, rng.randrange(2))):
+                    for number in range(header.sequence + 1, header.sequence + 17):
+                        granted.setdefault(number, "the writer's next")
+            elif event == 2 and accept.may_grant(state, asked):
                 assert asked.sequence >= promised
                 assert all(asked.sequence > other.sequence for other in stored)
                 assert granted.setdefault(asked.sequence, asked) == asked

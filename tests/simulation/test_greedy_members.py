@@ -75,7 +75,7 @@ async def test_only_its_own_member_can_give_up_a_sessions_turn(world):
     file = await world.device().create(b"_")
     hand, stranger = Hand(world, file), Hand(world, file, another_member(world))
     server = hand.holders[0]
-    first, second = (Claim.sign(file.cap.signer, 10 * n, bytes([n]) * 8) for n in (1, 2))
+    first, second = (Claim.sign(file.cap.signer, 100 * n, bytes([n]) * 8) for n in (1, 2))
     assert (await hand.ask(server, Propose(0, first.raw, 500))).granted
     waiting = asyncio.ensure_future(hand.ask(server, Propose(0, second.raw, 0)))
     await asyncio.sleep(0.1)

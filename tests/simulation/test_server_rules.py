@@ -142,8 +142,9 @@ async def test_a_claim_is_granted_only_above_the_head_and_the_held_claim_or_agai
     _, hand, base = await settled(world)
     server, rival = hand.holders[0], b"a rival!"
     assert not await hand.claim(server, base.sequence)
-    assert not await hand.claim(server, base.sequence + 1), "that number is promised to the head's session"
-    number = base.sequence + 10
+    for step in 1, 16:
+        assert not await hand.claim(server, base.sequence + step), "that number is promised to the head's session"
+    number = base.sequence + 30
     assert await hand.claim(server, number)
     assert await hand.claim(server, number)
     server.kill(power=True)
@@ -161,7 +162,7 @@ async def test_an_overtaken_write_is_stored_but_not_acknowledged_even_when_resen
     (early, late), draft = hand.holders[:2], hand.sign(base, b"new")
     assert (await hand.send(draft, early)).acknowledged
     for server in early, late:
-        assert await hand.claim(server, base.sequence + 10, b"a rival!")
+        assert await hand.claim(server, base.sequence + 30, b"a rival!")
         reply = await hand.send(draft, server)
         assert isinstance(reply, Stored) and not reply.acknowledged
         assert (await hand.look(server)).head == draft.header

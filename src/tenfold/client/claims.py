@@ -14,6 +14,7 @@ from tenfold.errors import OverloadedError, RefusedError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
+from tenfold.protocol.accept import PROMISED
 from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
 from tenfold.protocol.reading import WRITE_QUORUM, Verdict, forced_floor
@@ -43,7 +44,7 @@ class _Proposal(Survey):
             report = self.replies[key]
             if isinstance(report, Report) and not report.granted:
                 rivals = replace(answer, claimed=0) if report.claim == claim.raw else answer
-                if rivals.highest() + 1 >= claim.sequence:
+                if rivals.highest() + PROMISED >= claim.sequence:
                     return True
         return False
 
@@ -67,7 +68,8 @@ class Claims:
         """Stands in for the round trip until the links have measured one, which claims alone never do."""
         self._holding: tuple[bytes, ...] = ()
         self._granted_at = self._saved_at = -math.inf
-        self._contended = False
+        self.contended = False
+        """Another session was waiting when the last save was confirmed."""
         self._pause: asyncio.TimerHandle | None = None
 
     def note(self, sequence: int) -> None:
@@ -103,7 +105,7 @@ class Claims:
             if proposal.disputed():
                 # Unless something higher has been granted, this claim is only queued, and keeps its place.
                 self._waiting_with = claim.sequence
-                if self._highest + 1 >= claim.sequence:
+                if self._highest + PROMISED >= claim.sequence:
                     self._refused_in_s = min(proposal.elapsed_s(), self._refused_in_s or LATE_S)
                 raise Contended
             raise UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
@@ -134,15 +136,15 @@ class Claims:
         pause, self._pause = self._pause, None
         if pause:
             pause.cancel()
-        return bool(self._holding) or not self._contended
+        return bool(self._holding) or not self.contended
 
     def keeps_turn(self, queued_at: float) -> bool:
         """Whether to expect another edit straight after this one, and to make rivals wait for it."""
-        eager = self._contended and bool(self._holding) and queued_at < self._saved_at + _PAUSE_S
+        eager = self.contended and bool(self._holding) and queued_at < self._saved_at + _PAUSE_S
         return eager and self._peers.host.now() + self._round_trip_s < self._granted_at + _BURST_S
 
     def saved(self, *, kept_turn: bool, contended: bool) -> None:
-        self._saved_at, self._contended = self._peers.host.now(), contended
+        self._saved_at, self.contended = self._peers.host.now(), contended
         if kept_turn:
             self._pause = asyncio.get_running_loop().call_later(_PAUSE_S, self._withdraw)
         else:
@@ -167,11 +169,12 @@ class Claims:
 
     def _next_number(self, lead_s: float) -> int:
         waiting_with, self._waiting_with = self._waiting_with, 0
-        if waiting_with > self._highest + 1:
+        if waiting_with > self._highest + PROMISED:
             return waiting_with
         host = self._peers.host
         # The lead keeps the claim of a distant device from being out of date when it arrives.
-        number = max(self._highest, self._clock_us() + self._ahead_us) + int(lead_s * 1e6) + host.random.randint(2, 64)
+        number = max(self._highest, self._clock_us() + self._ahead_us) + int(lead_s * 1e6)
+        number += PROMISED + host.random.randint(1, 64)
         if number > MAX_SEQUENCE:
             raise RefusedError("the file has used up its sequence numbers")
         return number

@@ -1,4 +1,7 @@
-"""One open file's edits, in line. Those that queue behind a save go out together as the next one."""
+"""One open file's edits, in order.
+
+A small write may *follow* a version that has been sent but not yet confirmed. Edits that have to wait go out together.
+"""
 
 import abc
 import asyncio
@@ -10,12 +13,19 @@ from dataclasses import dataclass, field
 from tenfold.client.draft import Draft
 from tenfold.client.finder import Finder
 from tenfold.client.lookahead import Lookahead
-from tenfold.client.snapshot import Stat
+from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.survey import NO_HINT, Hint
+from tenfold.client.waiting import Signal
 from tenfold.errors import BadInputError
 
+MAX_IN_FLIGHT = 4
+"""Unconfirmed versions of one session. It must not pass `accept.PROMISED`."""
+SMALL_BYTES = 32 << 10
+"""More than this takes about as long to send as to confirm, so nothing is gained by sending the next meanwhile."""
 _MAX_BATCH = 256
+
+Results = list[tuple[object, Exception | None]]
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +44,10 @@ class Edit:
     queued_at: float = 0.0
     done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
 
+    @property
+    def may_follow(self) -> bool:
+        return 0 < self.size <= SMALL_BYTES and not self.alone
+
     def settle(self, outcome: tuple[object, Stat] | Exception) -> None:
         with contextlib.suppress(asyncio.InvalidStateError):
             if isinstance(outcome, Exception):
@@ -42,64 +56,124 @@ class Edit:
                 self.done.set_result(outcome)
 
 
+@dataclass(slots=True, eq=False)
+class Batch:
+    """Edits that are saved together, from the moment that they leave the queue."""
+
+    edits: list[Edit]
+    task: asyncio.Task[object] | None
+    attempts: dict[int, Results] = field(default_factory=dict)
+    """Every version sent that contains them, by number. Servers that lie may have kept one that they refused."""
+    exposed: list[int] = field(default_factory=list)
+    """Its own attempts that enough servers may hold for them to take effect."""
+    stranded: bool = False
+    """It was built on a version that has not been confirmed after all."""
+    outage: Exception | None = None
+    """What a batch ahead of it gave up on."""
+    moved: Signal = field(default_factory=Signal)
+
+
 class EditQueue(abc.ABC):
+    """Batches that have begun form a line. Only the first may claim or retry; the others can only follow it."""
+
     def __init__(self, finder: Finder) -> None:
         self._lookahead = Lookahead()
         self._finder = finder
         self._now = finder.peers.host.now
         self._queue: deque[Edit] = deque()
-        self._running: list[Edit] = []
-        self._worker: asyncio.Task[object] | None = None
+        self._line: list[Batch] = []
+        self._tip: Snapshot | None = None
+        """The newest version in the line that others could follow."""
+        self._open = False
+        """The next batch may follow the last in the line."""
+        self._starting: asyncio.Task[None] | None = None
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
-        if self._worker and self._worker is asyncio.current_task():
+        task = asyncio.current_task()
+        if self._line and self._line[-1].task is task:
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._now()
-        if not (self._worker or self._queue):
-            # With nothing ahead of it, the edit runs in the caller's own task.
-            self._worker = asyncio.current_task()
-            try:
-                await self._run([edit])
-            finally:
-                self._next_worker()
+        if self._is_free(edit.may_follow):
+            await self._run([edit], task)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         self._queue.append(edit)
-        self._lookahead.start(self._finder.latest, edit.hint)
+        self._lookahead.start(self._tip or self._finder.latest, edit.hint)
         try:
             return await edit.done
         except asyncio.CancelledError:
-            if self._worker and edit in self._running and all(other.done.done() for other in self._running):
-                self._worker.cancel()
+            for batch in self._line:
+                if batch.task and edit in batch.edits and all(other.done.done() for other in batch.edits):
+                    batch.task.cancel()
+            self._advance()
             raise
 
     @abc.abstractmethod
-    async def _save_batch(self, edits: list[Edit]) -> None:
+    async def _save_batch(self, batch: Batch) -> None:
         """Settle each of the edits."""
 
-    def _next_worker(self, _finished: object = None) -> None:
-        self._worker = asyncio.create_task(self._work()) if self._queue else None
-        if self._worker:
-            self._worker.add_done_callback(self._next_worker)
-        else:
-            self._lookahead.drop()
+    def _is_free(self, may_follow: bool) -> bool:
+        return not (self._queue or self._starting) and self._has_room(may_follow)
+
+    def _has_room(self, may_follow: bool) -> bool:
+        return not self._line or (self._open and may_follow and len(self._line) < MAX_IN_FLIGHT)
+
+    def _lead(self, batch: Batch, sent: Snapshot) -> None:
+        """Let others follow this version. That starts a moment later, so that edits made together go out together."""
+
+        def open_line() -> None:
+            if self._tip is sent and self._line[-1] is batch:
+                self._open = True
+                self._advance()
+
+        self._tip = sent
+        asyncio.get_running_loop().call_soon(open_line)
+
+    def _strand_followers(self, batch: Batch) -> None:
+        self._tip, self._open = None, False
+        for follower in self._followers(batch):
+            follower.stranded = True
+            follower.moved.check()
+
+    def _followers(self, batch: Batch) -> list[Batch]:
+        return self._line[self._line.index(batch) + 1 :]
+
+    async def _until_first(self, batch: Batch, *, unless_stranded: bool = False) -> None:
+        await batch.moved.until(lambda: self._line[0] is batch or (unless_stranded and batch.stranded), None)
+
+    def _advance(self) -> None:
+        if not self._queue:
+            if not self._line:
+                self._lookahead.drop()
+        elif not self._starting and self._has_room(self._queue[0].may_follow):
+            self._starting = asyncio.create_task(self._work())
 
     async def _work(self) -> None:
-        while edits := self._next_batch():
-            await self._run(edits)
+        task, self._starting = self._starting, None
+        if edits := self._next_batch():
+            await self._run(edits, task)
+        else:
+            self._advance()
 
-    async def _run(self, edits: list[Edit]) -> None:
-        self._running = edits
+    async def _run(self, edits: list[Edit], task: asyncio.Task[object] | None) -> None:
+        batch = Batch(edits, task)
+        self._line.append(batch)
+        self._open = False
         try:
-            await self._save_batch(edits)
+            await self._save_batch(batch)
         finally:
-            self._running = []
             for edit in edits:
                 edit.done.cancel()
+            self._line.remove(batch)
+            if self._line:
+                self._line[0].moved.check()
+            else:
+                self._tip, self._open = None, False
+            self._advance()
 
     def _next_batch(self) -> list[Edit]:
         batch: list[Edit] = []
         size = 0
-        while self._queue and len(batch) < _MAX_BATCH:
+        while self._queue and len(batch) < _MAX_BATCH and self._has_room(self._queue[0].may_follow):
             edit = self._queue[0]
             if batch and (edit.alone or batch[0].alone or size + edit.size > WINDOW_BYTES // 2):
                 break

@@ -26,6 +26,7 @@ INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 """More than this many chunks are hashed and decoded off the event loop."""
 PIN_EVERY_S = 10.0
 _RANK_HOLDS_S = 0.25
+_QUICK_SOURCES = 5
 _FAR_S = 0.008
 _FEW_CHUNKS = 10
 _NODES_PER_REQUEST = 192
@@ -83,8 +84,7 @@ class _Pinning(Round):
 
 
 class Fetcher:
-    def __init__(self, peers: Peers, header: Header, sources: list[Source], *, ranked: bool = False) -> None:
-        """`ranked` says that the sources are in order of how quickly they have just answered."""
+    def __init__(self, peers: Peers, header: Header, sources: list[Source]) -> None:
         self.peers = peers
         self.header = header
         self.sources = sources
@@ -98,7 +98,7 @@ class Fetcher:
         """Never ask more servers at once than are needed."""
         self.presumed = False
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
-        self._ranked_until = peers.host.now() + _RANK_HOLDS_S if ranked else 0.0
+        self._ranked_until = 0.0
         self._pinned_at = -PIN_EVERY_S
         self._ahead: dict[Span, _Gathering[bytes]] = {}
 
@@ -108,6 +108,14 @@ class Fetcher:
 
     def add_sources(self, sources: list[Source]) -> None:
         self.sources = list(dict.fromkeys(self.sources + sources))
+
+    def take_acknowledgers(self, sources: list[Source]) -> None:
+        """Those that answered first are near and idle. Among them, those used last time have the version ready."""
+        used = self.sources[:NEEDED_SHARES]
+        self.sources = (
+            sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used) + sources[_QUICK_SOURCES:]
+        )
+        self._ranked_until = self.peers.host.now() + _RANK_HOLDS_S
 
     def is_ranked(self) -> bool:
         return not self.let_down and self.peers.host.now() <= self._ranked_until

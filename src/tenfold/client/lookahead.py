@@ -42,7 +42,7 @@ class Lookahead:
     async def hand_to(self, base: Snapshot) -> None:
         """Wait for the fetches, which began before any new ones could, and let the base inherit them."""
         older, fetches = self._older, self._fetches
-        if not (older and base.changes and base.header.parent == older.header.id):
+        if not (older and base.changes and older.header.id in (base.header.parent, base.header.id)):
             return
         self._older, self._fetches = None, []
         try:

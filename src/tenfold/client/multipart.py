@@ -51,14 +51,14 @@ class MultipartUpload(Upload):
             written |= tree.cover_hashes(first, spool.leaves(slot, count))
         self._fold(change, known, written)
 
-    async def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> bool:
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
         holders, report = delivery.holders, self._reporter(progress)
         base = self._base.header.id if self._base else None
         for share, key in enumerate(holders.servers):
             delivery.expect(key)
             commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes)
             delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
-        return await delivery.outcome(3 * self._peers.timeout_s)
+        delivery.silence_s = 3 * self._peers.timeout_s
 
     def _reporter(self, progress: Progress | None) -> Callable[[int, int], None]:
         """Progress is that of the seventh fastest server."""

@@ -1,8 +1,8 @@
 """Saving one open file's edits, each exactly once.
 
 This is single-register Paxos with the sequence number as the ballot. A session claims a number, builds on the
-version that the grants show, and has saved when seven servers acknowledge. That also claims the next number, so a
-session that edits alone goes on in one round trip.
+version that the grants show, and has saved when seven servers acknowledge. That also claims the next few numbers,
+so a session that edits alone goes on in one round trip, and need not wait for one version before it sends the next.
 """
 
 from dataclasses import dataclass, field
@@ -11,7 +11,7 @@ from pathlib import Path
 from tenfold.client.announcer import Announcer
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
-from tenfold.client.edits import Edit, EditQueue
+from tenfold.client.edits import SMALL_BYTES, Batch, Edit, EditQueue, Results
 from tenfold.client.fetch import FetchError, GoneError
 from tenfold.client.finder import Finder, check_exists
 from tenfold.client.lookahead import ask_for_edges
@@ -45,19 +45,12 @@ _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 
 
-Results = list[tuple[object, Exception | None]]
-
-
 @dataclass(slots=True)
 class _Save:
-    """One batch of edits, across all its attempts."""
+    """What one batch keeps across its attempts."""
 
-    edits: list[Edit]
+    batch: Batch
     spool: Spool
-    attempts: dict[int, Results] = field(default_factory=dict)
-    """Every attempt that was sent, by number. Servers that lie may have kept one that they refused."""
-    exposed: list[int] = field(default_factory=list)
-    """The attempts that enough servers may hold for them to take effect."""
     delivered: set[tuple[bytes, int]] = field(default_factory=set)
     delivery: Delivery | None = None
     losses: int = 0
@@ -74,7 +67,7 @@ class Saver(EditQueue):
         self._session = self._peers.host.random.randbytes(SESSION_BYTES)
         self._claims = Claims(finder, signer, self._session)
         self._claimed: tuple[Snapshot | None, int] | None = None
-        """A base, and the number above it that the last save claimed."""
+        """A base, and the number above it that an earlier save claimed."""
         self._strewn = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
 
@@ -84,7 +77,7 @@ class Saver(EditQueue):
 
     def expect_write(self, offset: int, length: int) -> None:
         """Let the servers work on the fetch while this device sets the save up."""
-        if self._claimed and (base := self._claimed[0]) and base is self._finder.latest:
+        if self._claimed and (base := self._claimed[0]) and self._is_free(may_follow=True):
             ask_for_edges(base, offset, length)
 
     async def abandon_new_file(self) -> None:
@@ -104,36 +97,39 @@ class Saver(EditQueue):
         self._announcer.saved(self._signer, header, soon=True)
         await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
-    async def _save_batch(self, edits: list[Edit]) -> None:
+    async def _save_batch(self, batch: Batch) -> None:
         if not self._claims.begin():
             self._claimed = None
-        save = _Save(edits, Spool(self._peers.host, self._finder.read_key, self._scratch))
+        save = _Save(batch, Spool(self._peers.host, self._finder.read_key, self._scratch))
         try:
             results, stat = await self._save(save)
         except Exception as error:
-            self._fail(save, error)
+            self._fail(batch, error)
         else:
-            for edit, (result, failure) in zip(edits, results, strict=True):
+            for edit, (result, failure) in zip(batch.edits, results, strict=True):
                 edit.settle(failure or (result, stat))
         finally:
-            self._claims.end()
+            if self._line[0] is batch:
+                self._claims.end()
             self._announcer.finish(save.delivery, save.spool)
 
-    def _fail(self, save: _Save, error: Exception) -> None:
+    def _fail(self, batch: Batch, error: Exception) -> None:
         outage = isinstance(error, UnavailableError)
         if isinstance(error, OSError):
             error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
         failure = error
-        if save.exposed and not isinstance(error, OutcomeUnknownError):
+        if batch.exposed and not isinstance(error, OutcomeUnknownError):
             failure = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
             failure.__cause__ = error
-        for edit in save.edits:
+        for edit in batch.edits:
             edit.settle(failure)
         if outage:
             self._refuse_queued(error, self._peers.timeout_s)
+            for follower in self._followers(batch):
+                follower.outage = error
 
     async def _save(self, save: _Save) -> tuple[Results, Stat]:
-        peers = self._peers
+        peers, batch = self._peers, save.batch
         peers.retries.check_rested()
         patience = Patience(peers.host, peers.timeout_s)
         give_up_at = peers.host.now() + _CONTENTION_TIMEOUTS * peers.timeout_s
@@ -146,6 +142,7 @@ class Saver(EditQueue):
                     raise UnavailableError("other devices kept the file busy for too long") from None
                 if save.losses > 8:
                     await patience.pause()
+                await self._until_first(batch)
                 patience.renew()
             except NotFoundError:
                 raise
@@ -154,14 +151,18 @@ class Saver(EditQueue):
                 if patience.spent():
                     raise
                 # An edit that may have taken effect is worth finding out about.
-                await (peers.retries.wait() if save.exposed else peers.retries.wait_or_raise())
+                await (peers.retries.wait() if batch.exposed else peers.retries.wait_or_raise())
             except UnavailableError:
                 if patience.spent():
                     raise
-                if save.edits[0].creates:
+                if batch.edits[0].creates:
                     self._reopen()
                 if not await peers.groups.refresh(self._finder.index):
                     await patience.pause()
+            await self._until_first(batch)
+            if batch.outage:
+                raise batch.outage
+            batch.stranded = False
 
     def _reopen(self) -> None:
         index = self._finder.index
@@ -169,20 +170,23 @@ class Saver(EditQueue):
             self._peers.link(key).send(Reopen(index), lambda reply: None)
 
     async def _attempt(self, save: _Save, patience: Patience) -> tuple[Results, Stat]:
+        batch, first = save.batch, save.batch.edits[0]
         claimed = self._take_claimed()
-        base, sequence = claimed or await self._claims.claim(save.edits[0], save.losses, save.work_s)
+        if not claimed and self._line[0] is not batch:
+            raise Contended
+        base, sequence = claimed or await self._claims.claim(first, save.losses, save.work_s)
         started_at = self._peers.host.now()
         if claimed and base:
             await self._lookahead.hand_to(base)
         draft = Draft(base, save.spool)
         try:
-            results = self._earlier_results(save, base) or await self._apply(save.edits, draft)
+            results = self._earlier_results(batch, base) or await self._apply(batch.edits, draft)
             if all(failure for _, failure in results):
                 if claimed and base:
                     raise Contended  # The failure may only be due to a base that is out of date.
                 # An exposed attempt is certain not to take effect only once a version without it is saved above it.
                 # A deletion gets no next save, so this is the only chance to have it known as saved.
-                if not (save.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
+                if not (batch.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
                     if base and base.header.version == self._finder.floor:
                         # The unused claim keeps watchers from seeing for themselves that the base is settled.
                         self._announcer.saved(self._signer, base.header, soon=True)
@@ -197,63 +201,101 @@ class Saver(EditQueue):
             raise
         sealed_at = self._peers.host.now()
         async with self._peers.sending:
+            if batch.stranded:
+                raise Contended
             patience.excuse(self._peers.host.now() - sealed_at)
-            header = self._sign(draft, sequence, upload.root, save.edits[0].anew)
+            header = self._sign(draft, sequence, upload.root, first.anew)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
-            save.attempts[sequence] = results
-            save.exposed.append(sequence)
-            self._claims.note(sequence)
-            more = not draft.slots and self._claims.keeps_turn(save.edits[0].queued_at)
-            saved = await upload.send(delivery, save.edits[0].progress, more=more)
-        least = delivery.least_sequence
-        if not saved or sequence < least:
+            self._note_attempt(batch, base, sequence, results)
+            more = not draft.slots and self._claims.keeps_turn(first.queued_at)
+            upload.send(delivery, first.progress, more=more)
+            successor = upload.successor(header)
+            leads = bool(claimed and base) and self._may_lead(batch)
+            if leads:
+                self._claimed = successor, sequence + 1
+                self._lead(batch, successor)
+            saved = await self._is_saved(batch, delivery)
+        if not saved:
             if claimed and not base and not delivery.highest:
                 # The key is still new, and servers ration claims on unknown files.
-                self._claimed = None, max(sequence, least) + 1
+                self._claimed = None, max(sequence, delivery.least_sequence) + 1
             self._explain_failure(save, delivery, patience, started_at)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)
-        self._finder.latest = successor = upload.successor(delivery)
-        self._finder.latest_at_us = self._peers.host.wall_us()
-        self._claimed = successor, sequence + 1
+        self._finder.latest, self._finder.latest_at_us = successor, self._peers.host.wall_us()
+        successor.fetcher.take_acknowledgers([(key, standing.slot) for key, standing in delivery.counted.items()])
+        if not leads:
+            self._claimed = successor, sequence + 1
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._signer, header, soon=frees_space or delivery.watched)
         return results, successor.stat
 
+    def _note_attempt(self, batch: Batch, base: Snapshot | None, sequence: int, results: Results) -> None:
+        """The new version contains this batch, and every other in the line that its base does."""
+        if base and len(self._line) > 1:
+            last = last_by(base.header, self._session)
+            for other in self._line:
+                if last in other.attempts:
+                    other.attempts[sequence] = other.attempts[last]
+        batch.attempts[sequence] = results
+        batch.exposed.append(sequence)
+        self._claims.note(sequence)
+
+    def _may_lead(self, batch: Batch) -> bool:
+        small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
+        return small and self._line[-1] is batch and not self._claims.contended
+
+    async def _is_saved(self, batch: Batch, delivery: Delivery) -> bool:
+        """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
+        saved = False
+        try:
+            await self._until_first(batch, unless_stranded=True)
+            saved = not batch.stranded and await delivery.outcome() and delivery.header.sequence >= delivery.least_sequence
+        finally:
+            if not (saved or batch.stranded):
+                self._claimed = None
+                self._strand_followers(batch)
+        if batch.stranded:
+            raise Contended
+        return saved
+
     def _explain_failure(self, save: _Save, delivery: Delivery, patience: Patience, started_at: float) -> None:
+        sequence = delivery.header.sequence
         if delivery.may_be_stored:
-            self._strewn = delivery.header.sequence
+            self._strewn = sequence
         if delivery.may_be_stored < NEEDED_SHARES:
-            save.exposed.pop()
+            for batch in self._line:  # Without it, a server cannot store the versions that follow it either.
+                batch.exposed = [number for number in batch.exposed if number < sequence]
         if refusal := delivery.lasting_refusal():
             raise refusal
         if delivery.highest:
             self._claims.note(delivery.highest)
             save.work_s = self._peers.host.now() - started_at
             raise Contended
-        if len(save.exposed) == 1 and delivery.progressed_at > delivery.started_at:
+        if len(save.batch.exposed) == 1 and delivery.progressed_at > delivery.started_at:
             patience.renew()  # Time spent on a first, long upload was not spent on an outage.
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
 
     def _take_claimed(self) -> tuple[Snapshot | None, int] | None:
         """The standing claim, once, unless a write under it is already known to be futile."""
         claimed, self._claimed = self._claimed, None
-        if not claimed or claimed[0] is not self._finder.latest:
+        latest = self._finder.latest
+        if not claimed or (latest and not (claimed[0] and claimed[0].header.version >= latest.header.version)):
             return None
         if claimed[0] and abs(self._peers.host.wall_us() - self._finder.latest_at_us) > STANDING_US:
             return None
         links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
         return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None
 
-    def _earlier_results(self, save: _Save, base: Snapshot | None) -> Results | None:
-        """What the edits returned, if the base already contains one of this batch's attempts."""
-        if not (base and save.attempts):
+    def _earlier_results(self, batch: Batch, base: Snapshot | None) -> Results | None:
+        """What the edits returned, if the base already contains them."""
+        if not (base and batch.attempts):
             return None
         last = last_by(base.header, self._session)
-        if not last and save.exposed and base.header.forgotten >= save.exposed[0]:
+        if not last and batch.exposed and base.header.forgotten >= batch.exposed[0]:
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
-        return save.attempts.get(last)
+        return batch.attempts.get(last)
 
     async def _apply(self, edits: list[Edit], draft: Draft) -> Results:
         results: Results = []

@@ -124,7 +124,7 @@ class Snapshot:
         return Snapshot(Fetcher(self.fetcher.peers, self.header, self.fetcher.sources), self._key)
 
     def inherit(self, parent: "Snapshot") -> None:
-        """Add what is cached of the parent and still holds. Needs `changes`."""
+        """Add what is cached of the parent, or of a twin, and still holds. Needs `changes`."""
         nodes = parent.fetcher.nodes | self.changes
         self.fetcher.remember(nodes)
         self.cache |= {at: chunk for at, chunk in parent.cache.items() if (0, at) not in self.changes}

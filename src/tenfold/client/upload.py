@@ -20,7 +20,6 @@ from tenfold.format.validate import Change
 from tenfold.protocol.messages import Message, Refused, Stored, Write
 
 SLOWEST_UPLINK_BYTES_S = 50_000
-_QUICK_SOURCES = 5
 
 
 class Delivery(Round):
@@ -35,6 +34,8 @@ class Delivery(Round):
         self.watched = False
         self.tasks: list[asyncio.Task[None]] = []
         self.progressed_at = self.started_at
+        self.silence_s = LATE_S
+        """How long it may go without progress."""
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Stored):
@@ -47,8 +48,9 @@ class Delivery(Round):
                 rival = self.peers.verified(reply.highest, self.index)
             except Refusal:
                 return False
-            # A claim of the same number is no obstacle, and may be this session's own.
-            if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and rival.id != self.header.id:
+            # A claim of the same number is no obstacle, and may be this session's own. Nor are its later versions.
+            own = isinstance(rival, Header) and rival.session == self.header.session
+            if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and not own:
                 self.highest = max(self.highest, rival.sequence)
         return False
 
@@ -58,10 +60,10 @@ class Delivery(Round):
         refused = [r for r in self.replies.values() if isinstance(r, Refused) and r.reason != Reason.FAILED]
         return TOTAL_SHARES - len(refused)
 
-    async def outcome(self, silence_s: float) -> bool:
-        """Whether seven servers acknowledge. Gives up after `silence_s` without progress."""
+    async def outcome(self) -> bool:
+        """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""
         while not (self.complete or self.hopeless or self.highest):
-            left_s = self.progressed_at + silence_s - self.peers.host.now()
+            left_s = self.progressed_at + self.silence_s - self.peers.host.now()
             if left_s <= 0:
                 return False
             await self.signal.until(lambda: self.complete or self.hopeless or self.highest, left_s)
@@ -87,16 +89,12 @@ class Upload(ABC):
     async def seal(self) -> None: ...
 
     @abstractmethod
-    async def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> bool:
-        """Send the version to all its holders. Returns as soon as seven have acknowledged it, or cannot."""
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
+        """Start sending the version to all its holders."""
 
-    def successor(self, delivery: Delivery) -> Snapshot:
-        """The saved version."""
-        # Those that acknowledged first are near, idle, and known to have it. Those used last time have it ready.
-        sources = [(key, standing.slot) for key, standing in delivery.counted.items()]
-        used = self._base.fetcher.sources[:NEEDED_SHARES] if self._base else []
-        sources[:_QUICK_SOURCES] = sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used)
-        snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources, ranked=True), self._key)
+    def successor(self, header: Header) -> Snapshot:
+        """The version that has been sent. Until it is saved, the base's sources are taken to have it."""
+        snapshot = Snapshot(Fetcher(self._peers, header, self._base.fetcher.sources if self._base else []), self._key)
         snapshot.fetcher.presumed = True
         self._pass_caches_to(snapshot)
         return snapshot
@@ -142,14 +140,14 @@ class SmallUpload(Upload):
             written |= {(0, first + at): leaves[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}
         self._fold(change, known, written)
 
-    async def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> bool:
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
         header, holders = delivery.header, delivery.holders
         base = self._base.header.id if self._base else None
         for share, key in enumerate(holders.servers):
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
         sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES
-        return await delivery.outcome(LATE_S + sent_bytes / SLOWEST_UPLINK_BYTES_S)
+        delivery.silence_s += sent_bytes / SLOWEST_UPLINK_BYTES_S
 
     def _pass_caches_to(self, snapshot: Snapshot) -> None:
         """It takes over whatever the base had cached that still holds."""

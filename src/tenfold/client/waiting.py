@@ -24,18 +24,19 @@ class Signal:
         if self._future and not self._future.done() and self._condition():
             self._future.set_result(True)
 
-    async def until(self, condition: Callable[[], object], timeout_s: float) -> bool:
+    async def until(self, condition: Callable[[], object], timeout_s: float | None) -> bool:
         if condition():
             return True
         loop = asyncio.get_running_loop()
         self._condition = condition
         future: asyncio.Future[bool] = loop.create_future()
         self._future = future
-        timer = loop.call_later(timeout_s, self._expire)
+        timer = None if timeout_s is None else loop.call_later(timeout_s, self._expire)
         try:
             return await future
         finally:
-            timer.cancel()
+            if timer:
+                timer.cancel()
             self._future, self._condition = None, bool
 
     def _expire(self) -> None:

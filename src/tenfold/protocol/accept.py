@@ -5,7 +5,7 @@ the next state and leaves the old one alone.
 
 1. A share is kept only if it is newer than any ever held, or is the same again.
 2. An older version is dropped only once its writer has signed that a newer one is saved.
-3. A claim is granted only above every number already promised. Holding version n promises n + 1 to its session.
+3. A claim is granted only above every number already promised. Holding version n promises the next 16 to its session.
 4. A version is acknowledged only while nothing higher is known or promised.
 """
 
@@ -16,6 +16,8 @@ from tenfold.format.statements import Claim, Header, Notice, Statement
 from tenfold.protocol.state import Copy, FileState
 from tenfold.protocol.view import Standing
 
+PROMISED = 16
+"""How many numbers above a saved version its session may use, each on the one before, without waiting for any."""
 MAX_HEADERS_BYTES = 3 << 19
 """A state that outgrew a message could be neither read, nor saved to, nor listed for a server that joins its group."""
 
@@ -103,9 +105,10 @@ def highest(state: FileState) -> Statement | None:
 def may_grant(state: FileState, claim: Claim) -> bool:
     newest = state.newest()
     written = max(state.high.sequence, state.floor().sequence, newest.sequence if newest else 0)
-    if state.claim and state.claim.id == claim.id:
-        return claim.sequence > written
-    return claim.sequence > max(written + 1, state.claim.sequence if state.claim else 0)
+    # The held claim may have come from a peer and never been granted here, so it is no exception to the promise.
+    if written and claim.sequence <= written + PROMISED:
+        return False
+    return not state.claim or state.claim.id == claim.id or claim.sequence > state.claim.sequence
 
 
 def with_claim(state: FileState, claim: Claim) -> FileState:

@@ -1,0 +1,138 @@
+"""Small writes are sent before earlier ones are confirmed, and are still applied once each, in order."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+
+from tenfold.client.edits import MAX_IN_FLIGHT
+from tenfold.errors import OutcomeUnknownError, RefusedError
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.protocol.accept import PROMISED
+from tenfold.protocol.messages import Fetch, Stored, Write
+from tests.simulation.machines import outcome
+from tests.simulation.planted import edit
+from tests.simulation.world import simulated
+
+LETTERS = b"ABCD"
+
+
+def sequences(rule):
+    return sorted({Header.parse(write.header).sequence for _, _, write in rule.caught})
+
+
+async def appends(file, letters=LETTERS):
+    """Start them one at a time, so that none shares a version with another."""
+    saves = []
+    for letter in letters:
+        saves.append(file.append(bytes([letter])))
+        await asyncio.sleep(0.01)
+    return saves
+
+
+def hold_writes(world, file, above, servers):
+    """Hold back the device's writes of the next few numbers above this one."""
+    numbers = range(above + 1, above + PROMISED)
+    targets = world.holders(file)[servers]
+    return world.hold(
+        Write,
+        sources=[file.device],
+        targets=targets,
+        where=lambda write: Header.parse(write.header).sequence in numbers,
+    )
+
+
+@simulated()
+async def test_a_few_go_out_at_once_and_the_rest_wait_to_go_together(world):
+    file = await world.device().create(b"_")
+    writes = world.hold(Write)
+    saves = await appends(file, b"ABCDEFG")
+    assert sequences(writes) == list(range(2, 2 + MAX_IN_FLIGHT))
+    assert MAX_IN_FLIGHT <= PROMISED
+    assert not any(save.done() for save in saves)
+    writes.release()
+    assert [stat.sequence for stat in await asyncio.gather(*saves)] == [2, 3, 4, 5, 6, 6, 6]
+    assert await file.read() == b"_ABCDEFG"
+
+
+@pytest.mark.parametrize("rival", [False, True])
+@pytest.mark.parametrize("reached", [0, 2, 3, 6])
+@pytest.mark.parametrize("whole", range(len(LETTERS)))
+@simulated()
+async def test_each_is_applied_once_however_far_they_got(world, whole, reached, rival):
+    """Some versions reach all ten, and those after them only some servers. No acknowledgement arrives."""
+    file = await world.device().create(b"_")
+    writes = hold_writes(world, file, 1 + whole, slice(reached, None))
+    acknowledgements = world.hold(Stored, targets=[file.device])
+    saves = await appends(file)
+    acknowledgements.lift()
+    if rival:
+        await (await world.device().open(file.cap)).append(b"r")
+    await asyncio.gather(*saves)
+    writes.release()
+    content = await file.read()
+    assert content.replace(b"r", b"") == b"_" + LETTERS
+    assert content.count(b"r") == rival
+
+
+def test_a_retry_must_remember_which_followers_its_base_contains():
+    forgetful = edit("client.saver.Saver._note_attempt", "len(self._line) > 1", "False")
+    with forgetful(), pytest.raises(AssertionError, match="_ABCDABCD"):
+        test_each_is_applied_once_however_far_they_got(whole=3, reached=6, rival=False)
+
+
+@pytest.mark.parametrize("cancelled", range(len(LETTERS)))
+@pytest.mark.parametrize("reached", [0, 10])
+@simulated()
+async def test_cancelling_one_does_not_harm_the_others_or_reuse_a_number(world, cancelled, reached):
+    file = await world.device().create(b"_")
+    hold_writes(world, file, 2, slice(reached, None))
+    acknowledgements = world.hold(Stored, targets=[file.device])
+    saves = await appends(file)
+    saves.pop(cancelled).cancel()
+    await asyncio.sleep(0.01)
+    acknowledgements.release()
+    await asyncio.gather(*saves)
+    assert (await file.append(b"E")).sequence > 1 + len(LETTERS)
+    assert await file.read() in (b"_ABCDE", b"_ABCDE".replace(LETTERS[cancelled : cancelled + 1], b""))
+
+
+@simulated()
+async def test_those_that_follow_a_refused_version_are_refused_too_and_not_left_in_doubt(world):
+    def over_quota(*_):
+        raise Refusal(Reason.OVER_QUOTA)
+
+    file = await world.device().create(b"_")
+    with contextlib.ExitStack() as stack:
+        for server in world.servers:
+            stack.enter_context(mock.patch.object(server.server.writes, "admit", over_quota))
+        writes = world.hold(Write)
+        saves = await appends(file)
+        writes.release()
+        assert [type(await outcome(save)) for save in saves] == [RefusedError] * len(LETTERS)
+    assert await file.read() == b"_"
+
+
+@simulated()
+async def test_an_outage_ends_them_all_at_about_the_same_time(world):
+    file = await world.device().create(b"_")
+    world.network.partition([file.device], world.servers)
+    first, *rest = await appends(file)
+    assert isinstance(await outcome(first), OutcomeUnknownError)
+    await asyncio.sleep(1)
+    assert [type(save.exception()) for save in rest] == [OutcomeUnknownError] * len(rest)
+
+
+@pytest.mark.parametrize(("offset", "length"), [(5000, 10), (5000, 4096), (5000, 8192), (4096, 100), (4096, 5000)])
+@simulated()
+async def test_a_write_fetches_its_edges_once(world, offset, length):
+    file = await world.device().create(bytes(range(256)) * 4096)
+    for _ in range(3):
+        await file.append(bytes(range(256)) * 4096)
+    fetches = []
+    world.hold(Fetch, where=fetches.append)
+    await file.write(offset, b"x" * length)
+    assert len({(fetch.first, fetch.count) for fetch in fetches}) == 1
+    assert len({fetch.share for fetch in fetches}) == len(fetches) >= 3
