@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from tenfold.client.draft import Draft
 from tenfold.client.finder import Finder
-from tenfold.client.lookahead import Lookahead
+from tenfold.client.lookahead import Ahead, Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.survey import NO_HINT, Hint
@@ -42,6 +42,7 @@ class Edit:
     """If the file's current version cannot be had, it starts from nothing."""
     progress: Progress | None = None
     queued_at: float = 0.0
+    ahead: Ahead | None = None
     done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
 
     @property
@@ -97,7 +98,7 @@ class EditQueue(abc.ABC):
             await self._run([edit], task)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         self._queue.append(edit)
-        self._lookahead.start(self._tip or self._finder.latest, edit.hint)
+        edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
         try:
             return await edit.done
         except asyncio.CancelledError:
@@ -106,6 +107,9 @@ class EditQueue(abc.ABC):
                     batch.task.cancel()
             self._advance()
             raise
+        finally:
+            if not any(edit in batch.edits for batch in self._line):
+                self._lookahead.drop(edit.ahead)
 
     @abc.abstractmethod
     async def _save_batch(self, batch: Batch) -> None:
@@ -141,10 +145,7 @@ class EditQueue(abc.ABC):
         await batch.moved.until(lambda: self._line[0] is batch or (unless_stranded and batch.stranded), None)
 
     def _advance(self) -> None:
-        if not self._queue:
-            if not self._line:
-                self._lookahead.drop()
-        elif not self._starting and self._has_room(self._queue[0].may_follow):
+        if self._queue and not self._starting and self._has_room(self._queue[0].may_follow):
             self._starting = asyncio.create_task(self._work())
 
     async def _work(self) -> None:
@@ -163,6 +164,7 @@ class EditQueue(abc.ABC):
         finally:
             for edit in edits:
                 edit.done.cancel()
+                self._lookahead.drop(edit.ahead)
             self._line.remove(batch)
             if self._line:
                 self._line[0].moved.check()
@@ -177,6 +179,8 @@ class EditQueue(abc.ABC):
             edit = self._queue[0]
             if batch and (edit.alone or batch[0].alone or size + edit.size > WINDOW_BYTES // 2):
                 break
+            if batch and self._line and edit.ahead and not edit.ahead.fetch.done():
+                break  # It would hold the others up, and can follow them.
             self._queue.popleft()
             if not edit.done.done():
                 batch.append(edit)

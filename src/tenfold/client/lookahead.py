@@ -2,12 +2,16 @@
 
 import asyncio
 import contextlib
+import operator
+from dataclasses import dataclass, field
+from functools import reduce
 
 from tenfold.client.snapshot import Snapshot, chunks_under
 from tenfold.client.survey import Hint
 from tenfold.client.waiting import abandon
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.tree import Node
 
 _MAX_CHUNKS = 3
 _MAX_FETCHES = 64
@@ -22,39 +26,49 @@ def ask_for_edges(base: Snapshot, offset: int, length: int) -> None:
         base.fetcher.ask_ahead(first, count)
 
 
+@dataclass(slots=True, eq=False)
+class Ahead:
+    """One waiting edit's fetch, from the newest version at the time. What later ones do not change still holds."""
+
+    older: Snapshot
+    fetch: asyncio.Task[None]
+    version: bytes
+    """The version that `changes` lead to."""
+    changes: list[dict[Node, bytes]] = field(default_factory=list)
+
+
 class Lookahead:
-    """It reads the base of the save in flight. Whatever that save did not change holds for the next base too."""
-
     def __init__(self) -> None:
-        self._older: Snapshot | None = None
-        self._fetches: list[asyncio.Task[None]] = []
+        self._under_way: dict[Ahead, None] = {}
 
-    def start(self, latest: Snapshot | None, hint: Hint) -> None:
+    def start(self, newest: Snapshot | None, hint: Hint) -> Ahead | None:
         first, count = hint
-        if not latest or first is None or not 0 < count <= min(_MAX_CHUNKS, latest.header.chunks - first):
-            return
-        if not self._older or self._older.header.id != latest.header.id:
-            self.drop()
-            self._older = latest.twin()
-        if len(self._fetches) < _MAX_FETCHES and not all(at in latest.cache for at in range(first, first + count)):
-            self._fetches.append(asyncio.create_task(_fetch(self._older, first, count)))
+        if not newest or first is None or not 0 < count <= min(_MAX_CHUNKS, newest.header.chunks - first):
+            return None
+        if len(self._under_way) >= _MAX_FETCHES or all(at in newest.cache for at in range(first, first + count)):
+            return None
+        older = newest.twin()
+        ahead = Ahead(older, asyncio.create_task(_fetch(older, first, count)), newest.header.id)
+        self._under_way[ahead] = None
+        return ahead
 
-    async def hand_to(self, base: Snapshot) -> None:
-        """Wait for the fetches, which began before any new ones could, and let the base inherit them."""
-        older, fetches = self._older, self._fetches
-        if not (older and base.changes and older.header.id in (base.header.parent, base.header.id)):
-            return
-        self._older, self._fetches = None, []
-        try:
-            for fetch in fetches:
-                await fetch
-        finally:
-            abandon(fetches)
-        base.inherit(older)
+    def note_sent(self, sent: Snapshot) -> None:
+        for ahead in self._under_way:
+            if sent.changes and ahead.version == sent.header.parent:
+                ahead.version = sent.header.id
+                ahead.changes.append(sent.changes)
 
-    def drop(self) -> None:
-        abandon(self._fetches)
-        self._older, self._fetches = None, []
+    async def hand_over(self, ahead: Ahead, base: Snapshot) -> None:
+        """Wait for the fetch, which began before a new one could, and let the base inherit it."""
+        if ahead in self._under_way and ahead.version == base.header.id:
+            await ahead.fetch
+            base.inherit(ahead.older, reduce(operator.or_, ahead.changes, {}))
+        self.drop(ahead)
+
+    def drop(self, ahead: Ahead | None) -> None:
+        if ahead and ahead in self._under_way:
+            del self._under_way[ahead]
+            abandon([ahead.fetch])
 
 
 async def _fetch(snapshot: Snapshot, first: int, count: int) -> None:

@@ -177,7 +177,9 @@ class Saver(EditQueue):
         base, sequence = claimed or await self._claims.claim(first, save.losses, save.work_s)
         started_at = self._peers.host.now()
         if claimed and base:
-            await self._lookahead.hand_to(base)
+            for edit in batch.edits:
+                if edit.ahead:
+                    await self._lookahead.hand_over(edit.ahead, base)
         draft = Draft(base, save.spool)
         try:
             results = self._earlier_results(batch, base) or await self._apply(batch.edits, draft)
@@ -211,6 +213,7 @@ class Saver(EditQueue):
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
             upload.send(delivery, first.progress, more=more)
             successor = upload.successor(header)
+            self._lookahead.note_sent(successor)
             leads = bool(claimed and base) and self._may_lead(batch)
             if leads:
                 self._claimed = successor, sequence + 1

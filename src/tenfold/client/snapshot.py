@@ -123,11 +123,10 @@ class Snapshot:
         """The same version, with caches of its own."""
         return Snapshot(Fetcher(self.fetcher.peers, self.header, self.fetcher.sources), self._key)
 
-    def inherit(self, parent: "Snapshot") -> None:
-        """Add what is cached of the parent, or of a twin, and still holds. Needs `changes`."""
-        nodes = parent.fetcher.nodes | self.changes
-        self.fetcher.remember(nodes)
-        self.cache |= {at: chunk for at, chunk in parent.cache.items() if (0, at) not in self.changes}
+    def inherit(self, older: "Snapshot", changes: dict[Node, bytes]) -> None:
+        """Add what is cached of an ancestor and still holds. `changes` has every node that differs from it."""
+        self.fetcher.remember(older.fetcher.nodes | changes)
+        self.cache |= {at: chunk for at, chunk in older.cache.items() if (0, at) not in changes}
         self.trim_cache()
 
     def trim_cache(self) -> None:
