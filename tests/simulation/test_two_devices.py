@@ -210,8 +210,8 @@ async def test_a_watch_learns_of_a_save_whose_writer_and_next_claimant_both_died
     hand = Hand(world, file)
     base = (await hand.look(hand.holders[0])).head
     for server in hand.holders[:claimed]:
-        assert await hand.claim(server, base.sequence + 10)
-    unfinished = hand.sign(base, b"unfinished", base.sequence + 10)
+        assert await hand.claim(server, base.sequence + 20)
+    unfinished = hand.sign(base, b"unfinished", base.sequence + 20)
     for server in hand.holders[:written]:
         await hand.send(unfinished, server)
     for server in hand.holders[:restarted]:
@@ -234,10 +234,10 @@ async def test_a_watch_skips_a_version_that_arrived_after_a_higher_claim(world):
     late = hand.sign(base, b"late")
     for at, server in enumerate(hand.holders):
         if at < 4:
-            assert await hand.claim(server, base.sequence + 10)
+            assert await hand.claim(server, base.sequence + 20)
         await hand.send(late, server)
     for server in hand.holders:
-        assert await hand.claim(server, base.sequence + 20)
+        assert await hand.claim(server, base.sequence + 40)
     await asyncio.sleep(40)
     assert [stat.size for stat in seen] == [1]
     watching.cancel()

@@ -254,7 +254,9 @@ class Saver(EditQueue):
         saved = False
         try:
             await self._until_first(batch, unless_stranded=True)
-            saved = not batch.stranded and await delivery.outcome() and delivery.header.sequence >= delivery.least_sequence
+            saved = (
+                not batch.stranded and await delivery.outcome() and delivery.header.sequence >= delivery.least_sequence
+            )
         finally:
             if not (saved or batch.stranded):
                 self._claimed = None
