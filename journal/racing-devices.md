@@ -45,7 +45,7 @@ on a real link never bursts. On the quiet machine a lone appender takes about 2 
 ## What was dropped from the starting design
 
 - *The "held" statement.* It only bounds old versions while nobody ever saves. See below.
-- *Encrypted edit ids.* A session has one version in flight, so "this session's last number among the ancestors" answers
+- *Encrypted edit ids.* A session's versions form a chain, so "this session's last number among the ancestors" answers
   the same question. It takes one entry for each session in place of one for each edit, so eight rivals never evict one
   another, and it reveals nothing that a server has not seen in earlier headers.
 - *Catch-up by the writer.* A server that lacks the base pulls it with the repair code, so the logic exists once and a

@@ -11,7 +11,8 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from tenfold.client.draft import Draft
-from tenfold.client.finder import Finder
+from tenfold.client.fetch import FetchError
+from tenfold.client.finder import Finder, check_exists
 from tenfold.client.lookahead import Ahead, Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
@@ -55,6 +56,23 @@ class Edit:
                 self.done.set_exception(outcome)
             else:
                 self.done.set_result(outcome)
+
+
+async def apply_all(edits: list[Edit], draft: Draft) -> Results:
+    """An edit that fails leaves no trace, and does not stop the others."""
+    results: Results = []
+    for edit in edits:
+        mark = draft.mark()
+        try:
+            if draft.snapshot:
+                check_exists(draft.snapshot.header)
+            results.append((await edit.apply(draft), None))
+        except FetchError:
+            raise
+        except Exception as failure:
+            draft.undo(mark)
+            results.append((None, failure))
+    return results
 
 
 @dataclass(slots=True, eq=False)

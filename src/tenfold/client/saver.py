@@ -9,11 +9,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tenfold.client.announcer import Announcer
+from tenfold.client.author import Author
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
-from tenfold.client.edits import SMALL_BYTES, Batch, Edit, EditQueue, Results
+from tenfold.client.edits import SMALL_BYTES, Batch, EditQueue, Results, apply_all
 from tenfold.client.fetch import FetchError, GoneError
-from tenfold.client.finder import Finder, check_exists
+from tenfold.client.finder import Finder
 from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
@@ -29,10 +30,7 @@ from tenfold.errors import (
 )
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
-from tenfold.format.deed import make_deed, owner_of
-from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
-from tenfold.format.tree import EMPTY
-from tenfold.protocol.editors import STANDING_US, last_by, next_editors
+from tenfold.protocol.editors import STANDING_US, last_by
 from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.group_messages import Reopen
 from tenfold.protocol.messages import Write
@@ -61,11 +59,10 @@ class Saver(EditQueue):
     def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
         super().__init__(finder)
         self._peers = finder.peers
-        self._signer = signer
+        self._author = Author(self._peers, signer, finder.index)
         self._announcer = announcer
         self._scratch = scratch
-        self._session = self._peers.host.random.randbytes(SESSION_BYTES)
-        self._claims = Claims(finder, signer, self._session)
+        self._claims = Claims(finder, signer, self._author.session)
         self._claimed: tuple[Snapshot | None, int] | None = None
         """A base, and the number above it that an earlier save claimed."""
         self._strewn = 0
@@ -87,14 +84,11 @@ class Saver(EditQueue):
         """
         if not self._strewn:
             return
-        deed, sequence = self._deed(None), self._strewn + 1
-        header = Header.sign(
-            self._signer, sequence=sequence, size=0, root=EMPTY, deed=deed, session=self._session, deleted=True
-        )
+        header = self._author.sign_deletion(self._strewn + 1)
         delivery = Delivery(self._peers, header)
         for share, key in enumerate(delivery.holders.servers):
             delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
-        self._announcer.saved(self._signer, header, soon=True)
+        self._announcer.saved(self._author.signer, header, soon=True)
         await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
     async def _save_batch(self, batch: Batch) -> None:
@@ -182,7 +176,7 @@ class Saver(EditQueue):
                     await self._lookahead.hand_over(edit.ahead, base)
         draft = Draft(base, save.spool)
         try:
-            results = self._earlier_results(batch, base) or await self._apply(batch.edits, draft)
+            results = self._earlier_results(batch, base) or await apply_all(batch.edits, draft)
             if all(failure for _, failure in results):
                 if claimed and base:
                     raise Contended  # The failure may only be due to a base that is out of date.
@@ -191,7 +185,7 @@ class Saver(EditQueue):
                 if not (batch.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
                     if base and base.header.version == self._finder.floor:
                         # The unused claim keeps watchers from seeing for themselves that the base is settled.
-                        self._announcer.saved(self._signer, base.header, soon=True)
+                        self._announcer.saved(self._author.signer, base.header, soon=True)
                     return results, draft.base
             upload = upload_of(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
@@ -203,10 +197,11 @@ class Saver(EditQueue):
             raise
         sealed_at = self._peers.host.now()
         async with self._peers.sending:
-            if batch.stranded:
+            floor = self._finder.floor
+            if batch.stranded or floor.sequence >= sequence:
                 raise Contended
             patience.excuse(self._peers.host.now() - sealed_at)
-            header = self._sign(draft, sequence, upload.root, first.anew)
+            header = self._author.sign(draft, sequence, upload.root, floor, anew=first.anew)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
             self._note_attempt(batch, base, sequence, results)
@@ -231,13 +226,13 @@ class Saver(EditQueue):
         if not leads:
             self._claimed = successor, sequence + 1
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
-        self._announcer.saved(self._signer, header, soon=frees_space or delivery.watched)
+        self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
         return results, successor.stat
 
     def _note_attempt(self, batch: Batch, base: Snapshot | None, sequence: int, results: Results) -> None:
         """The new version contains this batch, and every other in the line that its base does."""
         if base and len(self._line) > 1:
-            last = last_by(base.header, self._session)
+            last = last_by(base.header, self._author.session)
             for other in self._line:
                 if last in other.attempts:
                     other.attempts[sequence] = other.attempts[last]
@@ -297,55 +292,7 @@ class Saver(EditQueue):
         """What the edits returned, if the base already contains them."""
         if not (base and batch.attempts):
             return None
-        last = last_by(base.header, self._session)
+        last = last_by(base.header, self._author.session)
         if not last and batch.exposed and base.header.forgotten >= batch.exposed[0]:
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
         return batch.attempts.get(last)
-
-    async def _apply(self, edits: list[Edit], draft: Draft) -> Results:
-        results: Results = []
-        for edit in edits:
-            mark = draft.mark()
-            try:
-                if draft.snapshot:
-                    check_exists(draft.snapshot.header)
-                results.append((await edit.apply(draft), None))
-            except FetchError:
-                raise
-            except Exception as failure:
-                draft.undo(mark)
-                results.append((None, failure))
-        return results
-
-    def _sign(self, draft: Draft, sequence: int, root: bytes, anew: bool) -> Header:
-        base = draft.snapshot.header if draft.snapshot else None
-        floor = self._finder.floor
-        if floor.sequence >= sequence:
-            raise Contended
-        editors, forgotten = next_editors(base, self._session, sequence) if base else ({}, sequence - 1 if anew else 0)
-        header = Header.sign(
-            self._signer,
-            sequence=sequence,
-            size=draft.size,
-            root=root,
-            deed=self._deed(base),
-            session=self._session,
-            parent=base.id if base else NO_ID,
-            saved=floor,
-            editors=editors,
-            forgotten=forgotten,
-            modified_us=max(0, self._peers.host.wall_us()),
-            deleted=draft.deleted or bool(base and base.deleted),
-        )
-        self._peers.trust(header)
-        return header
-
-    def _deed(self, base: Header | None) -> bytes:
-        """A file stays with its owner. A writer takes it over only from a member who has been revoked."""
-        identity = self._peers.identity
-        if base:
-            owner = owner_of(base.deed)
-            renewed = owner.key == identity.admission.key and owner.quota_bytes < identity.admission.quota_bytes
-            if not renewed and owner.key not in self._peers.groups.roster.revoked:
-                return base.deed
-        return make_deed(identity.signer, identity.admission, self._finder.index)
