@@ -144,8 +144,8 @@ class SimDisk:
             return bytes(file.data[offset : offset + length])
         return None
 
-    def write(self, name, offset, data):
-        file = self._drive.files.setdefault(name, File())
+    def write(self, name, offset, *pieces):
+        file, data = self._drive.files.setdefault(name, File()), b"".join(pieces)
         room = len(file.data) - offset + self.free_bytes()
         if room > 0:
             file.write(offset, bytes(data[:room]))

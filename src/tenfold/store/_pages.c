@@ -2,7 +2,7 @@
 
 #include "../format/_hash.h"
 
-enum { SLOT_BITS = 5, SLOTS = 1 << SLOT_BITS, HEIGHT = 20 };
+enum { SLOT_BITS = 5, SLOTS = 1 << SLOT_BITS, HEIGHT = 20, RECORD = 1475 };
 typedef unsigned long long Place;
 typedef Place Places[SLOTS];
 
@@ -25,17 +25,102 @@ static int copy_exactly(void *out, Py_ssize_t length, PyObject *source) {
     return good;
 }
 
-/* Nodes `first` up to `stop` of the tree over a page's hashes. 1 is the top, and 2n and 2n + 1 are under n. */
-static PyObject *nodes_over(PyObject *hashes, int first, int stop) {
+/* The tree over a page's hashes. 1 is the top, and 2n and 2n + 1 are under n. */
+static PyObject *tree(PyObject *module, PyObject *args) {
+    PyObject *hashes;
+    const u8 *old;
+    Py_ssize_t old_length;
     u8 nodes[2 * SLOTS * HASH];
+    if (!PyArg_ParseTuple(args, "Oy#", &hashes, &old, &old_length)) return NULL;
     if (!copy_exactly(nodes + SLOTS * HASH, SLOTS * HASH, hashes)) return NULL;
-    for (int n = SLOTS - 1; n > 0; n--) parent(nodes + n * HASH, nodes + 2 * n * HASH);
+    for (int n = SLOTS - 1; n > 0; n--) {
+        const u8 *pair = nodes + 2 * n * HASH;
+        if (old_length == sizeof nodes && memcmp(pair, old + 2 * n * HASH, 2 * HASH) == 0)
+            memcpy(nodes + n * HASH, old + n * HASH, HASH);
+        else
+            parent(nodes + n * HASH, pair);
+    }
     memset(nodes, 0, HASH);
-    return PyBytes_FromStringAndSize((const char *)nodes + first * HASH, (stop - first) * HASH);
+    return PyBytes_FromStringAndSize((const char *)nodes, sizeof nodes);
 }
 
-static PyObject *top(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 1, 2); }
-static PyObject *tree(PyObject *module, PyObject *hashes) { return nodes_over(hashes, 0, 2 * SLOTS); }
+/* ---- Records that are still in memory: by slot, a run's records and the offset at which slot 0 would lie ---- */
+
+/* Borrows the writable hashes or places of a page. */
+static int borrow(Py_buffer *view, PyObject *source, Py_ssize_t length) {
+    if (PyObject_GetBuffer(source, view, PyBUF_WRITABLE) < 0) return 0;
+    if (view->len == length) return 1;
+    return PyBuffer_Release(view), PyErr_Format(PyExc_ValueError, "a page has %d slots", SLOTS), 0;
+}
+
+static PyObject *slot_numbers[SLOTS];
+
+static PyObject *set_records(PyObject *module, PyObject *args) {
+    PyObject *hashes, *places, *records, *data;
+    const u8 *leaves;
+    Py_ssize_t length, skip;
+    int at, count;
+    Py_buffer hash_view, place_view;
+    if (!PyArg_ParseTuple(args, "OOO!iiSy#n", &hashes, &places, &PyDict_Type, &records, &at, &count, &data, &leaves,
+                          &length, &skip))
+        return NULL;
+    if (at < 0 || count < 0 || count > SLOTS - at || skip < 0 || skip > length / HASH - count)
+        return PyErr_Format(PyExc_ValueError, "those chunks are not in both the page and the run");
+    if (!borrow(&hash_view, hashes, SLOTS * HASH)) return NULL;
+    if (!borrow(&place_view, places, sizeof(Places))) return PyBuffer_Release(&hash_view), NULL;
+    leaves += skip * HASH;
+    memcpy((u8 *)hash_view.buf + at * HASH, leaves, count * HASH);
+    memset((Place *)place_view.buf + at, 0, count * sizeof(Place));
+    PyBuffer_Release(&hash_view), PyBuffer_Release(&place_view);
+    PyObject *source = Py_BuildValue("On", data, (skip - at) * RECORD);
+    for (int i = 0; source && i < count; i++) {
+        PyObject *slot = slot_numbers[at + i];
+        if (PyDict_SetItem(records, slot, source) < 0 ||
+            (is_zero(leaves + i * HASH, HASH) && PyDict_DelItem(records, slot) < 0))
+            Py_CLEAR(source);
+    }
+    if (!source) return NULL;
+    Py_DECREF(source);
+    Py_RETURN_NONE;
+}
+
+static PyObject *lay_out(PyObject *module, PyObject *args) {
+    PyObject *records, *places, *data = NULL, *from = NULL;
+    Place place;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "O!OK", &PyDict_Type, &records, &places, &place)) return NULL;
+    if (!borrow(&view, places, sizeof(Places))) return NULL;
+    const char *found[SLOTS];
+    Py_ssize_t start = 0, count = 0, stretch = 0; /* How many of them follow each other in the last run. */
+    for (int slot = 0; slot < SLOTS; slot++) {
+        PyObject *source = PyDict_GetItem(records, slot_numbers[slot]);
+        if (!source) continue;
+        if (source != from && !PyArg_ParseTuple(source, "Sn", &data, &start)) return PyBuffer_Release(&view), NULL;
+        if (start < -slot * RECORD || start > PyBytes_GET_SIZE(data) - (slot + 1) * RECORD)
+            return PyBuffer_Release(&view), PyErr_Format(PyExc_ValueError, "a record lies outside its run");
+        stretch = source == from ? stretch + 1 : 1, from = source;
+        ((Place *)view.buf)[slot] = place + count * RECORD;
+        found[count++] = PyBytes_AS_STRING(data) + start + slot * RECORD;
+    }
+    PyBuffer_Release(&view);
+    if (count && stretch == count && count * RECORD == PyBytes_GET_SIZE(data)) return Py_NewRef(data);
+    PyObject *joined = PyBytes_FromStringAndSize(NULL, count * RECORD);
+    for (int i = 0; joined && i < count; i++) memcpy(PyBytes_AS_STRING(joined) + i * RECORD, found[i], RECORD);
+    return joined;
+}
+
+/* A page as it is stored, without the slots after the last used one. */
+static PyObject *encode(PyObject *module, PyObject *args) {
+    PyObject *hashes, *page_places;
+    u8 raw[SLOTS * HASH + sizeof(Places)];
+    Places places;
+    int used = SLOTS;
+    if (!PyArg_ParseTuple(args, "OO", &hashes, &page_places)) return NULL;
+    if (!copy_exactly(raw, SLOTS * HASH, hashes) || !copy_exactly(places, sizeof places, page_places)) return NULL;
+    while (used && !places[used - 1]) used--;
+    memcpy(raw + used * HASH, places, used * sizeof(Place));
+    return PyBytes_FromStringAndSize((const char *)raw, used * (HASH + sizeof(Place)));
+}
 
 /* ---- Finding nodes of the file's tree in pages ---- */
 
@@ -180,8 +265,10 @@ static PyObject *changed_records(PyObject *module, PyObject *args) {
 }
 
 static PyMethodDef methods[] = {
-    {"top", top, METH_O, NULL},
-    {"tree", tree, METH_O, NULL},
+    {"tree", tree, METH_VARARGS, NULL},
+    {"set_records", set_records, METH_VARARGS, NULL},
+    {"lay_out", lay_out, METH_VARARGS, NULL},
+    {"encode", encode, METH_VARARGS, NULL},
     {"keys_of", keys_of, METH_VARARGS, NULL},
     {"pick", pick, METH_VARARGS, NULL},
     {"changed_slots", changed_slots, METH_VARARGS, NULL},
@@ -190,4 +277,8 @@ static PyMethodDef methods[] = {
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, -1, methods};
 
-PyMODINIT_FUNC PyInit__pages(void) { return PyModule_Create(&definition); }
+PyMODINIT_FUNC PyInit__pages(void) {
+    for (int slot = 0; slot < SLOTS; slot++)
+        if (!(slot_numbers[slot] = PyLong_FromLong(slot))) return NULL;
+    return PyModule_Create(&definition);
+}

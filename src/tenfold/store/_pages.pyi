@@ -1,7 +1,24 @@
 from array import array
 
-def top(hashes: bytes | bytearray, /) -> bytes: ...
-def tree(hashes: bytes | bytearray, /) -> bytes: ...
+# `old` is empty, or any page's tree. Nodes whose children are the same in that one are not hashed again.
+def tree(hashes: bytes | bytearray, old: bytes, /) -> bytes: ...
+def encode(hashes: bytes | bytearray, places: array[int], /) -> bytes: ...
+
+# Puts `count` chunks of a run, after its first `skip`, in a page's slots from `at`.
+def set_records(
+    hashes: bytes | bytearray,
+    places: array[int],
+    records: dict[int, tuple[bytes, int]],
+    at: int,
+    count: int,
+    run_records: bytes,
+    run_leaves: bytes,
+    skip: int,
+    /,
+) -> None: ...
+
+# The records in order, for appending at `place`. Sets their slots' places.
+def lay_out(records: dict[int, tuple[bytes, int]], places: array[int], place: int, /) -> bytes: ...
 
 # The keys of the pages that have these nodes, and then the nodes' hashes, given those pages' trees.
 def keys_of(nodes: list[tuple[int, int]], /) -> dict[int, None]: ...

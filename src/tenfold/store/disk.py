@@ -15,6 +15,9 @@ T = TypeVar("T")
 
 MAX_OPEN_FILES = 128
 MAX_THREADS = 6
+MAX_PIECES = os.sysconf("SC_IOV_MAX")
+COPIED_PIECE_BYTES = 8 << 10
+"""Pieces that are smaller on average are joined before they are written."""
 QUICK_SYNC_S = 0.002
 QUICK_SYNCS = 4
 WARY_FACTOR = 100
@@ -40,8 +43,8 @@ class Disk(Protocol):
     def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
         """All `length` bytes if that needs no waiting, or else None. Never raises."""
 
-    def write(self, name: str, offset: int, data: bytes) -> None:
-        """Creates the file if need be. ENOSPC may leave a part written."""
+    def write(self, name: str, offset: int, *pieces: bytes) -> None:
+        """One after another. Creates the file if need be. ENOSPC may leave a part written."""
 
     def truncate(self, name: str, size: int) -> None:
         """Shortens a file."""
@@ -129,11 +132,13 @@ class FolderDisk:
         except OSError:
             return None
 
-    def write(self, name: str, offset: int, data: bytes) -> None:
+    def write(self, name: str, offset: int, *pieces: bytes) -> None:
         descriptor, started = self._descriptor(name, os.O_CREAT), time.monotonic()
-        done = os.pwrite(descriptor.number, data, offset)
-        while done < len(data):
-            done += os.pwrite(descriptor.number, data[done:], offset + done)
+        length, done = sum(map(len, pieces)), 0
+        if len(pieces) <= MAX_PIECES and length > len(pieces) * COPIED_PIECE_BYTES:
+            done = os.pwritev(descriptor.number, pieces, offset)
+        while done < length:
+            done += os.pwrite(descriptor.number, b"".join(pieces)[done:], offset + done)
         self._note_wait(started)
 
     def truncate(self, name: str, size: int) -> None:

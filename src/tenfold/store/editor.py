@@ -3,8 +3,9 @@
 from array import array
 from collections.abc import Iterator
 
-from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
 from tenfold.format.tree import EMPTY, cover
+from tenfold.store import _pages
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.packs import Pack
 from tenfold.store.pages import NOTHING, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Root
@@ -19,10 +20,6 @@ def _by_segment(first: int, count: int) -> Iterator[tuple[int, int]]:
         first += count
 
 
-def _opened(page: Page) -> Page:
-    return Page(bytearray(page.hashes), page.places[:], 0, page.children.copy(), page.records.copy(), True)
-
-
 def _set(page: Page, at: int, hashes: bytes | bytearray, places: "array[int]") -> None:
     assert isinstance(page.hashes, bytearray)
     stop = at + len(places)
@@ -35,17 +32,8 @@ def _set(page: Page, at: int, hashes: bytes | bytearray, places: "array[int]") -
 
 
 def _set_records(page: Page, run: Run, first: int, count: int) -> None:
-    assert isinstance(page.hashes, bytearray)
-    skip, at = first - run.first, first % SLOTS
-    leaves = page.hashes[at * HASH_BYTES : (at + count) * HASH_BYTES] = run.leaves[
-        skip * HASH_BYTES : (skip + count) * HASH_BYTES
-    ]
-    page.places[at : at + count] = NOTHING.places[:count]
-    page.records.update(dict.fromkeys(range(at, at + count), (run.records, (skip - at) * RECORD_BYTES)))
-    if EMPTY in leaves:
-        for slot in range(at, at + count):
-            if page.hashes.startswith(EMPTY, slot * HASH_BYTES):
-                del page.records[slot]
+    at, skip = first % SLOTS, first - run.first
+    _pages.set_records(page.hashes, page.places, page.records, at, count, run.records, run.leaves, skip)
 
 
 def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
@@ -53,10 +41,9 @@ def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
     chunks = len(run.leaves) // HASH_BYTES
     segments = []
     for first, count in _by_segment(run.first, chunks):
-        page = _opened(NOTHING)
+        page = NOTHING.opened()
         _set_records(page, run, first, count)
-        page.open = False
-        segments.append((page.top(), pages.append(pack, page) if page.records else 0))
+        segments.append((page.close(), pages.append(pack, page) if page.records else 0))
     return Extent(run.first, chunks, segments, frozenset([pack.number]))
 
 
@@ -64,7 +51,7 @@ class Editor:
     def __init__(self, pages: Pages, root: Root, chunks: int) -> None:
         self._pages = pages
         self._chunks = chunks
-        self._top = _opened(NOTHING)
+        self._top = NOTHING.opened()
         if isinstance(root, int):
             self._top.places[ROOT_KEY] = root
         else:
@@ -79,7 +66,7 @@ class Editor:
             at = (key >> shift) % SLOTS
             child = page.children.get(at)
             if not child or not child.open:
-                child = page.children[at] = _opened(child or await self._pages.load(page.places[at]))
+                child = page.children[at] = (child or await self._pages.load(page.places[at])).opened()
             page = child
         return page
 
@@ -126,9 +113,7 @@ class Editor:
                 continue
             if child.children:
                 await self._close_children(child, to_disk)
-            child.open = False
-            top = child.top() if to_disk else child.tree()[HASH_BYTES : 2 * HASH_BYTES]
-            page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = top
+            top = page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = child.close()
             page.places[at] = 0
             if top == EMPTY:
                 del page.children[at]

@@ -23,6 +23,7 @@ SALT_BYTES = 8
 BLOCK_BYTES = 4096
 MIN_LOG_BYTES = 32 << 10
 MAX_GROWTH_BYTES = 1 << 20
+GROWTH_PIECE_BYTES = 64 << 10
 MAX_INLINE_BYTES = 256 << 10
 ENTRY_OVERHEAD_BYTES = 256
 
@@ -234,8 +235,7 @@ class Log:
         # To change only a part of a block that is not cached, the kernel would first have to read it.
         end = offset + _HEADER_BYTES + len(payload)
         padding = bytes(min(_HEADER_BYTES + -(end + _HEADER_BYTES) % BLOCK_BYTES, self.sizes[file] - end))
-        frame = b"".join((_header(self._salt, number, payload), payload, padding))
-        self._volume.disk.write(LOG_NAMES[file], offset, frame)
+        self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, payload), payload, padding)
         self._volume.sync(LOG_NAMES[file])
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:
@@ -244,7 +244,9 @@ class Log:
     def _grow(self, file: int, size: int) -> None:
         """Synced ahead of the frame, so that a file which ends too early can only have been cut."""
         if size > self.sizes[file]:
-            self._volume.disk.write(LOG_NAMES[file], self.sizes[file], bytes(size - self.sizes[file]))
+            # In pieces: the kernel caches a large write as one unit, and walks all of that unit at every later sync.
+            for offset in range(self.sizes[file], size, GROWTH_PIECE_BYTES):
+                self._volume.disk.write(LOG_NAMES[file], offset, bytes(min(GROWTH_PIECE_BYTES, size - offset)))
             self._volume.sync(LOG_NAMES[file])
             self.sizes[file] = size
 

@@ -24,6 +24,7 @@ MAX_PACK_BYTES = 128 << 20
 FLUSH_BYTES = 1 << 20
 SYNC_BYTES = 16 << 20
 QUICK_SYNC_BYTES = 1 << 20
+WARM_HITS = 256
 PACK_NAME = re.compile(r"pack-[0-9a-f]{9}")
 
 _OFFSET_MASK = (1 << OFFSET_BITS) - 1
@@ -61,6 +62,11 @@ class Pack:
         """The place of the newest list of who put what here; see cleaner.py."""
         self.lock = asyncio.Lock()
 
+    @property
+    def end(self) -> int:
+        """The place of whatever is appended next."""
+        return self.number << OFFSET_BITS | self.size
+
     def read_tail(self, start: int, stop: int) -> bytes:
         """As much of that range as is not yet written."""
         first, last = bisect.bisect(self.ends, start), bisect.bisect_left(self.ends, stop)
@@ -84,6 +90,8 @@ class Packs:
         self.victims: set[int] = set()
         """Packs that are being emptied."""
         self.removals = 0
+        self._hits = 0
+        """Reads in a row that the page cache has answered."""
         self.buffered_bytes = 0
         self._unflushed: dict[Pack, None] = {}
 
@@ -105,7 +113,7 @@ class Packs:
         self.filling = [None if other is pack else other for other in self.filling]
 
     def append(self, pack: Pack, data: bytes) -> int:
-        place, length = pack.number << OFFSET_BITS | pack.size, len(data)
+        place, length = pack.end, len(data)
         pack.size += length
         pack.tail.append(data)
         pack.ends.append(pack.size)
@@ -116,8 +124,7 @@ class Packs:
 
     def append_blob(self, pack: Pack, payload: bytes) -> int:
         """Append bytes that carry their own length and checksum."""
-        place = pack.number << OFFSET_BITS | pack.size
-        return self.append(pack, _BLOB.pack(len(payload), _checksum(place, payload)) + payload)
+        return self.append(pack, _BLOB.pack(len(payload), _checksum(pack.end, payload)) + payload)
 
     def count(self, place: int, live_bytes: int) -> None:
         self.all[place >> OFFSET_BITS].live += live_bytes
@@ -131,7 +138,7 @@ class Packs:
 
             def work() -> None:
                 if data:
-                    self._volume.disk.write(pack.name, offset, b"".join(data))
+                    self._volume.disk.write(pack.name, offset, *data)
                 if sync:
                     self._volume.sync(pack.name)
                     if new:
@@ -178,7 +185,9 @@ class Packs:
             data = pack.read_tail(offset, offset + length)
         else:
             rest = pack.read_tail(offset, offset + length) if stored < length else b""
-            data = self._cached(pack.name, offset, stored) or await self._volume.read(pack.name, offset, stored)
+            data = self._cached(pack.name, offset, stored) or b""
+            self._hits = self._hits + 1 if data else 0
+            data = data or await self._volume.read(pack.name, offset, stored)
             if rest and len(data) == stored:
                 data += rest
         if len(data) < length and not or_fewer:
@@ -187,7 +196,7 @@ class Packs:
 
     async def read_blob(self, place: int, likely_bytes: int, before_bytes: int = 0) -> bytes:
         """What a blob points to was appended just before it. Reading that into the page cache spares later seeks."""
-        before_bytes = min(before_bytes, place & _OFFSET_MASK)
+        before_bytes = min(before_bytes, place & _OFFSET_MASK) if self._hits < WARM_HITS else 0
         try:
             data = await self.read(place - before_bytes, before_bytes + _BLOB.size + likely_bytes, or_fewer=True)
         except DamagedError:

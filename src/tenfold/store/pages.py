@@ -7,7 +7,6 @@ only ever under the same key.
 
 from array import array
 from collections import OrderedDict
-from itertools import groupby
 from typing import TypeAlias
 
 import msgspec
@@ -44,6 +43,16 @@ class Page(msgspec.Struct, eq=False, gc=False):
     open: bool = False
     """An editor owns it."""
     _tree: bytes = b""
+    """While it is open, that of the page that it was copied from, if any."""
+
+    def opened(self) -> "Page":
+        hashes = bytearray(self.hashes)
+        return Page(hashes, self.places[:], 0, self.children.copy(), self.records.copy(), True, self._tree)
+
+    def close(self) -> bytes:
+        """End the editing, and return the hash at its top."""
+        self.open, self._tree = False, _pages.tree(self.hashes, self._tree)
+        return self._tree[HASH_BYTES : 2 * HASH_BYTES]
 
     def child(self, at: int) -> Root:
         return self.children.get(at) or self.places[at]
@@ -55,13 +64,10 @@ class Page(msgspec.Struct, eq=False, gc=False):
         data, start = self.records[at]
         return data[start + at * RECORD_BYTES : start + (at + 1) * RECORD_BYTES]
 
-    def top(self) -> bytes:
-        return _pages.top(self.hashes)
-
     def tree(self) -> bytes:
         """Every hash in the page, numbered like keys: 1 is the top, and 2n and 2n + 1 are under n."""
         if not self._tree:
-            self._tree = _pages.tree(self.hashes)
+            self._tree = _pages.tree(self.hashes, b"")
         return self._tree
 
 
@@ -112,26 +118,14 @@ class Pages:
     def append(self, pack: Pack, page: Page) -> int:
         """Append a page whose children are all on disk, after any records that it holds in memory."""
         if page.records:
-            self._append_records(pack, page)
+            self.packs.append(pack, _pages.lay_out(page.records, page.places, pack.end))
+            page._tree = b""  # There are too many segments to keep theirs.
         page.records, page.children = NOTHING.records, NOTHING.children
-        places = page.places.tobytes()
-        used = -(-len(places.rstrip(b"\0")) // _PLACE_BYTES)
-        page.hashes = bytes(page.hashes)
-        raw = page.hashes[: used * HASH_BYTES] + places[: used * _PLACE_BYTES]
+        raw = _pages.encode(page.hashes, page.places)
         page.size = len(raw) + BLOB_OVERHEAD_BYTES
         place = self.packs.append_blob(pack, raw)
         self._remember(place, page)
         return place
-
-    def _append_records(self, pack: Pack, page: Page) -> None:
-        records = page.records
-        for (data, start), group in groupby(sorted(records), records.__getitem__):
-            slots = list(group)
-            whole = slots[-1] - slots[0] < len(slots)
-            for at, count in [(slots[0], len(slots))] if whole else [(at, 1) for at in slots]:
-                offset, length = start + at * RECORD_BYTES, count * RECORD_BYTES
-                place = self.packs.append(pack, data[offset : offset + length])
-                page.places[at : at + count] = array("Q", range(place, place + length, RECORD_BYTES))
 
     async def _find(self, key: int, seen: dict[int, Page], before_bytes: int = 0) -> Page:
         page = seen[ROOT_KEY]
