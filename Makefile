@@ -9,7 +9,9 @@ setup: .venv/ready
 .venv/ready: $(SOURCES)
 	PYTHON=$(PYTHON) scripts/install-system-packages build
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable ".[dev]"
+	LC_ALL=C.UTF-8 $(BIN)/pip install --quiet --disable-pip-version-check --editable ".[dev]"
+# Python reads this file in the locale's encoding, which may lack letters of the absolute path that pip wrote there.
+	for file in .venv/lib/*/site-packages/__editable__.tenfold-*.pth; do echo ../../../../src > "$$file"; done
 	$(BIN)/python -m compileall -q src
 	touch $@
 
