@@ -13,13 +13,14 @@ from tenfold.client.census import Census
 from tenfold.folders.cooperative import Cooperative
 from tenfold.folders.device import load_device
 from tenfold.folders.keys import keep_roster
+from tenfold.protocol.addresses import AddressBook
 from tenfold.protocol.group_messages import News
 from tenfold.protocol.messages import Look, Propose
 from tenfold.store import manifest
 from tests.frozen.archive import store_of
 from tests.live_grid import tenfold
 from tests.simulation.test_meddling_servers import answer
-from tests.simulation.world import simulated
+from tests.simulation.world import COOPERATIVE, simulated
 
 NEWER = "needs a newer release of Tenfold"
 
@@ -97,6 +98,29 @@ async def test_the_roster_that_a_joining_device_is_sent(frozen):
     with closing(census := Census(device.identity)), pytest.raises(RefusedError, match=NEWER):
         census.ask_all = mock.AsyncMock(return_value=[News(9, newer_roster(frozen.folder))])
         await census.fetch_roster([], device.keys.cooperative)
+
+
+async def test_the_roster_that_doctor_and_status_are_sent(frozen):
+    device = load_device(frozen.folder / "home")
+    with closing(census := Census(device.identity)), pytest.raises(RefusedError, match=NEWER):
+        census.ask_all = mock.AsyncMock(return_value=[News(9, newer_roster(frozen.folder))])
+        await census.exchange_news(AddressBook(device.roster))
+
+
+@pytest.mark.parametrize("genuine", [True, False])
+@simulated()
+async def test_a_running_device_and_server_each_say_once_that_they_cannot_read_the_roster(world, genuine):
+    file = await world.device().create(b"data")
+    upgraded, other = world.servers[:2]
+    raw = b"\2unknown" + (COOPERATIVE if genuine else upgraded.identity.signer).sign("roster", b"\2unknown")
+    answer(upgraded, News, lambda request, news: News(9, raw))
+    answer(upgraded, Look, lambda request, report: replace(report, standing=replace(report.standing, roster=9)))
+    for _ in range(3):
+        assert await file.read() == b"data"
+        await upgraded.run(upgraded.server.peers.ask(other.key, News(9, raw), 5))
+        await asyncio.sleep(2)
+    said = sorted(text.split()[0] for _, text in world.notes if NEWER in text)
+    assert said == ([file.device.name, other.name] if genuine else [])
 
 
 async def test_a_roster_in_a_store(frozen):

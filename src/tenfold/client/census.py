@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
@@ -46,7 +46,7 @@ class Census:
             replies = await self.ask_all(servers[start : start + ENOUGH_FOR_NEWS], request)
             if news := _news(replies):
                 for item in news:
-                    with contextlib.suppress(Refusal):
+                    with _ignoring_forgeries():
                         if item.roster:
                             book.take_roster(item.roster)
                     book.take_moves(item.moves)
@@ -57,11 +57,8 @@ class Census:
         """The newest roster that any of these servers has."""
         rosters = {}
         for item in _news(await self.ask_all(contacts, News())):
-            try:
+            with _ignoring_forgeries():
                 rosters[Roster.verify(item.roster, cooperative_key).serial] = item.roster
-            except Refusal as refusal:
-                if refusal.reason == Reason.UNKNOWN_FORMAT:  # The cooperative's signature has been checked.
-                    raise RefusedError(refusal.detail) from None
         if not rosters:
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
@@ -76,6 +73,15 @@ class Census:
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
     """Every server that is not revoked, at its present address."""
     return [server for entry in book.roster.servers if (server := book.find(entry.key))]
+
+
+@contextlib.contextmanager
+def _ignoring_forgeries() -> Iterator[None]:
+    try:
+        yield
+    except Refusal as refusal:
+        if refusal.reason == Reason.UNKNOWN_FORMAT:  # The cooperative's signature has been checked.
+            raise RefusedError(refusal.detail) from None
 
 
 def _news(replies: Sequence[Message | None]) -> list[News]:

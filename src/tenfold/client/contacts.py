@@ -1,12 +1,13 @@
 """Reaching servers by key, and keeping the roster and their addresses current."""
 
 import asyncio
+import logging
 from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
 from tenfold.client.waiting import wait
-from tenfold.format.refusal import Refusal
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links, OnReply
 from tenfold.protocol.addresses import AddressBook
@@ -14,12 +15,18 @@ from tenfold.protocol.group_messages import News
 from tenfold.protocol.message import Message
 from tenfold.protocol.roster import ServerEntry
 
+log = logging.getLogger(__name__)
+
 R = TypeVar("R", bound=Message)
 
 NEWS_TIMEOUT_S = 5.0
 NEWS_GAP_S = 1.0
 """The least time between two swaps of news with one server."""
 MAX_SWAPS = 4
+OUTDATED = (
+    "the cooperative's new roster needs a newer release of Tenfold; upgrade this machine, "
+    "which until then learns of no new or revoked server or member, and may find files unavailable"
+)
 _NOWHERE = ServerEntry(b"", "", 0, "")
 
 
@@ -32,7 +39,7 @@ class Contacts:
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
         self._swapped_at: dict[bytes, float] = {}
         self._tasks: dict[asyncio.Task[Any], None] = {}
-        self._closed = False
+        self._closed = self._outdated = False
 
     def link(self, key: bytes) -> Link:
         """Every request fails if the server is revoked, or not in the roster yet."""
@@ -100,7 +107,13 @@ class Contacts:
         return News(book.roster.serial, book.roster_raw if newer else b"", tuple(book.moves.values()))
 
     def take(self, news: News) -> None:
-        newer = bool(news.roster) and self.book.take_roster(news.roster)
+        try:
+            newer = bool(news.roster) and self.book.take_roster(news.roster)
+        except Refusal as refusal:
+            if refusal.reason == Reason.UNKNOWN_FORMAT and not self._outdated:
+                self._outdated = True
+                log.error(OUTDATED)
+            raise
         if self.book.take_moves(news.moves) or newer:
             self._on_news()
 
