@@ -4,6 +4,8 @@ import asyncio
 from collections import Counter
 
 from tenfold.errors import OverloadedError
+from tenfold.protocol.group_messages import SumRanges
+from tenfold.protocol.messages import Look, Write
 from tenfold.server.overload import CROWD
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -91,3 +93,52 @@ async def test_edits_queued_behind_a_refused_save_do_not_pile_up(world):
     for overload in overloads:
         del overload._steer
     await first
+
+
+def lowest_arc(world, server):
+    """Follows a server's arc from now on."""
+    overload, lowest = server.server.connections.overload, [1.0]
+    steer = overload._steer
+
+    def watched(now):
+        steer(now)
+        lowest[0] = min(lowest[0], overload.arc)
+
+    overload._steer = watched
+    return lowest
+
+
+@simulated(servers=10)
+async def test_writes_that_wait_for_a_missed_version_are_not_load(world):
+    files = [await world.device().create(b"first") for _ in range(3 * CROWD)]
+    behind = world.servers[0]
+    no_repair, missed = world.hold(Look, sources=[behind]), world.hold(Write, targets=[behind])
+    await asyncio.gather(*(file.append(b"missed") for file in files))
+    await asyncio.sleep(0.3)
+    missed.lift()
+    lowest = lowest_arc(world, behind)
+    await asyncio.gather(*(file.append(b"waits") for file in files))
+    await asyncio.sleep(0.5)
+    no_repair.release()
+    await asyncio.sleep(0.4)
+    await files[0].read()
+    await asyncio.sleep(1)
+    assert [(await behind.state(file.cap.index)).head.size for file in files] == [16] * len(files)
+    assert lowest == [1.0]
+
+
+@simulated(servers=10)
+async def test_reads_that_wait_for_a_starting_server_to_join_are_not_load(world):
+    cap = (await world.device().create(b"first")).cap
+    starting = world.servers[0]
+    starting.kill()
+    world.hold(SumRanges, sources=[starting])
+    starting.start()
+    await world.until(lambda: starting.server)
+    lowest = lowest_arc(world, starting)
+    files = [await world.device().open(cap) for _ in range(2 * CROWD)]
+    await asyncio.gather(*(file.read() for file in files))
+    await asyncio.sleep(1.3)
+    await files[0].read()
+    await asyncio.sleep(0.1)
+    assert lowest == [1.0]

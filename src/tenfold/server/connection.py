@@ -100,10 +100,15 @@ class Connection:
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
         self._all = connections
         self._requests = 0
+        self._waited_until = -math.inf
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(HELLO_S, channel.close)
         channel.limit_frames(_HELLO_BYTES)
+
+    def waited(self) -> None:
+        """A request has been waiting for this server to catch up, which is no sign of overload."""
+        self._waited_until = self._all.now()
 
     def on_frame(self, number: int, body: bytes) -> None:
         everyone = self._all
@@ -216,7 +221,7 @@ class Connection:
                 if delay_s := self._all.pacer.delay_s(request, self):
                     await asyncio.sleep(delay_s)
             reply = await handler(self, request)
-            self._all.overload.answered(request, self, arrived_at)
+            self._all.overload.answered(request, self, max(arrived_at, self._waited_until))
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail)
         except DiskFullError as error:

@@ -164,6 +164,7 @@ class Writes:
                 return refused
             if request.base and not state.find(request.base, share):
                 state = await self._catch_up(state, header, share, request.base)
+                peer.waited()
             base = state.find(request.base, share) if request.base else None
             if state.find(header.id, share) and (isinstance(request, Commit) or (request.base and not base)):
                 pass

@@ -1,13 +1,11 @@
 """Just after a start, members' requests wait a moment for the joins, because an answer before then would not count."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from typing import Any
 
 from tenfold.client.waiting import wait
 from tenfold.protocol.messages import Commit, Look, Message, Propose, Write
-
-Handler = Callable[[Any, Any], Awaitable[Message]]
+from tenfold.server.connection import Connection, Handler
 
 LONGEST_S = 1.0
 _COUNTED: tuple[type[Message], ...] = Look, Propose, Write, Commit
@@ -24,6 +22,7 @@ class Gate:
         await wait(self.opened, LONGEST_S)
         self._handlers.update(self._plain)
 
-    async def _hold(self, peer: object, request: Any) -> Message:
+    async def _hold(self, peer: Connection, request: Any) -> Message:
         await self.opened.wait()
+        peer.waited()
         return await self._plain[type(request)](peer, request)

@@ -13,9 +13,10 @@ from tenfold.protocol.messages import Done, Message
 from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
+from tenfold.server.connection import Handler
 from tenfold.server.membership import doubts, endorsing, listing
 from tenfold.server.membership.duty import Copier, Duty
-from tenfold.server.membership.gate import Gate, Handler
+from tenfold.server.membership.gate import Gate
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local, Update
 from tenfold.server.membership.news import Newsroom
