@@ -68,6 +68,11 @@ class SimServer(Machine):
     def wipe(self):
         self.restore({})
 
+    def set_up_again(self):
+        """Kill it, and use its invitation a second time with an empty disk."""
+        self.wipe()
+        self._founded = False
+
     def rot(self, inside=None):
         self.drive.rot(inside)
         self.rotted = True

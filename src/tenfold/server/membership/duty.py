@@ -111,6 +111,12 @@ class Duty:
     async def _rejoin(self) -> None:
         """A new run of its own tenure can displace nobody, so that needs no poll first."""
         seat, now = self.seat, self._local.host.now()
+        if seat.may_found:
+            await joining.look(seat, STRAGGLERS_S)
+            if seat.may_found:
+                seat.keep(seat.slot)
+        if seat.slot == NO_SLOT:
+            raise Setback("another server has the slot")
         if seat.view.bidders[seat.slot] != self._local.key:
             answers = await joining.look(seat, STRAGGLERS_S)
             rival = seat.view.bidders[seat.slot]

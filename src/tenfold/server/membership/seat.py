@@ -38,11 +38,7 @@ class Invitation(NamedTuple):
 
 
 async def found(store: Store) -> None:
-    """Mark a disk as the one with which its server was born. Only ever on that server's very first start.
-
-    A founder's disk then counts as having everything that its slots acknowledged, which is nothing. An empty disk
-    without the mark may have lost anything.
-    """
+    """Mark the disk with which a server was set up. An empty disk without the mark may have lost anything."""
     store.put_meta(_ORIGINAL, b"1")
     await store.sync()
 
@@ -60,8 +56,7 @@ def _load(local: Local, group: Group) -> _Stored:
     for bits in range(group.bits, -1, -1):
         if raw := local.store.get_meta(_key(group.at(bits)[0])):
             return msgspec.msgpack.decode(zlib.decompress(raw), type=_Stored)
-    view = View.first(local.book.roster, group)
-    return _Stored(view, view.slot_of(local.key) if local.store.get_meta(_ORIGINAL) else NO_SLOT, ())
+    return _Stored(View.first(local.book.roster, group), NO_SLOT, ())
 
 
 class Seat(Known):
@@ -106,6 +101,15 @@ class Seat(Known):
     @property
     def witness(self) -> bool:
         return self.standing.witness
+
+    @property
+    def may_found(self) -> bool:
+        """Whether this is a newly set up founder whose slot has had no bid, and so has acknowledged nothing.
+
+        That holds only after a poll, because an invitation can be used twice.
+        """
+        unbid = self.slot != NO_SLOT and self.view.bids[self.slot] == Term(Tenure(0, self.local.key))
+        return unbid and self.kept == NO_SLOT and self.local.store.get_meta(_ORIGINAL) is not None
 
     @property
     def holders(self) -> tuple[bytes, ...]:
