@@ -9,6 +9,7 @@ import resource
 import signal
 import subprocess
 import termios
+from pathlib import Path
 
 import pytest
 
@@ -189,6 +190,18 @@ def test_follow_prints_appends_until_interrupted(start, grid):
         assert process.stdout.readline() == line
     process.send_signal(signal.SIGINT)
     assert (process.stderr.read(), process.wait()) == (b"tenfold: interrupted\n", 130)
+
+
+@pytest.mark.parametrize("paste", [str, str.upper, lambda cap: f"'{cap[:20]}\n  {cap[20:]}'"])
+def test_a_running_command_does_not_show_its_cap_to_other_users(start, grid, paste):
+    cap = str(grid.create(b"one\n").cap)
+    process = start("get", paste(cap), "--follow")
+    assert process.stdout.readline() == b"one\n"
+    shown = Path(f"/proc/{process.pid}/cmdline").read_text().lower()
+    process.send_signal(signal.SIGINT)
+    process.wait()
+    assert "get" in shown
+    assert cap[6:20] not in shown and cap[20:] not in shown
 
 
 def test_an_interrupt_ends_a_command_that_waits_for_input(start, grid, cap):

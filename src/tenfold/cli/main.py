@@ -11,12 +11,12 @@ import gc
 import importlib
 import io
 import os
-import re
 import signal
 import sys
 from collections.abc import Coroutine, Sequence
 from typing import NoReturn
 
+from tenfold.cli.secrets import hide_arguments, without_secrets
 from tenfold.errors import BadInputError, TenfoldError
 
 COMMANDS: dict[str, tuple[str, str]] = {
@@ -51,7 +51,6 @@ COMMANDS: dict[str, tuple[str, str]] = {
 }
 
 # Messages about wrong usage and local paths repeat an argument, which may be a cap in the wrong place.
-CAP_SECRET = re.compile(r"(tf\d+[a-z]{2}-|tenfold\d+code\.)\w(?:\.?\w|\\[rnt])*", re.IGNORECASE)
 WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError)
 
 
@@ -85,6 +84,7 @@ def main(argv: Sequence[str] | None = None) -> int:
 
 def _start() -> argparse.Namespace:
     """Imports make no garbage. Searching them for it, as they load and at exit, takes a fifth of a small command."""
+    hide_arguments()
     gc.disable()
     _fill_closed_streams()
     arguments = _parse(sys.argv[1:])
@@ -147,5 +147,5 @@ def _run(arguments: argparse.Namespace) -> int:
 
 
 def _fail(message: str, exit_code: int) -> int:
-    print("tenfold:", CAP_SECRET.sub(r"\1...", " ".join(message.splitlines())), file=sys.stderr)
+    print("tenfold:", without_secrets(" ".join(message.splitlines())), file=sys.stderr)
     return exit_code
