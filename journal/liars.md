@@ -21,8 +21,30 @@ Any four keys in the roster could sign for any group, so one volunteer with four
 A device meets a view without its history, which rules out a chain of councils signing for each other. Allowing only the
 present council would void old warrants whenever the grid grew. Working out past councils from the order of admission fails
 when a capacity changes. So the cooperative, which has every roster, records one number for each server: how far its
-councils have ever reached. Keys that were once entitled stay so. Ending that would need warrants to be renewed, and a
-group that had missed its renewal could not be opened.
+councils have ever reached.
+
+## Ending a key's power
+
+At first a key that was once entitled stayed so, even when revoked. Keys outlive their servers on discarded disks, and any
+member can hand a view to a server, so over the years four would have been found.
+
+| Option | Verdict |
+|---|---|
+| Void the warrants of revoked keys, and have survivors sign again | Not built. A change that fewer than four still hold could be neither signed again nor forgotten, so those servers would never count again |
+| Believe such a warrant only from a councillor's own mouth | Not built. One liar would be enough |
+| Have the cooperative sign the views when it revokes | It is offline, and does not know them |
+| Rank by generation, and let a key sign only for those before it left | Chosen |
+
+Generations take nothing back, so views still only rise and merge in any order. A group that cannot renew is as it was, and a
+server that was fooled while it was cut off is overruled by the first true view. A generation is the high bits of a tenure's
+number, so renewal is the join that a contested holder already made. It costs ten joins for each group of the server that left.
+
+Two things were not obvious. A checker must refuse generations above its own roster, or old keys could sign for the far future
+at someone who has not heard. And outranking does not help a device that reaches only four replaced holders: old keys could
+name those four as the council, which made their stale answer a complete poll. So such a council is not polled alone.
+
+A server that growth has pushed off a council keeps its power until it leaves. Ending that sooner would take a history of
+reaches in the roster, and a renewal at every admission.
 
 ## A wrong first fix
 

@@ -9,6 +9,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol import warrants
 from tenfold.protocol.placement import Group
 from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
 
@@ -109,3 +110,22 @@ async def test_saves_go_on_while_a_group_renews_and_one_idle_holder_stops_nobody
     assert [council.serial for council in view.councils] == [2]
     await ending
     idle.kill()
+
+
+@simulated(servers=24, group_bits=0)
+async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    stale, group = holders[:4], Group(0, 0)
+    world.isolate(*stale)
+    await replaced(world, file, stale)
+    await file.replace(b"v2")
+    view = view_on(stale[0], file)
+    old = [server for server in world.servers if server.key in view.everyone and server not in world.holders(file)]
+    old = [server for server in old if server not in stale][:4]
+    await end(world, old, "revoked")
+    council = Council(1, tuple(server.key for server in stale))
+    forged = replace(view, councils=(signed(council, warrants.about_council(council), group, old),))
+    for server in stale:
+        await tell(stale[stale.index(server) - 1], server, group, forged)
+        assert view_on(server, file) == forged
+    assert await read_from(world, file, stale) is None

@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.contacts import Contacts
-from tenfold.client.polls import POLL_TIMEOUT_S, Known
+from tenfold.client.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Refusal
 from tenfold.net.host import Host
@@ -15,7 +16,7 @@ from tenfold.protocol import quorum
 from tenfold.protocol.addresses import AddressBook
 from tenfold.protocol.placement import BUCKET_BITS, Group
 from tenfold.protocol.roster import Roster
-from tenfold.protocol.view import NO_SLOT, Standing, View
+from tenfold.protocol.view import NO_SLOT, Council, Standing, View
 
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
@@ -93,6 +94,7 @@ class Groups:
         slots = {key: standing.slot for key, standing in standings.items()}
         if not view or any(slot == NO_SLOT or view.bidders[slot] != key for key, slot in slots.items()):
             return False
+        view = self._to_poll(view, self._of(index).group)
         if quorum.is_polled(view, dict.fromkeys(slots, True)):
             return True
         known = await self._poll(index)
@@ -124,7 +126,7 @@ class Groups:
         for _ in range(MAX_ROSTERS):
             known = self._of(index)
             news = self.roster.serial, self.book.digest
-            polled = known.is_polled(await known.poll(known.is_polled, mend=thorough))
+            polled = self._is_polled(known, await known.poll(partial(self._is_polled, known), mend=thorough))
             if thorough or not polled:
                 await self._contacts.settle_news(POLL_TIMEOUT_S)
             if polled and known is self._of(index):
@@ -132,6 +134,17 @@ class Groups:
             if news == (self.roster.serial, self.book.digest):
                 break
         return None
+
+    def _is_polled(self, known: Known, answers: Answers) -> bool:
+        informed = {key: seen.informed for key, seen in answers.items()}
+        return quorum.is_polled(self._to_poll(known.view, known.group), informed)
+
+    def _to_poll(self, view: View, group: Group) -> View:
+        """A council that keys now retired or revoked could have named is not trusted without the roster's own."""
+        roster = self.roster
+        if 0 < view.councils[0].serial < roster.generation(group):
+            return view.with_council(Council.of(roster, group))
+        return view
 
     def _on_news(self) -> None:
         roster = self.book.roster

@@ -83,6 +83,10 @@ class Council(Record, frozen=True):
     members: Annotated[tuple[Key, ...], msgspec.Meta(min_length=1, max_length=COUNCIL_SIZE)]
     warrant: Warrant | None = None
 
+    @classmethod
+    def of(cls, roster: Roster, group: Group) -> Self:
+        return cls(roster.serial, tuple(server.key for server in roster.placement.council(group)))
+
 
 class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
     bids: Annotated[tuple[Term, ...], _TEN]

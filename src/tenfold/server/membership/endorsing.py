@@ -12,11 +12,10 @@ PROBE_S = 2.0
 
 
 async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
-    roster = seat.local.book.roster
-    council = tuple(server.key for server in roster.placement.council(seat.group))
+    council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
-        subject = warrants.about_council(Council(roster.serial, council))
-        agreed = request.number == roster.serial
+        subject = warrants.about_council(council)
+        agreed = request.number == council.serial
     elif request.holding:
         tenure = Tenure(request.number, asker)
         subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
@@ -26,7 +25,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         agreed = await _is_next(seat, request.slot, tenure) and (
             asker == seat.view.servers[request.slot]
             or (asker == seat.view.bidders[request.slot] and tenure.era > seat.view.bids[request.slot].tenure.era)
-            or (asker in council and await _may_take(seat, asker, request.slot))
+            or (asker in council.members and await _may_take(seat, asker, request.slot))
         )
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")

@@ -140,8 +140,7 @@ async def _next_term(seat: Seat, slot: int, era: int) -> Term:
 
 async def hand_over(seat: Seat) -> None:
     """Move the group's view to the council that the newest roster gives it, in the present generation."""
-    roster = seat.local.book.roster
-    council = Council(roster.serial, tuple(server.key for server in roster.placement.council(seat.group)))
+    council = Council.of(seat.local.book.roster, seat.group)
     if len(seat.view.councils) == 1:
         present = seat.view.councils[0]
         if present.serial >= council.serial or seat.has_council():

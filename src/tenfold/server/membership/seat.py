@@ -14,7 +14,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol import eras, quorum
 from tenfold.protocol.group_messages import Poll, Seen
 from tenfold.protocol.placement import Group
-from tenfold.protocol.view import NO_SLOT, Standing, Tenure, Term, View
+from tenfold.protocol.view import NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.server.membership.local import Local
 from tenfold.store.store import Store, StoreError
 
@@ -127,7 +127,7 @@ class Seat(Known):
 
     def has_council(self) -> bool:
         """Whether the view names the roster's council, in the present generation, and no other."""
-        wanted = {server.key for server in self.local.book.roster.placement.council(self.group)}
+        wanted = set(Council.of(self.local.book.roster, self.group).members)
         councils = self.view.councils
         return [set(council.members) for council in councils] == [wanted] and councils[0].serial >= self.generation
 
