@@ -281,7 +281,11 @@ SCHEDULES = [
     (
         three_laggards_and_four_empty_disks,
         10,
-        edit("server.membership.seat:_load", "if local.store.get_meta(_ORIGINAL)", "if True"),
+        edit(
+            "server.membership.seat:_load",
+            "group), NO_SLOT,",
+            "group), View.first(local.book.roster, group).slot_of(local.key),",
+        ),
     ),
     (
         a_claim_hides_behind_an_unsaved_version,

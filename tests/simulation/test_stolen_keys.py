@@ -122,10 +122,12 @@ async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(
     view = view_on(stale[0], file)
     old = [server for server in world.servers if server.key in view.everyone and server not in world.holders(file)]
     old = [server for server in old if server not in stale][:4]
-    await end(world, old, "revoked")
+    world.amend(revoked=tuple(server.key for server in old))
     council = Council(1, tuple(server.key for server in stale))
     forged = replace(view, councils=(signed(council, warrants.about_council(council), group, old),))
     for server in stale:
         await tell(stale[stale.index(server) - 1], server, group, forged)
         assert view_on(server, file) == forged
+    for server in old:
+        server.bury()
     assert await read_from(world, file, stale) is None
