@@ -53,11 +53,12 @@ def cost(link: Link) -> float:
 def spares(link: Link, count: int) -> int:
     """How many more servers than needed to ask for this many chunks.
 
-    On a long link one lost packet costs several round trips, and a small reply next to nothing.
+    Any server may be busy for a moment. On a long link one lost packet costs several round trips as well, and a small
+    reply next to nothing.
     """
-    if count > SEGMENT_CHUNKS or 0 < link.round_trip_s < _FAR_S:
+    if count > SEGMENT_CHUNKS:
         return 0
-    return 3 if count <= _FEW_CHUNKS else 1
+    return 1 if count > _FEW_CHUNKS or 0 < link.round_trip_s < _FAR_S else 3
 
 
 async def compute(host: Host, count: int, work: Callable[[], T]) -> T:
