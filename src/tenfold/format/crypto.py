@@ -1,5 +1,6 @@
 """Tagged hashes and signatures. Every kind has its own tag, so none can stand in for another."""
 
+import functools
 import hashlib
 
 from nacl import bindings
@@ -19,6 +20,7 @@ def tagged_hash(tag: str, data: bytes) -> bytes:
     return hashlib.sha256(_tagged(tag, data)).digest()
 
 
+@functools.lru_cache(1024)
 def storage_index(key: bytes) -> bytes:
     return tagged_hash("index", key)
 

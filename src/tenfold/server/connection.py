@@ -5,6 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
 from typing import Any
 
 from tenfold.client.tasks import stop
@@ -43,6 +44,16 @@ _HELLO_BYTES = 1024
 _FAREWELL_S = 1.0
 
 
+@dataclass(slots=True)
+class _Turn:
+    """The requests that one turn of the event loop has read."""
+
+    began_at: float
+    """They had all arrived by about then. Serving the first ones is part of the others' wait."""
+    has_tasks: bool = False
+    """Some have yet to start, and later ones must not overtake them."""
+
+
 class Connections:
     """Every open connection, and the limits that they share."""
 
@@ -57,8 +68,7 @@ class Connections:
         self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
         self.eager = Eager()
-        self.has_served = False
-        """Whether a request has arrived in this turn of the event loop."""
+        self.turn: _Turn | None = None
         self.places = Pool(MAX_CONNECTIONS)
         self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
@@ -136,17 +146,18 @@ class Connection:
         everyone.request_bytes.take(self.admission.key, len(body))
         if self.admission.role == Role.MEMBER:
             everyone.member_request_at = self._loop.time()
-        work = self._serve(number, request, len(body), everyone.now())
-        # Only the first of a turn is served at once. The rest keep their order, and their wait shows as overload.
-        first, everyone.has_served = not everyone.has_served, True
+        turn = everyone.turn
+        if not turn:
+            turn = everyone.turn = _Turn(everyone.now())
+            self._loop.call_soon(setattr, everyone, "turn", None)
+        work = self._serve(number, request, len(body), turn.began_at)
         if is_small(request):
-            everyone.eager.start(work, at_once=first)
+            everyone.eager.start(work, at_once=not turn.has_tasks)
         else:
+            turn.has_tasks = True
             task = self._loop.create_task(work)
             everyone.tasks[task] = None
             task.add_done_callback(everyone.tasks.pop)
-        if first:
-            self._loop.call_soon(setattr, everyone, "has_served", False)
 
     def on_close(self) -> None:
         self.closed = True

@@ -1,6 +1,7 @@
 """A server as a process: its folder, its log, its signals and its event loop."""
 
 import asyncio
+import gc
 import logging
 import os
 import resource
@@ -36,6 +37,7 @@ def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> N
     lock_for_this_process(path)
     log_to_stderr()
     _allow_open_files()
+    _spread_collections(folder.entry.key)
     uvloop.run(_run(folder, on_listening))
 
 
@@ -113,6 +115,11 @@ def _listening(address: str) -> Iterator[None]:
         yield
     except OSError as error:
         raise TenfoldError(cannot_listen(address, error)) from None
+
+
+def _spread_collections(key: bytes) -> None:
+    """A file's holders allocate alike, and must not all pause at one save. A middle generation only pauses longer."""
+    gc.set_threshold(512 + 2 * key[0], 0, 250)
 
 
 def _allow_open_files() -> None:

@@ -22,6 +22,8 @@ QUICK_SYNC_S = 0.002
 QUICK_SYNCS = 4
 WARY_FACTOR = 100
 MAX_WARY_S = 60.0
+CREDIT_S = 2.0
+"""That much time without a stall pays for the next ones in advance, so that a lone slow sync costs nothing more."""
 STALL_S = 0.5
 
 
@@ -154,7 +156,8 @@ class FolderDisk:
         """A throttled or failing disk is quick until it stalls, again and again. In a thread, large jobs take time."""
         took_s = time.monotonic() - started
         if took_s >= (QUICK_SYNC_S if threading.get_ident() == self._owner else STALL_S):
-            self._wary_until = max(self._wary_until, started + took_s + min(took_s * WARY_FACTOR, MAX_WARY_S))
+            ended = started + took_s
+            self._wary_until = min(max(self._wary_until, ended - CREDIT_S) + took_s * WARY_FACTOR, ended + MAX_WARY_S)
         return took_s
 
     def remove(self, name: str) -> None:
