@@ -39,9 +39,13 @@ Generations take nothing back, so views still only rise and merge in any order. 
 server that was fooled while it was cut off is overruled by the first true view. A generation is the high bits of a tenure's
 number, so renewal is the join that a contested holder already made. It costs ten joins for each group of the server that left.
 
-Two things were not obvious. A checker must refuse generations above its own roster, or old keys could sign for the far future
+Three things were not obvious. A checker must refuse generations above its own roster, or old keys could sign for the far future
 at someone who has not heard. And outranking does not help a device that reaches only four replaced holders: old keys could
 name those four as the council, which made their stale answer a complete poll. So such a council is not polled alone.
+
+The third came with eras. A view's era was the highest in any slot, so one absent holder's slot, still in the old generation, let old
+keys put every file of the group out of reach. Only the holders' newest generation now has a say, and a bid that opens an era is
+made again if it is behind.
 
 A server that growth has pushed off a council keeps its power until it leaves. Ending that sooner would take a history of
 reaches in the roster, and a renewal at every admission.

@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import warrants
+from tenfold.protocol.group_messages import News, Poll
 from tenfold.protocol.placement import Group
 from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+from tests.simulation.machines import outcome
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.test_usurpers import bid, tell
 from tests.simulation.world import simulated
@@ -131,3 +133,50 @@ async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(
     for server in old:
         server.bury()
     assert await read_from(world, file, stale) is None
+
+
+@simulated(servers=14, group_bits=0)
+async def test_the_slot_of_an_absent_holder_gives_revoked_keys_no_way_to_a_new_era(world):
+    file = await world.device().create(b"precious")
+    liar, *honest, absent = holders = world.holders(file)
+    old, group = [server for server in world.servers if server not in holders], Group(0, 0)
+    absent.kill()
+    await end(world, old, "revoked")
+    *_, forged = seizures(view_on(liar, file), group, liar, old, 1)
+    assert forged.holders[9].era
+    for server in honest:
+        await tell(liar, server, group, forged)
+    await asyncio.sleep(60)
+    assert await (await world.device().open(file.cap)).read() == b"precious"
+    absent.start()
+    await world.until(lambda: world.holders(file) == holders, 400)
+
+
+@simulated(servers=11, group_bits=0)
+async def test_an_era_is_not_opened_in_a_generation_that_another_tenure_could_outrank(world):
+    file = await world.device().create(b"lost")
+    holders = world.holders(file)
+    (spare,) = (server for server in world.servers if server not in holders)
+    spare.bury()
+    for server in holders[3:]:
+        server.wipe()
+        server.start()
+    await asyncio.sleep(5)
+    bids = world.hold(Poll, where=lambda poll: poll.view is not None and poll.view.era > 0)
+    creating = asyncio.ensure_future(outcome(world.device().create(b"needs an era")))
+    await world.until(lambda: any(view_on(server, file).era for server in holders))
+    world.amend(revoked=(spare.key,))
+    for server in holders:
+        await server.run(server.server.membership._answer_self(News(world.roster.serial, world.roster_raw)))
+    bids.release()
+    held = set()
+
+    def all_are_witnesses():
+        held.update((holder.era, holder.generation) for server in holders for holder in view_on(server, file).holders)
+        return all(server.server.membership.ready for server in holders)
+
+    await world.until(all_are_witnesses)
+    await creating
+    assert {generation for era, generation in held if era} == {2}
+    await world.device().create(b"new")
+    world.caps.remove(file.cap)

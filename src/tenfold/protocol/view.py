@@ -110,8 +110,13 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def era(self) -> int:
-        """It rises when the group starts afresh, having lost too many disks to know its files. See `eras.py`."""
-        return max(tenure.era for tenure in (*self.holders, *(bid.tenure for bid in self.bids)))
+        """It rises when the group starts afresh, having lost too many disks to know its files. See `eras.py`.
+
+        Generations that a holder has left behind have no say, because revoked keys can still sign for them.
+        """
+        newest = max(holder.generation for holder in self.holders)
+        tenures = *self.holders, *(bid.tenure for bid in self.bids)
+        return max(tenure.era for tenure in tenures if tenure.generation >= newest)
 
     @cached_property
     def mark(self) -> int:

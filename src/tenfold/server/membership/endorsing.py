@@ -20,11 +20,11 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         tenure = Tenure(request.number, asker)
         subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
-        tenure = Tenure(request.number, asker)
+        tenure, bid = Tenure(request.number, asker), seat.view.bids[request.slot].tenure
         subject = warrants.about_tenure(request.slot, tenure)
         agreed = await _is_next(seat, request.slot, tenure) and (
             asker == seat.view.servers[request.slot]
-            or (asker == seat.view.bidders[request.slot] and tenure.era > seat.view.bids[request.slot].tenure.era)
+            or (asker == bid.server and (tenure.era > bid.era or tenure.generation > bid.generation))
             or (asker in council.members and await _may_take(seat, asker, request.slot))
         )
     if not agreed:

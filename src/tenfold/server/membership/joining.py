@@ -84,6 +84,8 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
 
     told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from)
     check_highest()
+    if _is_outdated(seat, slot, term.tenure):
+        raise Setback("the generation has changed")
     afresh = seat.is_bereft(told)
     needed_era = _era_after_loss(seat, slot) if afresh else 0 if held else seat.view.era
     if term.tenure.era < needed_era:
@@ -103,6 +105,11 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
     if not (afresh or held):
         await _hold(seat, slot, term.tenure, told)
     seat.enter(term)
+
+
+def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:
+    """A bid that opens an era must be of the newest generation, or another slot's next holder could hide the era."""
+    return tenure.era > seat.view.holders[slot].era and tenure.generation < seat.generation
 
 
 def _era_after_loss(seat: Seat, slot: int) -> int:
@@ -126,7 +133,8 @@ async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
 
 async def _next_term(seat: Seat, slot: int, era: int) -> Term:
     local, highest = seat.local, seat.view.bids[slot]
-    if highest.tenure.server == local.key and not seat.witness and highest.tenure.era >= era:
+    usable = highest.tenure.era >= era and not _is_outdated(seat, slot, highest.tenure)
+    if highest.tenure.server == local.key and not seat.witness and usable:
         if highest.nonce == local.boot:
             return highest  # A new bid for every try would keep changing the stamp under the witnesses.
         term = Term(highest.tenure, highest.run + 1, local.boot)

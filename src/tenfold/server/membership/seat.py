@@ -117,8 +117,8 @@ class Seat(Known):
 
     @property
     def generation(self) -> int:
-        """The generation that the roster wants every part of the view to have reached."""
-        return self.local.book.roster.generation(self.group)
+        """The generation that every part of the view should reach. Before a split, a bid may have had a later one."""
+        return max(self.local.book.roster.generation(self.group), *(bid.tenure.generation for bid in self.view.bids))
 
     @property
     def stand_ins(self) -> list[bytes]:
