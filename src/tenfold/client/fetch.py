@@ -1,4 +1,4 @@
-"""Fetching verified parts of one version from the servers that have it. No read key is needed."""
+"""Fetching verified parts of one version from the servers that have it. Only `opened` needs the read key."""
 
 from collections import deque
 from collections.abc import Awaitable, Callable, Container, Sequence
@@ -11,7 +11,7 @@ from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round, is_shed
 from tenfold.client.waiting import Signal, together
 from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format import tree, validate
-from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts, open_records
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
@@ -101,6 +101,7 @@ class Fetcher:
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
         self._ranked_until = 0.0
         self._pinned_at = -PIN_EVERY_S
+        self._misled = False
         self._ahead: dict[Span, _Gathering[bytes]] = {}
 
     @property
@@ -150,6 +151,25 @@ class Fetcher:
     async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
         return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+
+    async def opened(self, first: int, count: int, read_key: bytes) -> bytes | None:
+        """The plaintext of many chunks, by one job for a thread. None if a reply is bad: `records` finds which."""
+
+        async def take(share: int, reply: Message) -> Records:
+            return records_in(reply, count * RECORD_BYTES)
+
+        if self._misled:
+            return None
+        request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
+        replies = await _Gathering(self, request, take, NEEDED_SHARES, count).result()
+        shares = tuple((share, reply.records) for share, reply in replies)
+        try:
+            plaintext, leaves = await self.peers.host.offload(partial(open_records, read_key, first, shares))
+            self.check_leaves(first, leaves, replies[0][1].proof)
+        except (ValueError, Refusal):
+            self._misled = True
+            return None
+        return plaintext
 
     def ask_ahead(self, first: int, count: int) -> None:
         """Send the requests for the next call of `records` now."""

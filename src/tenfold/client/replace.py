@@ -76,4 +76,4 @@ async def _differing(fetcher: Fetcher | None, read_key: bytes, first: int, plain
 
 
 def _leaves(read_key: bytes, first: int, plaintext: bytes, salts: bytes) -> bytes:
-    return chunks.coded_leaves(chunks.encode(chunks.seal(read_key, first, plaintext, salts)))
+    return chunks.code(read_key, first, plaintext, salts)[1]

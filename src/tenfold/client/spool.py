@@ -1,20 +1,18 @@
-"""Coded chunks of a large edit, kept in an unnamed local file until seven servers have them.
+"""Coded chunks of a large edit, kept in unnamed local files until seven servers have them.
 
 A header must be signed before any record is sent, so a large edit is sealed in full first. The spool outlives an
 attempt: the next one reuses every run whose plaintext and position are the same, and so do the servers.
 """
 
 import asyncio
-import contextlib
 import os
 import tempfile
-import threading
+import weakref
 from array import array
 from collections import deque
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-from typing import IO
 
 from tenfold.client.scratch import write_all
 from tenfold.client.waiting import abandon
@@ -23,8 +21,38 @@ from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYT
 from tenfold.net.host import Host
 
 _PARALLEL = 6
-_RECENT_RUNS = 16
+_RECENT_RUNS = 6
+_FILES = 4
+"""The kernel lets one thread at a time write to a file."""
+_STRIPE_SLOTS = 256
+_UNSTRIPED = 32
+"""This many stripes lie together, so that only a large spool takes several descriptors."""
 _NONE = 0
+
+
+class _File:
+    """Closed with its last reference, because a thread may still be using it when the spool is closed."""
+
+    def __init__(self, folder: Path | None) -> None:
+        file = tempfile.TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
+        self._descriptor = file.fileno()
+        weakref.finalize(self, file.close).atexit = False
+
+    def read(self, offset: int, length: int) -> bytes:
+        return os.pread(self._descriptor, length, offset)
+
+    def write(self, offset: int, data: memoryview) -> None:
+        write_all(self._descriptor, offset, data)
+
+
+def _stripes(slot: int, count: int) -> Iterator[tuple[int, int, int]]:
+    """Where consecutive slots lie, as (file, offset, length)."""
+    while count:
+        stripe, within = divmod(slot - 1, _STRIPE_SLOTS)
+        taken = min(count, _STRIPE_SLOTS - within)
+        row, number = divmod(stripe - _UNSTRIPED, _FILES) if stripe >= _UNSTRIPED else (stripe - _UNSTRIPED, 0)
+        yield number, ((_UNSTRIPED + row) * _STRIPE_SLOTS + within) * CODED_BYTES, taken * CODED_BYTES
+        slot, count = slot + taken, count - taken
 
 
 class Spool:
@@ -36,10 +64,10 @@ class Spool:
         self._host = host
         self._key = read_key
         self._folder = folder
-        self._file: IO[bytes] | None = None
-        self._lock = threading.Lock()
+        self._files: dict[int, _File] = {}
         self._leaves = bytearray(HASH_BYTES)
-        self._recent: dict[tuple[int, int], asyncio.Task[bytes]] = {}
+        self._recent: dict[tuple[int, int], asyncio.Task[dict[int, bytes]]] = {}
+        self._read_before: set[tuple[int, int]] = set()
         self._sealing: deque[asyncio.Task[None]] = deque()
 
     async def add(self, first: int, plaintext: bytes) -> int:
@@ -50,11 +78,11 @@ class Spool:
         if sealed_before and await self.plaintext(first, slot, count) == plaintext:
             return slot
         await self._drain(_PARALLEL - 1)
-        if not self._file:
-            bytes(3 << 20)  # Freeing a large block makes glibc keep the smaller ones, and not fault each in afresh.
-            self._file = tempfile.TemporaryFile(dir=self._folder, buffering=0)  # noqa: SIM115
         slot = len(self._leaves) // HASH_BYTES
         self._leaves += bytes(count * HASH_BYTES)
+        for number, _, _ in _stripes(slot, count):
+            if number not in self._files:
+                self._files[number] = _File(self._folder)
         self._sealing.append(asyncio.create_task(self._seal(first, slot, plaintext)))
         return slot
 
@@ -65,19 +93,24 @@ class Spool:
         return bytes(self._leaves[slot * HASH_BYTES : (slot + count) * HASH_BYTES])
 
     async def records(self, slot: int, count: int, share: int) -> bytes:
-        """One share of a run. The ten servers mostly ask for a run at about the same time, and share one read."""
-        reading = self._recent.get((slot, count))
-        if not reading:
+        """One share of a run. The first server to ask has all ten made, and one that comes much later only its own."""
+        run = slot, count
+        if run not in self._read_before:
+            self._read_before.add(run)
             if len(self._recent) >= _RECENT_RUNS:
                 del self._recent[next(iter(self._recent))]
-            reading = self._recent[slot, count] = asyncio.create_task(
-                self._host.offload(partial(self._coded, slot, count))
+            self._recent[run] = asyncio.create_task(
+                self._host.offload(lambda: dict(enumerate(chunks.all_records(self._coded(*run)))))
             )
-        return chunks.records(reading.result() if reading.done() else await asyncio.shield(reading), share)
+        if making := self._recent.get(run):
+            made = making.result() if making.done() else await asyncio.shield(making)
+            if share in made:
+                return made.pop(share)
+        return await self._host.offload(lambda: chunks.records(self._coded(*run), share))
 
     def _coded(self, slot: int, count: int) -> bytes:
-        with self._using() as descriptor:
-            return os.pread(descriptor, count * CODED_BYTES, slot * CODED_BYTES)
+        files = self._files
+        return b"".join([files[number].read(offset, length) for number, offset, length in _stripes(slot, count)])
 
     async def plaintext(self, first: int, slot: int, count: int) -> bytes:
         def unseal() -> bytes:
@@ -91,21 +124,7 @@ class Spool:
     def close(self) -> None:
         abandon(self._sealing)
         abandon(self._recent.values())
-        with self._lock:
-            if self._file:
-                self._file.close()
-
-    @contextlib.contextmanager
-    def _using(self) -> Iterator[int]:
-        """A descriptor of its own for a thread, which may still be running when the spool is closed."""
-        with self._lock:
-            if not self._file:
-                raise ValueError("the spool is empty")
-            descriptor = os.dup(self._file.fileno())
-        try:
-            yield descriptor
-        finally:
-            os.close(descriptor)
+        self._files = {}
 
     async def _drain(self, keep: int) -> None:
         while len(self._sealing) > keep:
@@ -118,10 +137,12 @@ class Spool:
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
     def _write(self, first: int, slot: int, plaintext: bytes, salts: bytes) -> bytes:
-        coded = chunks.encode(chunks.seal(self._key, first, plaintext, salts))
-        with self._using() as descriptor:
-            write_all(descriptor, slot * CODED_BYTES, coded)
-        return chunks.coded_leaves(coded)
+        coded, leaves = chunks.code(self._key, first, plaintext, salts)
+        left = memoryview(coded)
+        for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
+            self._files[number].write(offset, left[:length])
+            left = left[length:]
+        return leaves
 
 
 def runs_of(slots: "array[int]", limit: int) -> Iterator[tuple[int, int, int]]:

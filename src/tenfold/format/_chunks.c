@@ -112,7 +112,11 @@ typedef struct {
     unsigned long long position;
     EVP_CIPHER_CTX *cipher;
     int share;
+    int shares[NEEDED];
     u8 inverse[NEEDED][NEEDED];
+    int extras; /* How many outputs a step has besides its first. */
+    Py_ssize_t extra_unit;
+    u8 *extra[TOTAL - 1];
 } Job;
 typedef int (*Step)(Job *job, u8 *out, const u8 **in);
 
@@ -149,7 +153,7 @@ static int unseal_step(Job *job, u8 *out, const u8 **in) {
 
 static int encode_step(Job *job, u8 *out, const u8 **in) {
     u8 piece[PIECE], *nodes = out + SEALED;
-    memcpy(out, in[0], SEALED);
+    if (out != in[0]) memcpy(out, in[0], SEALED);
     memset(nodes, 0, CODED - SEALED);
     if (is_zero(out, SEALED)) return 1;
     for (int share = 0; share < TOTAL; share++) {
@@ -197,6 +201,30 @@ static int decode_salt_step(Job *job, u8 *out, const u8 **in) { return combine(o
 
 static int parent_step(Job *job, u8 *out, const u8 **in) { return parent(out, in[0]), 1; }
 
+/* ---- Several steps in one pass: a chunk stays in the cache, and the GIL changes hands once. ---- */
+
+static int code_step(Job *job, u8 *out, const u8 **in) {
+    const u8 *made = out;
+    return seal_step(job, out, in) && encode_step(job, out, &made) && coded_leaf_step(job, job->extra[0], &made);
+}
+
+static int all_records_step(Job *job, u8 *out, const u8 **in) {
+    for (job->share = 0; job->share < TOTAL; job->share++)
+        record_step(job, job->share ? job->extra[job->share - 1] : out, in);
+    return 1;
+}
+
+static int open_step(Job *job, u8 *out, const u8 **in) {
+    u8 leaf[HASH], sealed[SEALED];
+    const u8 *decoded = sealed;
+    for (int j = 0; j < NEEDED; j++) {
+        job->share = job->shares[j];
+        leaf_step(job, j ? leaf : job->extra[0], in + j);
+        if (j && memcmp(leaf, job->extra[0], HASH)) return 0;
+    }
+    return decode_step(job, sealed, in) && unseal_step(job, out, &decoded);
+}
+
 /* ---- Python ---- */
 
 typedef struct {
@@ -204,26 +232,39 @@ typedef struct {
     Py_ssize_t length, unit;
 } Input;
 
+static PyObject *make_outputs(const Job *job, Py_ssize_t count, Py_ssize_t out_unit) {
+    if (!job->extras) return PyBytes_FromStringAndSize(NULL, count * out_unit);
+    PyObject *outputs = PyTuple_New(1 + job->extras);
+    for (int k = 0; outputs && k <= job->extras; k++) {
+        PyObject *output = PyBytes_FromStringAndSize(NULL, count * (k ? job->extra_unit : out_unit));
+        if (!output) return Py_DECREF(outputs), NULL;
+        PyTuple_SET_ITEM(outputs, k, output);
+    }
+    return outputs;
+}
+
 /* Checks that the inputs hold equally many whole units, and applies `step` to each set of them. */
 static PyObject *map(Step step, Job *job, Py_ssize_t out_unit, int inputs, const Input *in) {
     Py_ssize_t count = in[0].length / in[0].unit;
     for (int j = 0; j < inputs; j++)
         if (in[j].length != count * in[j].unit) return PyErr_Format(PyExc_ValueError, "not a whole number of chunks");
-    PyObject *result = PyBytes_FromStringAndSize(NULL, count * out_unit);
+    PyObject *result = make_outputs(job, count, out_unit);
     if (!result) return NULL;
-    u8 *out = (u8 *)PyBytes_AS_STRING(result);
+    u8 *out = (u8 *)PyBytes_AS_STRING(job->extras ? PyTuple_GET_ITEM(result, 0) : result);
+    for (int k = 0; k < job->extras; k++) job->extra[k] = (u8 *)PyBytes_AS_STRING(PyTuple_GET_ITEM(result, 1 + k));
     int good = 1;
     PyThreadState *state = in[0].length >= THREADED ? PyEval_SaveThread() : NULL;
     for (Py_ssize_t i = 0; good && i < count; i++, job->position++) {
         const u8 *units[NEEDED];
         for (int j = 0; j < inputs; j++) units[j] = (const u8 *)in[j].data + i * in[j].unit;
         good = step(job, out + i * out_unit, units);
+        for (int k = 0; k < job->extras; k++) job->extra[k] += job->extra_unit;
     }
     EVP_CIPHER_CTX_free(job->cipher);
     if (state) PyEval_RestoreThread(state);
     if (good) return result;
     Py_DECREF(result);
-    return PyErr_Format(PyExc_ValueError, "the cipher rejected chunk %llu", job->position - 1);
+    return PyErr_Format(PyExc_ValueError, "chunk %llu is not authentic", job->position - 1);
 }
 
 static int check_share(int share) {
@@ -231,51 +272,64 @@ static int check_share(int share) {
     return PyErr_SetString(PyExc_ValueError, "no such share number"), 0;
 }
 
-static PyObject *map_keyed(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit, int inputs) {
-    Job job = {0};
+static int check_key(Py_ssize_t length) {
+    if (length == KEY) return 1;
+    return PyErr_Format(PyExc_ValueError, "a key has %d bytes", KEY), 0;
+}
+
+static PyObject *map_keyed(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit, int inputs, int extras) {
+    Job job = {.extras = extras, .extra_unit = HASH};
     Py_ssize_t key_length;
     Input in[2] = {{.unit = in_unit}, {.unit = SALT}};
     if (!PyArg_ParseTuple(args, inputs == 2 ? "y#Ky#y#" : "y#Ky#", &job.key, &key_length, &job.position, &in[0].data,
                           &in[0].length, &in[1].data, &in[1].length))
         return NULL;
-    if (key_length != KEY) return PyErr_Format(PyExc_ValueError, "a key has %d bytes", KEY);
-    return map(step, &job, out_unit, inputs, in);
+    return check_key(key_length) ? map(step, &job, out_unit, inputs, in) : NULL;
 }
 
 static PyObject *map_one(PyObject *args, const char *format, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit) {
-    Job job = {0};
+    Job job = {.extras = step == all_records_step ? TOTAL - 1 : 0, .extra_unit = out_unit};
     Input in = {.unit = in_unit};
     if (!PyArg_ParseTuple(args, format, &in.data, &in.length, &job.share) || !check_share(job.share)) return NULL;
     return map(step, &job, out_unit, 1, &in);
 }
 
-static PyObject *map_three(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit) {
-    Job job = {0};
-    int shares[NEEDED];
+static PyObject *map_three(PyObject *args, Step step, Job *job, Py_ssize_t in_unit, Py_ssize_t out_unit) {
+    int *shares = job->shares;
     Input in[NEEDED] = {{.unit = in_unit}, {.unit = in_unit}, {.unit = in_unit}};
     if (!PyArg_ParseTuple(args, "(iy#)(iy#)(iy#)", &shares[0], &in[0].data, &in[0].length, &shares[1], &in[1].data,
                           &in[1].length, &shares[2], &in[2].data, &in[2].length))
         return NULL;
     if (!check_share(shares[0]) || !check_share(shares[1]) || !check_share(shares[2])) return NULL;
-    if (!invert(job.inverse, shares)) return PyErr_Format(PyExc_ValueError, "the three shares must differ");
-    return map(step, &job, out_unit, NEEDED, in);
+    if (!invert(job->inverse, shares)) return PyErr_Format(PyExc_ValueError, "the three shares must differ");
+    return map(step, job, out_unit, NEEDED, in);
 }
 
 #define FUNCTION(name) static PyObject *py_##name(PyObject *module, PyObject *args)
-FUNCTION(seal) { return map_keyed(args, seal_step, CHUNK, SEALED, 2); }
-FUNCTION(unseal) { return map_keyed(args, unseal_step, SEALED, CHUNK, 1); }
+FUNCTION(seal) { return map_keyed(args, seal_step, CHUNK, SEALED, 2, 0); }
+FUNCTION(unseal) { return map_keyed(args, unseal_step, SEALED, CHUNK, 1, 0); }
+FUNCTION(code) { return map_keyed(args, code_step, CHUNK, CODED, 2, 1); }
 FUNCTION(encode) { return map_one(args, "y#", encode_step, SEALED, CODED); }
 FUNCTION(records) { return map_one(args, "y#i", record_step, CODED, RECORD); }
+FUNCTION(all_records) { return map_one(args, "y#", all_records_step, CODED, RECORD); }
 FUNCTION(coded_leaves) { return map_one(args, "y#", coded_leaf_step, CODED, HASH); }
 FUNCTION(leaves) { return map_one(args, "y#i", leaf_step, RECORD, HASH); }
 FUNCTION(parents) { return map_one(args, "y#", parent_step, 2 * HASH, HASH); }
-FUNCTION(decode) { return map_three(args, decode_step, RECORD, SEALED); }
-FUNCTION(decode_salts) { return map_three(args, decode_salt_step, SALT, SALT); }
+FUNCTION(decode) { return map_three(args, decode_step, &(Job){0}, RECORD, SEALED); }
+FUNCTION(decode_salts) { return map_three(args, decode_salt_step, &(Job){0}, SALT, SALT); }
+FUNCTION(open_records) {
+    Job job = {.extras = 1, .extra_unit = HASH};
+    Py_ssize_t key_length;
+    PyObject *shares;
+    if (!PyArg_ParseTuple(args, "y#KO!", &job.key, &key_length, &job.position, &PyTuple_Type, &shares)) return NULL;
+    return check_key(key_length) ? map_three(shares, open_step, &job, RECORD, CHUNK) : NULL;
+}
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
     METHOD(seal),   METHOD(unseal),  METHOD(encode), METHOD(records),      METHOD(coded_leaves),
-    METHOD(leaves), METHOD(parents), METHOD(decode), METHOD(decode_salts), {NULL},
+    METHOD(leaves), METHOD(parents), METHOD(decode), METHOD(decode_salts), METHOD(code),
+    METHOD(all_records), METHOD(open_records), {NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_chunks", NULL, -1, methods};
 

@@ -12,5 +12,17 @@ def parents(pairs: bytes, /) -> bytes:
 def decode(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """Sealed chunks from three (share number, records)."""
 
+def code(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
+    """`seal`, `encode` and `coded_leaves` in one pass: the coded chunks and their leaves."""
+
+def all_records(coded: bytes, /) -> tuple[bytes, ...]:
+    """`records` of every share."""
+
+def open_records(key: bytes, first: int, shares: tuple[tuple[int, bytes], ...], /) -> tuple[bytes, bytes]:
+    """`leaves`, `decode` and `unseal` in one pass. Raises ValueError unless the three shares lead to the same leaves.
+
+    Returns the plaintext and those leaves. The plaintext means nothing until the leaves have been validated.
+    """
+
 def decode_salts(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """The chunks' salts from three (share number, the first SALT_BYTES of each record)."""

@@ -30,6 +30,9 @@ leaves = _chunks.leaves
 parents = _chunks.parents
 decode = _chunks.decode
 decode_salts = _chunks.decode_salts
+code = _chunks.code
+all_records = _chunks.all_records
+open_records = _chunks.open_records
 
 
 def chunk_count(size: int) -> int:

@@ -72,33 +72,33 @@ def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iter
 async def pour(parts: AsyncGenerator[bytes], out: BinaryIO) -> None:
     """Writes the parts as they come. A pipe's reader may stall for ever, so an interrupt must not wait for a write.
 
-    Each runs on a thread that nothing joins, with a descriptor of its own and none of the stream's locks.
+    They run on a thread that nothing joins, with a descriptor of its own and none of the stream's locks.
     """
 
     whole = True
 
-    def write(descriptor: int, part: bytes) -> None:
+    def write(part: bytes) -> None:
         nonlocal whole
-        with open(descriptor, "wb") as own:
-            if whole:  # Nothing may follow a part that failed.
-                whole = False
-                own.write(part)
-                own.flush()
-                whole = True
+        if whole:  # Nothing may follow a part that failed.
+            whole, left = False, memoryview(part)
+            while left:
+                left = left[os.write(descriptor, left) :]
+            whole = True
 
     out.flush()
+    descriptor = os.dup(out.fileno())
     thread = Threads(1)
     writes: deque[asyncio.Future[None]] = deque()
     try:
         async with aclosing(parts):
             async for part in parts:
-                writes.append(thread.run(partial(write, os.dup(out.fileno()), part)))
+                writes.append(thread.run(partial(write, part)))
                 while len(writes) > (_WRITES_BEHIND if len(part) == WINDOW_BYTES else 0):
                     await writes.popleft()
         while writes:
             await writes.popleft()
     finally:
-        abandon(writes)
+        abandon([*writes, thread.run(partial(os.close, descriptor))])
         thread.close(wait=False)
 
 

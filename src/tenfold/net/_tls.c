@@ -156,7 +156,11 @@ static int read_frame(Stream *self) {
         if (!(self->body = PyBytes_FromStringAndSize(NULL, length))) return -1;
         self->awaited_bytes = length;
     }
-    return fill(self, PyBytes_AS_STRING(self->body), self->awaited_bytes);
+    int large = self->awaited_bytes - self->have >= THREADED && self->in_length >= THREADED;
+    PyThreadState *state = large ? PyEval_SaveThread() : NULL;
+    int result = fill(self, PyBytes_AS_STRING(self->body), self->awaited_bytes);
+    if (state) PyEval_RestoreThread(state);
+    return result;
 }
 
 static PyObject *stream_receive(Stream *self, PyObject *on_frame) {
