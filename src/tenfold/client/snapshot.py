@@ -1,12 +1,11 @@
 """The plaintext of one version."""
 
-import asyncio
-from collections import deque
 from collections.abc import AsyncGenerator, Sequence
+from contextlib import closing
 from dataclasses import dataclass
 
 from tenfold.client.fetch import INLINE_CHUNKS, Fetcher
-from tenfold.client.waiting import abandon
+from tenfold.client.readahead import ReadAhead
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, chunk_count
@@ -16,8 +15,6 @@ from tenfold.format.tree import Node
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Records
 
 _CACHED_CHUNKS = 128
-_MAX_WINDOWS = 16
-_WINDOW_WAIT_S = 1.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,29 +68,19 @@ class Snapshot:
         """The same bytes as `read`, in parts of up to 1 MiB, fetching ahead."""
         check_place(offset, length)
         stop = offset + self._clip(offset, length)
-        ahead: deque[asyncio.Task[bytes]] = deque()
-        windows = 2
-        now = self.fetcher.peers.host.now
-        try:
-            while ahead or offset < stop:
-                while offset < stop and len(ahead) < windows:
-                    end = min(stop, (offset // CHUNK_BYTES // MAX_RUN_CHUNKS + 1) * MAX_RUN_CHUNKS * CHUNK_BYTES)
-                    ahead.append(asyncio.create_task(self.read(offset, end - offset)))
-                    offset = end
-                asked_at = now()
-                part = await ahead[0]
-                ahead.popleft()
-                # On a slow link more windows would only queue, and make honest servers look late.
-                windows = min(windows + 1, _MAX_WINDOWS) if (now() - asked_at) * windows < _WINDOW_WAIT_S else 2
+        with closing(ReadAhead(self, range(offset, stop))) as ahead:
+            while offset < stop:
+                part = bytes(await ahead.read(offset, stop, by_windows=True))
+                offset += len(part)
                 yield part
-        finally:
-            abandon(ahead)
 
     async def chunks(self, first: int, count: int) -> bytes:
         """Up to MAX_RUN_CHUNKS whole chunks."""
         cache = self.cache
         if count <= _CACHED_CHUNKS and all(at in cache for at in range(first, first + count)):
             return b"".join([cache[at] for at in range(first, first + count)])
+        if count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key)):
+            return opened
         shares = await self.fetcher.records(first, count)
         if count > INLINE_CHUNKS:
             return await self.fetcher.peers.host.offload(lambda: self._open(first, shares))

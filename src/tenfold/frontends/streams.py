@@ -2,19 +2,17 @@
 
 import io
 import sys
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import IO, Any
 
 from tenfold.client.blocking import File
+from tenfold.client.readahead import ReadAhead
 from tenfold.client.scratch import scratch_file
 from tenfold.client.snapshot import Stat
 from tenfold.client.source import check_size
 from tenfold.errors import BadInputError
-
-SEQUENTIAL_BYTES = 128 * 1024
-"""After this much without a seek, a reader is taken to want the rest."""
 
 
 class _Positioned(io.RawIOBase):
@@ -38,7 +36,7 @@ class _Positioned(io.RawIOBase):
         return position
 
     def readall(self) -> bytes:
-        return self._advance(self._read(None))
+        return bytes(self._advance(self._read(None)))
 
     def readinto(self, buffer: Any) -> int:
         view = memoryview(buffer).cast("B")
@@ -46,11 +44,11 @@ class _Positioned(io.RawIOBase):
         view[: len(data)] = data
         return len(data)
 
-    def _advance(self, data: bytes) -> bytes:
+    def _advance(self, data: bytes | memoryview) -> bytes | memoryview:
         self._position += len(data)
         return data
 
-    def _read(self, length: int | None) -> bytes:
+    def _read(self, length: int | None) -> bytes | memoryview:
         raise NotImplementedError
 
 
@@ -59,10 +57,11 @@ class Reader(_Positioned):
 
     def __init__(self, file: File, near: tuple[int, int] | None = None) -> None:
         self._stack = ExitStack()
-        self._parts: Generator[bytes] | None = None
-        self._part = b""
-        self._part_at = self._run_bytes = self._run_end = 0
+        self._part = memoryview(b"")
+        self._part_at = 0
         self._snapshot = self._stack.enter_context(file.snapshot(near))
+        self._ahead = ReadAhead(self._snapshot.twin)
+        self._stack.callback(self._stop_reading_ahead)
 
     @property
     def size(self) -> int:
@@ -73,35 +72,22 @@ class Reader(_Positioned):
         return self._snapshot.stat
 
     def close(self) -> None:
-        with self._stack:
-            self._stop_reading_ahead()
+        self._stack.close()
         super().close()
 
-    def _read(self, length: int | None) -> bytes:
-        if length is None or not 0 <= self._position - self._part_at <= len(self._part):
-            self._stop_reading_ahead()
-        if self._position != self._run_end:
-            self._run_bytes = 0
-        if length and (self._parts or self._run_bytes >= SEQUENTIAL_BYTES):
-            data = self._read_ahead(length)
-        else:
-            data = self._snapshot.read(self._position, length)
-        self._run_bytes += len(data)
-        self._run_end = self._position + len(data)
-        return data
-
-    def _read_ahead(self, length: int) -> bytes:
-        if not self._parts or self._position == self._part_at + len(self._part):
-            # A stream that fails is finished, and must not look like the end of the file when it is tried again.
-            parts, self._parts = self._parts or self._snapshot.stream(self._position), None
-            self._part, self._part_at, self._parts = next(parts, b""), self._position, parts
-        start = self._position - self._part_at
-        return self._part[start : start + length]
+    def _read(self, length: int | None) -> bytes | memoryview:
+        at = self._position
+        if length is None:
+            return self._snapshot.read(at)
+        if not 0 <= at - self._part_at < len(self._part):
+            part = self._snapshot.thread.run(lambda: self._ahead.read(at, at + length, by_windows=True))
+            self._part, self._part_at = memoryview(part), at
+        return self._part[at - self._part_at :][:length]
 
     def _stop_reading_ahead(self) -> None:
-        if self._parts:
-            self._parts.close()
-        self._parts, self._part = None, b""
+        self._part = memoryview(b"")
+        if self._snapshot.thread.usable:
+            self._snapshot.thread.loop.call_soon_threadsafe(self._ahead.close)
 
 
 class Editor(_Positioned):

@@ -15,6 +15,7 @@ from typing import Any
 
 from tenfold.client.directory import removing
 from tenfold.client.directory.entry import Entry
+from tenfold.client.readahead import ReadAhead
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.waiting import abandon
 from tenfold.errors import NotFoundError, TenfoldError
@@ -22,7 +23,6 @@ from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.lease import lease_file
 from tenfold.frontends.mount.nodes import Node, Nodes
-from tenfold.frontends.mount.readahead import ReadAhead
 from tenfold.frontends.mount.view import View, extends
 
 IDLE_SAVE_S = 5.0

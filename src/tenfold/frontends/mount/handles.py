@@ -5,11 +5,11 @@ from dataclasses import dataclass, field
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.file import File
+from tenfold.client.readahead import ReadAhead
 from tenfold.client.snapshot import Snapshot
 from tenfold.frontends.mount.lease import Lease
 from tenfold.frontends.mount.nodes import Node
 from tenfold.frontends.mount.ranges import Ranges
-from tenfold.frontends.mount.readahead import ReadAhead
 from tenfold.frontends.mount.view import View
 
 

@@ -9,6 +9,7 @@ from functools import partial
 
 from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
+from tenfold.client.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error
@@ -20,7 +21,6 @@ from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.nodes import FRESH_S, Node, Nodes, inode_number
 from tenfold.frontends.mount.ranges import Lock
-from tenfold.frontends.mount.readahead import ReadAhead
 
 _BILLION = 10**9
 

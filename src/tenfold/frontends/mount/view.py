@@ -11,6 +11,7 @@ from tenfold.client.draft import Draft
 from tenfold.client.fetch import FetchError
 from tenfold.client.file import File
 from tenfold.client.grid import Grid
+from tenfold.client.readahead import ReadAhead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.waiting import Patience
 from tenfold.errors import ConflictError, NotFoundError, UnavailableError
@@ -19,7 +20,6 @@ from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.format.statements import Header
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
-from tenfold.frontends.mount.readahead import ReadAhead
 
 
 def same_content(one: Header, other: Header) -> bool:
