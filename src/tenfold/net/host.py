@@ -12,6 +12,8 @@ from tenfold.protocol.roster import Identity, ServerEntry
 from tenfold.threads import Threads
 
 _THREADS = 8
+_KEPT_BLOCK_BYTES = 6 << 20
+"""Once a block this large is freed, glibc reuses smaller ones. Else it would map, fault in and unmap each one."""
 
 T = TypeVar("T")
 
@@ -27,6 +29,7 @@ class Host:
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
         self._threads = Threads(_THREADS)
+        bytes(_KEPT_BLOCK_BYTES)
         weakref.finalize(self, self._threads.close, wait=False)
 
     def now(self) -> float:
@@ -43,7 +46,7 @@ class Host:
 
     def dial(self, server: ServerEntry, receiver: Receiver) -> Channel:
         """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""
-        return tls.dial(server, receiver)
+        return tls.dial(server, receiver, self._threads)
 
     async def listen(self, address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Listener:
         return await tls.listen(address, identity, accept)
