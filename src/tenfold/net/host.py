@@ -46,7 +46,7 @@ class Host:
 
     def dial(self, server: ServerEntry, receiver: Receiver) -> Channel:
         """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""
-        return tls.dial(server, receiver, self._threads)
+        return tls.dial(server, receiver)
 
     async def listen(self, address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Listener:
         return await tls.listen(address, identity, accept)

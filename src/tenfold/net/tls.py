@@ -11,11 +11,9 @@ from tenfold.net.certificate import certificate
 from tenfold.net.channel import Channel, Receiver
 from tenfold.protocol.messages import MAX_FRAME_BYTES
 from tenfold.protocol.roster import Identity, ServerEntry
-from tenfold.threads import Threads
 
 MAX_UNFINISHED_BYTES = 256 << 20
 _SMALL_BYTES = 16384
-_THREADED_BYTES = 128 << 10
 _UNSENT_HIGH_BYTES = 1 << 20
 _BACKLOG = 1024
 _ACCEPTS_PER_TURN = 32
@@ -47,29 +45,21 @@ class _Unfinished:
 
 
 class TlsChannel:
-    """Only a server's channels have `unfinished`, and only a client's have `threads`.
+    """Only a server's channels have `unfinished`."""
 
-    Encrypting and sending is most of an upload's work, so a client lends the stream to a thread for each large frame.
-    Meanwhile the event loop leaves it alone.
-    """
-
-    def __init__(
-        self, receiver: Receiver | None, unfinished: _Unfinished | None = None, threads: Threads | None = None
-    ) -> None:
+    def __init__(self, receiver: Receiver | None, unfinished: _Unfinished | None = None) -> None:
         self.receiver = receiver
         self.connecting: asyncio.Task[None] | None = None
         self.usual_congestion = b""
         """The congestion control to go back to for bulk, while another is in use."""
         self._unfinished = unfinished
-        self._threads = threads
-        self._lent_bytes = 0
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
         self._stream: _tls.Stream | None = None
         self._held: list[tuple[int, bytes]] = []
         self._max_bytes = MAX_FRAME_BYTES
         self._awaited_bytes = 0
-        self._reading = self._writing = self._receiving = False
+        self._reading = self._writing = False
 
     def start(self, connected: socket.socket, context: object, server_certificate: bytes = b"") -> None:
         self._socket = connected
@@ -86,23 +76,17 @@ class TlsChannel:
 
     def send(self, number: int, body: bytes) -> None:
         stream = self._stream
-        if not stream or not stream.ready or self._lent_bytes:
-            if self.receiver:
-                self._held.append((number, body))
-            return
-        if len(body) > congestion.BULK_BYTES:
-            if self.usual_congestion and self._socket:
+        if stream and stream.ready:
+            if len(body) > congestion.BULK_BYTES and self.usual_congestion and self._socket:
                 congestion.restore(self._socket, self.usual_congestion)
                 self.usual_congestion = b""
-            if self._threads and not self._receiving and len(body) >= _THREADED_BYTES:
-                self._lent_bytes = len(body)
-                self._threads.run(functools.partial(stream.send, number, body)).add_done_callback(self._take_back)
-                return
-        try:
-            if stream.send(number, body) or self._writing:
-                self._pace(stream)
-        except ConnectionError:
-            self.close()
+            try:
+                if stream.send(number, body) or self._writing:
+                    self._pace(stream)
+            except ConnectionError:
+                self.close()
+        elif self.receiver:
+            self._held.append((number, body))
 
     def close(self) -> None:
         receiver, self.receiver = self.receiver, None
@@ -111,7 +95,7 @@ class TlsChannel:
         if self._stream:
             self._watch(reading=False, writing=False)
             self._stream.socket = -1
-        if self._socket and not self._lent_bytes:
+        if self._socket:
             self._socket.close()
         if self.connecting:
             self.connecting.cancel()
@@ -121,8 +105,9 @@ class TlsChannel:
         self._loop.call_soon(receiver.on_close)
 
     def unsent_bytes(self) -> int:
-        waiting = self._lent_bytes + (sum(len(body) for _, body in self._held) if self._held else 0)
-        return waiting + (self._stream.unsent_bytes if self._stream else 0)
+        if self._held:
+            return sum(len(body) for _, body in self._held)
+        return self._stream.unsent_bytes if self._stream else 0
 
     def limit_frames(self, max_bytes: int) -> None:
         self._max_bytes = max_bytes
@@ -133,10 +118,6 @@ class TlsChannel:
         stream, receiver = self._stream, self.receiver
         if not (stream and receiver):
             return
-        if self._lent_bytes:
-            self._watch(reading=False, writing=False)
-            return
-        self._receiving = True
         try:
             stream.receive(receiver.on_frame)
         except BaseException as error:
@@ -144,34 +125,18 @@ class TlsChannel:
             if isinstance(error, ConnectionError):
                 return
             raise
-        self._receiving = False
         if self._held and stream.ready:
-            self._send_held()
+            held, self._held = self._held, []
+            for frame in held:
+                self.send(*frame)
         if self._unfinished and stream.awaited_bytes != self._awaited_bytes and self._stream:
             self._awaited_bytes = stream.awaited_bytes
             self._unfinished.end(self)
             if self._awaited_bytes > _SMALL_BYTES:
                 self._unfinished.begin(self, self._awaited_bytes)
 
-    def _take_back(self, sending: asyncio.Future[int]) -> None:
-        self._lent_bytes = 0
-        if sending.exception():
-            self.close()
-        if self._stream:
-            self._pace(self._stream)
-            self._send_held()
-        elif self._socket:
-            self._socket.close()
-
-    def _send_held(self) -> None:
-        held, self._held = self._held, []
-        for frame in held:
-            self.send(*frame)
-
     def _flush(self) -> None:
-        if self._lent_bytes:
-            self._watch(reading=False, writing=False)
-        elif stream := self._stream:
+        if stream := self._stream:
             try:
                 stream.flush()
                 self._pace(stream)
@@ -216,12 +181,12 @@ async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
     channel.close()
 
 
-def dial(server: ServerEntry, receiver: Receiver, threads: Threads) -> Channel:
+def dial(server: ServerEntry, receiver: Receiver) -> Channel:
     def ended(task: asyncio.Task[None]) -> None:
         if task.cancelled() or task.exception():
             channel.close()
 
-    channel = TlsChannel(receiver, threads=threads)
+    channel = TlsChannel(receiver)
     channel.connecting = asyncio.create_task(_connect(channel, server))
     channel.connecting.add_done_callback(ended)
     return channel
