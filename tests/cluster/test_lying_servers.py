@@ -42,6 +42,25 @@ async def test_a_self_consistent_forgery_is_refused_whatever_is_cached(shared_gr
             assert await file.read() == true.plaintext
 
 
+@pytest.mark.parametrize("honest", [0, 3])
+async def test_a_long_read_refuses_a_forgery_that_unseals(shared_grid, raw, honest):
+    true = await raw.store(raw.build(range(100)))
+    forged = raw.build([70], true)
+
+    def forge(server, request, reply):
+        if server >= honest and isinstance(request, Fetch) and isinstance(reply, Records):
+            part = forged.part(request.share, request.first, request.count)
+            return Records(part.first, part.records, part.proof)
+
+    async with tampered(shared_grid, on_reply=forge, timeout_s=10 if honest else 0.5) as client:
+        file = await client.open(true.cap)
+        if honest:
+            assert await file.read() == true.plaintext
+        else:
+            with pytest.raises(tenfold.UnavailableError):
+                await file.read()
+
+
 async def test_a_server_takes_no_forgery_on_the_strength_of_a_good_part(raw):
     true = raw.build(range(8))
     assert await raw.ask(true.cap, 0, true.part(0, 0, 4)) == Done()

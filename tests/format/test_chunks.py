@@ -37,6 +37,20 @@ def test_every_step_agrees_with_the_reference(first, count):
         records = chunks.records(coded, share)
         assert records == b"".join(ten[share] for _, ten in expected)
         assert chunks.leaves(records, share) == chunks.coded_leaves(coded)
+    assert chunks.code(KEY, first, plaintext, salts) == (coded, chunks.coded_leaves(coded))
+    ten = chunks.all_records(coded)
+    assert ten == tuple(chunks.records(coded, share) for share in range(10))
+    for three in itertools.combinations(enumerate(ten), 3):
+        assert chunks.open_records(KEY, first, three) == (plaintext, chunks.coded_leaves(coded))
+
+
+@pytest.mark.parametrize("bad", range(3))
+def test_records_open_only_if_all_three_lead_to_one_leaf(bad):
+    """The last byte is part of a record's path, so the chunk would still unseal."""
+    three = list(enumerate(chunks.all_records(chunks.encode(sealed_chunks(2)[2]))))[4:7]
+    three[bad] = three[bad][0], flipped(three[bad][1], -1)
+    with pytest.raises(ValueError, match="chunk 1 is rejected"):
+        chunks.open_records(KEY, 0, tuple(three))
 
 
 def test_any_three_shares_in_any_order_decode():

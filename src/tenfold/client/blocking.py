@@ -121,6 +121,7 @@ class File(_Twin[file.File]):
     replace = _blocking(file.File.replace)
     update = _blocking(file.File.update)
     delete = _blocking(file.File.delete)
+    revive = _blocking(file.File.revive)
 
     @property
     def cap(self) -> Cap:

@@ -264,7 +264,7 @@ static PyObject *map(Step step, Job *job, Py_ssize_t out_unit, int inputs, const
     if (state) PyEval_RestoreThread(state);
     if (good) return result;
     Py_DECREF(result);
-    return PyErr_Format(PyExc_ValueError, "chunk %llu is not authentic", job->position - 1);
+    return PyErr_Format(PyExc_ValueError, "chunk %llu is rejected", job->position - 1);
 }
 
 static int check_share(int share) {

@@ -1,0 +1,27 @@
+"""A spool gives back what was put in, wherever a run falls among its files."""
+
+import random
+
+from tenfold.client import spool
+from tenfold.format import chunks
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.net.host import Host
+
+KEY = bytes(32)
+
+
+async def test_runs_that_straddle_stripes_come_back_whole_to_early_and_late_servers(monkeypatch, tmp_path):
+    monkeypatch.setattr(spool, "_STRIPE_SLOTS", 3)
+    monkeypatch.setattr(spool, "_UNSTRIPED", 2)
+    rng, kept, runs, first = random.Random(1), spool.Spool(Host(), KEY, tmp_path), [], 0
+    for count in (rng.randint(1, 17) for _ in range(30)):
+        plaintext = rng.randbytes(count * CHUNK_BYTES)
+        runs.append((first, await kept.add(first, plaintext), count, plaintext))
+        first += count
+    await kept.finish()
+    for shares in (0, 4, 9), (1, 2, 9):
+        for first, slot, count, plaintext in runs:
+            three = tuple([(share, await kept.records(slot, count, share)) for share in shares])
+            assert chunks.open_records(KEY, first, three) == (plaintext, kept.leaves(slot, count))
+            assert await kept.plaintext(first, slot, count) == plaintext
+    kept.close()
