@@ -182,3 +182,17 @@ async def test_the_calm_phase_excuses_only_the_chunk_that_has_rotted(world):
     assert await server.rotten_chunks(copy) == set()
     server.rot((await hand.ask(server, Fetch(file.cap.index, copy.header.id, 0, 1, 1))).records[:64])
     assert await server.rotten_chunks(copy) == {1}
+
+
+@simulated()
+async def test_an_unsaved_version_that_found_no_room_is_completed_when_there_is_room(world):
+    file, hand, saved = await saved_file(world)
+    for server in hand.holders[3:]:
+        server.drive.fill(1000)
+    draft = hand.sign(saved, b"x" * 9000)
+    for server in hand.holders[:3]:
+        await hand.send(draft, server)
+    await asyncio.sleep(60)
+    assert len(await offers(world, file, draft.header.version)) == 3
+    world.calm()
+    await restored(world, file, limit_s=40)

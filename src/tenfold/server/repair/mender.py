@@ -168,8 +168,8 @@ class Mender:
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Nothing more can be had now. Raise if there is reason to look again.
 
-        A difference between digests is listed only once. So a job that it led to may end only when every holder
-        has been heard: after that nothing can change without changing a digest.
+        A difference between digests is listed only once an hour. So a job may end sooner only when every holder has
+        been heard, and no version was turned down for want of room: then nothing can change without a digest.
         """
         base = state.held(job.share)
         version = base.version if base else NO_VERSION
@@ -181,9 +181,13 @@ class Mender:
         unsure = newer or len(inquiry.answers) < NEEDED_SHARES
         if (missed and not job.spare) or (unsure and job.failures < _IN_FLIGHT_TRIES):
             raise Refusal(Reason.NOT_HELD, "fewer than three shares of the newest version are within reach")
-        unheard = any(key not in inquiry.answers for key in self._others(self._membership.seat(job.index).holders))
-        if unheard and (newer or job.listed) and not (job.failures and self._now() - job.failing_since > REVIEW_S):
-            raise Refusal(Reason.NOT_HELD, "not all holders have said what they have")
+        if not (job.failures and self._now() - job.failing_since > REVIEW_S):
+            holders = self._others(self._membership.seat(job.index).holders)
+            if (newer or job.listed) and any(key not in inquiry.answers for key in holders):
+                raise Refusal(Reason.NOT_HELD, "not all holders have said what they have")
+            for header in newer:
+                if is_spread(inquiry.sources(header)) and not is_miscoded(self._store, header):
+                    self._writes.admit(state, header, header.chunks, 0)
         if newer and job.is_awaited(self._now()):
             job.again = True
 
