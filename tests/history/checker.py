@@ -6,6 +6,7 @@ from tests.history.lineage import check_lineage
 from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
 
 SAVED_ON = 7
+READABLE_ON = 3
 
 
 def check(history):
@@ -29,6 +30,19 @@ def check(history):
         if not history.siblings:
             found += _one_version_per_number(held)
     return found
+
+
+def needless_failures(history, unwell):
+    """While only the three `unwell` servers are harmed, every call must succeed.
+
+    Except a snapshot of an interrupted write that fewer than three of the others ever had: it cannot change version.
+    """
+    for call in history.calls:
+        if call.outcome in (Outcome.FAILED, Outcome.UNKNOWN) and call.error and "Cancelled" not in call.error:
+            held = (holding for holding in history.holdings if holding.file == call.file and holding.at_s < call.end_s)
+            able = {holding.server for holding in held if call.version in dict(holding.shares)} - unwell
+            if not call.version or len(able) >= READABLE_ON:
+                yield Violation("failed although seven servers were well", str(call))
 
 
 def _outcomes(calls):

@@ -1,9 +1,9 @@
 """Whether one file's calls can be explained by a single line of versions.
 
-Each confirmed edit names a version that contains it. In order, those versions are *checkpoints*. From one checkpoint
-to the next the file takes every edit confirmed there, and perhaps others that had begun: ones confirmed later, and
-ones whose outcome nobody knows. Never one that failed, and never one twice. The search keeps every state that is
-still possible, and the sizes and bytes that callers saw rule states out.
+Each confirmed edit names a version that contains it. In order, those versions and the ones that watches gave are
+*checkpoints*. From one checkpoint to the next the file takes every edit confirmed there, and perhaps others that had
+begun: ones confirmed later, and ones whose outcome nobody knows. Never one that failed, and never one twice. The
+search keeps every state that is still possible, and the sizes and bytes that callers saw rule states out.
 
 A read shows a checkpoint that is no older than the last one confirmed before it began. On top it may show edits that
 were under way, even ones that later fail. A session tries its next edit on its own last version without asking for
@@ -84,29 +84,31 @@ def extensions(content, waiting, usable, guesses, certain=(), author=None):
 
 
 class Checkpoint:
-    def __init__(self, version, edits, author):
+    def __init__(self, version, calls):
+        """`calls` are those that showed the version to be saved: edits, watches, or the creation."""
         self.version = version
-        self.author = author
-        self.edits = frozenset(edits)
-        self.signed_after_s = max((edit.start_s for edit in edits), default=-math.inf)
-        self.confirmed_s = min((edit.end_s for edit in edits), default=-math.inf)
+        self.edits = frozenset(call for call in calls if call.kind in EDITS)
+        self.author = next((call.session for call in calls if call.kind != "watch"), "unknown")
+        self.sizes = {call.size for call in calls if call.version}
+        self.confirmed_s = min((call.end_s for call in calls if call.version), default=-math.inf)
+        self.signed_after_s = max((edit.start_s for edit in self.edits), default=self.confirmed_s)
         self.first_chance = []
         self.last_chance = set()
         """The reads that this is the first, and the last, checkpoint to be able to explain."""
 
     def fits(self, content):
-        return all(edit.size == len(content or b"") for edit in self.edits)
+        return self.sizes <= {len(content or b"")}
 
 
 def check_lineage(calls):
     created = next(call for call in calls if call.kind == "create")
     edits = sorted((call for call in calls if call.kind in EDITS), key=lambda call: call.start_s)
     by_version = defaultdict(list)
-    for edit in edits:
-        if edit.outcome is Outcome.DONE:
-            by_version[edit.version].append(edit)
-    checkpoints = [Checkpoint(NO_VERSION, [], created.session)]
-    checkpoints += [Checkpoint(version, made, made[0].session) for version, made in sorted(by_version.items())]
+    by_version[NO_VERSION].append(created)
+    for call in (*edits, *(call for call in calls if call.kind == "watch")):
+        if call.outcome is Outcome.DONE:
+            by_version[call.version].append(call)
+    checkpoints = [Checkpoint(*item) for item in sorted(by_version.items())]
     # From each checkpoint on, the earliest confirmation; and up to each, the latest start.
     confirmed = [*itertools.accumulate((point.confirmed_s for point in reversed(checkpoints)), min)][::-1]
     signed = [*itertools.accumulate((point.signed_after_s for point in checkpoints), max)]
@@ -142,9 +144,8 @@ def _search(content, edits, checkpoints, guesses):
             if left.isdisjoint(point.edits) and point.fits(after)
         }
         if not states:
-            yield Violation(
-                "edit not applied exactly once", f"no order of edits gives {', '.join(map(str, point.edits))}"
-            )
+            wanted = ", ".join(map(str, point.edits)) or f"{short(point.version)}, which a watch gave"
+            yield Violation("edit not applied exactly once", f"no order of edits gives {wanted}")
             return
         unexplained_reads, survivors = set(), set()
         for content, waiting, reads in states:

@@ -109,12 +109,13 @@ class RecordedFile:
         """Read one version in two halves. Returns its stat and its bytes."""
         with self._call("read") as call:
             async with self.file.snapshot() as snapshot:
+                _note(call, snapshot.stat)
                 half = snapshot.size // 2
                 data = await snapshot.read(0, half)
                 await asyncio.sleep(pause_s)
                 data += await snapshot.read(half, snapshot.size - half)
                 call.digest = digest_of(data)
-                return _note(call, snapshot.stat), data
+                return snapshot.stat, data
 
     async def stat(self):
         with self._call("stat") as call:

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.history.checker import check
+from tests.history.checker import check, needless_failures
 from tests.history.record import Call, History, Holding, Outcome, digest_of, updated
 
 DONE, FAILED, UNKNOWN, CANCELLED = Outcome.DONE, Outcome.FAILED, Outcome.UNKNOWN, Outcome.CANCELLED
@@ -24,6 +24,10 @@ def edit(who, start_s, end_s, data, result, kind="append", **more):
 
 def read(start_s, end_s, data, **more):
     return Call("f", "reader", "read", start_s, end_s=end_s, outcome=DONE, digest=digest_of(data), **more)
+
+
+def watched(at_s, number, size):
+    return Call("f", "w", "watch", 0.5, end_s=at_s, outcome=DONE, version=v(number), size=size)
 
 
 def held(at_s, *numbers, server="s0", share=0, **more):
@@ -61,6 +65,11 @@ ALLOWED = {
         read(5, 6, b"_AB"),
     ],
     "an unknown edit, seen and then lost": [edit("a", 1, 2, b"A", UNKNOWN), read(3, 4, b"_A"), read(5, 6, b"_")],
+    "an unknown edit that a watch gave, and that stays": [
+        edit("a", 1, 2, b"A", UNKNOWN),
+        watched(3, 1, 2),
+        edit("b", 4, 5, b"B", (2, 3)),
+    ],
     "a read of an edit that later fails": [edit("a", 1, 4, b"A", FAILED), read(2, 3, b"_A"), read(5, 6, b"_")],
     "a slow read of an attempt that had missed a save": [A, B, UNAWARE, read(3.5, 6, b"_AC")],
     "the same with a condition that then fails": [
@@ -84,6 +93,8 @@ REFUSED = {
         [A, read(3, 4, b"_")],
         [A, read(3, 4, b"_AA")],
         [A, read(0.1, 0.2, b"_A")],
+        [edit("a", 1, 2, b"A", UNKNOWN), watched(3, 1, 2), read(4, 5, b"_")],
+        [edit("a", 1, 2, b"A", UNKNOWN), watched(3, 1, 2), read(0.1, 0.2, b"_A")],
         # The read began after the save that the attempt missed, or ended before the attempt.
         [A, B, UNAWARE, read(4.5, 6, b"_AC")],
         [A, B, UNAWARE, read(3.5, 4.5, b"_AC")],
@@ -109,6 +120,8 @@ REFUSED = {
     "edit not applied exactly once": [
         [edit("a", 1, 3, b"A", (1, 2)), edit("b", 2, 4, b"B", (2, 2))],
         [edit("a", 1, 2, b"A", (1, 3))],
+        [edit("a", 1, 2, b"A", UNKNOWN), watched(3, 1, 2), edit("b", 4, 5, b"B", (2, 2))],
+        [edit("a", 1, 4, b"A", FAILED), watched(3, 1, 2)],
         [A, B, edit("a", 5, 8, b"C", (3, 3))],
         [edit("a", 1, 2, b"A", FAILED), edit("b", 3, 4, b"B", (1, 3))],
         [edit("a", 1, 2, b"A", UNKNOWN), edit("b", 3, 4, b"B", (1, 2)), edit("b", 5, 6, b"C", (2, 4))],
@@ -116,9 +129,7 @@ REFUSED = {
     ],
     "false conflict": [[A, edit("a", 3, 4, b"B", Outcome.CONFLICT, **IF_A)]],
     "unexpected error": [[edit("a", 1, 2, b"A", Outcome.BROKE)]],
-    "watch went back": [
-        [A, *(Call("f", "w", "watch", 0.5, end_s=3, outcome=DONE, version=v(1), size=2) for _ in "12")]
-    ],
+    "watch went back": [[A, watched(3, 1, 2), watched(3, 1, 2)]],
     "sequence lowered": [[held(1, 2), held(2, 1)], [held(1, 2), held(2, 1, 2)]],
     "acknowledged but lost": [[held(1, 2), held(2, 1, run=1)]],
     "two versions under one number": [[held(1, 1), Holding(1, "s1", "f", [((1, "other"), 1)], (1, "other"))]],
@@ -151,3 +162,11 @@ def test_objects(name, events):
 @pytest.mark.parametrize(("name", "events"), cases(REFUSED_IF_COMPLETE))
 def test_objects_when_it_knows_every_change(name, events):
     assert objections(events, complete=True) == [name]
+
+
+@pytest.mark.parametrize(("version", "holders", "excused"), [(v(1), 3, True), (v(1), 4, False), (None, 3, False)])
+def test_a_failed_read_is_excused_only_if_it_was_tied_to_a_version_that_the_well_servers_lack(
+    version, holders, excused
+):
+    failed = Call("f", "reader", "read", 2, end_s=3, outcome=FAILED, error="FetchError", version=version)
+    assert bool(list(needless_failures(History([failed], SEVEN[:holders]), {"s0"}))) != excused

@@ -62,14 +62,14 @@ class Faults:
         self._weights = {kind: weight for kind, weight in kinds.items() if rng.random() < 0.6} or kinds
         if only:
             self._weights = {only: 1}
-        self._forgetful = rng.sample(self.holders, ROLLBACKS)
-        self._snapshots = {server: [server.snapshot()] for server in self._forgetful}
+        self.forgetful = rng.sample(self.holders, ROLLBACKS)
+        self._snapshots = {server: [server.snapshot()] for server in self.forgetful}
         self._just_forgot = []
         self._undo = []
 
     async def change(self):
         rng = self.random
-        for server in self._forgetful:
+        for server in self.forgetful:
             if rng.random() < 0.2:
                 self._snapshots[server].append(server.snapshot())
         if self._undo and rng.random() < 0.4:
@@ -83,7 +83,7 @@ class Faults:
     def _pick(self, what, among=None, counts=(1, 2, 3, 3, 3, 4, 4, 5, 6, 7)):
         among = (
             among
-            or (self._mild and self._forgetful)
+            or (self._mild and self.forgetful)
             or (self.holders if self.random.random() < 0.7 else self.world.servers)
         )
         chosen = self.random.sample(among, min(len(among), self.random.choice(counts)))
@@ -137,17 +137,17 @@ class Faults:
         return lambda: [server.drive.make_room() for server in servers]
 
     async def old_disk(self):
-        for server in (servers := self._pick("roll back", self._forgetful, (1, 3, 3))):
+        for server in (servers := self._pick("roll back", self.forgetful, (1, 3, 3))):
             server.restore(self.random.choice(self._snapshots[server]))
         return self._restart(servers)
 
     async def empty_disk(self):
-        for server in (servers := self._pick("wipe", self._forgetful, (1, 3))):
+        for server in (servers := self._pick("wipe", self.forgetful, (1, 3))):
             server.wipe()
         return self._restart(servers)
 
     async def rot(self):
-        for server in self._pick("rot", self._forgetful, (1, 3)):
+        for server in self._pick("rot", self.forgetful, (1, 3)):
             for _ in range(self.random.choice((1, 3, 20))):
                 server.rot()
 
@@ -155,15 +155,15 @@ class Faults:
         self.world.note(f"add {await self.world.add_servers(self.random.randint(1, 4), wait=False)}")
 
     async def retire(self):
-        if sum(not entry.retired for entry in self.world.roster.servers) - len(self._forgetful) > TOTAL_SHARES:
+        if sum(not entry.retired for entry in self.world.roster.servers) - len(self.forgetful) > TOTAL_SHARES:
             self.world.retire(*self._pick("retire", self.holders, (1,)))
             self._spread_roster()
 
     async def bury(self):
         """Servers die for good, and the cooperative revokes them."""
         world = self.world
-        if sum(not entry.retired for entry in world.roster.servers) - len(self._forgetful) >= TOTAL_SHARES:
-            for server in (servers := self._pick("bury", self._forgetful, (1, 3))):
+        if sum(not entry.retired for entry in world.roster.servers) - len(self.forgetful) >= TOTAL_SHARES:
+            for server in (servers := self._pick("bury", self.forgetful, (1, 3))):
                 server.bury()
             world.amend(revoked=(*world.roster.revoked, *(server.key for server in servers)))
             self._spread_roster()
@@ -266,14 +266,14 @@ class Faults:
 
     async def miss_a_save(self):
         """Three holders miss a save, and others forget it."""
-        behind = self._pick("leave behind", [s for s in self.holders if s not in self._forgetful], (2, 3, 3, 3))
-        disks = {server: self.random.choice(({}, server.snapshot())) for server in self._forgetful}
+        behind = self._pick("leave behind", [s for s in self.holders if s not in self.forgetful], (2, 3, 3, 3))
+        disks = {server: self.random.choice(({}, server.snapshot())) for server in self.forgetful}
         await self._save_without(behind)
         # They can still take part in a join, but their repair hears nothing.
-        starved = self.world.hold(Look, Inventory, sources=behind + self._forgetful)
+        starved = self.world.hold(Look, Inventory, sources=behind + self.forgetful)
         if self.random.random() < 0.6:
             self.world.network.heal()
-        self._just_forgot = self._pick("make forget", self._forgetful, (1, 1, 3))
+        self._just_forgot = self._pick("make forget", self.forgetful, (1, 1, 3))
         for server in self._just_forgot:
             server.restore(disks[server])
             server.start()

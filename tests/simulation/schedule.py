@@ -5,8 +5,9 @@ import contextlib
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
+from tests.history.checker import needless_failures
 from tests.history.convergence import CALM_S, eventually
-from tests.history.record import EDITS, Outcome, Violation
+from tests.history.record import EDITS, Violation
 from tests.history.workload import Workload
 from tests.simulation.cramped import cramp
 from tests.simulation.faults import Faults
@@ -91,9 +92,8 @@ class Schedule:
             raise StuckError("a call never returned")
         for task in self._busy.values():
             task.result()
-        for call in world.history.calls if self.mild else ():
-            if call.outcome in (Outcome.FAILED, Outcome.UNKNOWN) and call.error and "Cancelled" not in call.error:
-                world.found.append(Violation("failed although seven servers were well", str(call)))
+        if self.mild:
+            world.found += needless_failures(world.history, {server.name for server in liars or faults.forgetful})
         await world.converge()
         await self._check_watchers()
 

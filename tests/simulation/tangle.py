@@ -31,7 +31,7 @@ class Tangle(Faults):
         file.device.kill()
         await outcome(saving)
         for name in rng.choices(list(_WEIGHTS), _WEIGHTS.values(), k=rng.randint(3, 8)):
-            for server in self._forgetful:
+            for server in self.forgetful:
                 self._snapshots[server].append(server.snapshot())
             undo = await getattr(self, name)()
             await asyncio.sleep(rng.choice((0, 0.3, 2)))
