@@ -1,10 +1,15 @@
 #!/usr/bin/env python3
-"""How long a small `write` and `get` take on the command line, start-up included. Prints JSON."""
+"""How long a small `write` and `get` take on the command line, start-up included. Prints JSON.
+
+The yardstick is a Python that only imports the libraries that they need.
+"""
 
 import argparse
 import json
 import os
 import random
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -13,6 +18,7 @@ import localgrid
 from figures import summary
 
 SIZE = 32 << 20
+LIBRARIES = "import gc, os; gc.disable(); import argparse, asyncio, msgspec, nacl.bindings, uvloop; os._exit(0)"
 
 
 def main() -> None:
@@ -20,7 +26,7 @@ def main() -> None:
     parser.add_argument("--times", type=int, default=20)
     parser.add_argument("--scratch", type=Path, help="where the grid goes")
     options = parser.parse_args()
-    waits = {"write": [], "get": []}
+    waits = {"write": [], "get": [], "libraries_alone": []}
 
     def timed(verb: str, *arguments: object) -> None:
         started = time.monotonic()
@@ -36,6 +42,9 @@ def main() -> None:
             source.write_bytes(os.urandom(4096))
             timed("write", cap, source, "--offset", offset)
             timed("get", cap, copy, "--offset", offset, "--length", 4096)
+            started = time.monotonic()
+            subprocess.run([sys.executable, "-c", LIBRARIES], check=True)
+            waits["libraries_alone"].append(time.monotonic() - started)
             if copy.read_bytes() != source.read_bytes():
                 raise SystemExit("a read differs from the write before it")
     print(json.dumps({verb: summary(seconds) for verb, seconds in waits.items()}))

@@ -1,7 +1,6 @@
 """The commands that read and change one file."""
 
 import argparse
-import json
 from contextlib import suppress
 
 from tenfold.cli.options import add_home
@@ -113,6 +112,8 @@ def add_stat(parser: argparse.ArgumentParser) -> None:
 
 
 async def _stat(grid: Grid, arguments: argparse.Namespace) -> None:
+    import json
+
     stat = await (await grid.open(arguments.cap)).stat()
     fields = {"size": stat.size, "sequence": stat.sequence, "version": stat.version}
     print(json.dumps(fields) if arguments.json else "\n".join(f"{name:9}{value}" for name, value in fields.items()))

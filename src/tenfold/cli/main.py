@@ -3,7 +3,7 @@
 Only the module of the command that was asked for is imported, because start-up is most of a small save's time.
 A command `name` in module `group` is the function `tenfold.cli.group.add_name(parser)`. It declares the arguments and
 calls `parser.set_defaults(run=handler)`. The handler takes the parsed arguments, may be a coroutine function, and
-returns an exit code, or None for 0.
+returns an exit code, or None for 0. With `leaves_nothing=True` the process ends there, without exit handlers.
 """
 
 import argparse
@@ -14,7 +14,9 @@ import os
 import signal
 import sys
 from collections.abc import Coroutine, Sequence
-from typing import NoReturn
+from contextlib import suppress
+from functools import partial
+from typing import Any, NoReturn
 
 from tenfold.cli.secrets import hide_arguments, without_secrets
 from tenfold.errors import BadInputError, TenfoldError
@@ -57,16 +59,29 @@ WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotA
 class Parser(argparse.ArgumentParser):
     """Reports wrong usage like any other bad input."""
 
+    def __init__(self, **options: Any) -> None:
+        # To find the width for itself, argparse would import shutil and three compression libraries.
+        super().__init__(formatter_class=partial(argparse.HelpFormatter, width=_columns() - 2), **options)
+
     def error(self, message: str) -> NoReturn:
         raise BadInputError(f"{message} (see '{self.prog} --help')")
+
+
+def _columns() -> int:
+    with suppress(OSError):
+        return os.get_terminal_size().columns or 80
+    return 80
 
 
 def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
         sys.stdout.reconfigure(errors="backslashreplace")  # A name may have letters that the locale lacks.
     try:
-        code = _run(_start() if argv is None else _parse(argv))
+        arguments = _start() if argv is None else _parse(argv)
+        code = _run(arguments)
         sys.stdout.flush()
+        if argv is None and getattr(arguments, "leaves_nothing", False):
+            os._exit(code)  # Taking the interpreter apart is a twentieth of a small command.
         return code
     except TenfoldError as error:
         return _fail(str(error), error.exit_code)

@@ -24,7 +24,7 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
             return await command(grid, arguments)
 
     add_home(parser)
-    parser.set_defaults(run=run)
+    parser.set_defaults(run=run, leaves_nothing=True)
 
 
 def shown(name: str) -> str:

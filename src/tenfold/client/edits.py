@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+
+from msgspec import Struct, field
 
 from tenfold.client.draft import Draft
 from tenfold.client.fetch import FetchError
@@ -29,8 +30,7 @@ _MAX_BATCH = 256
 Results = list[tuple[object, Exception | None]]
 
 
-@dataclass(slots=True, eq=False)
-class Edit:
+class Edit(Struct, eq=False):
     apply: Callable[[Draft], Awaitable[object]]
     hint: Hint = NO_HINT
     size: int = 0
@@ -75,8 +75,7 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
     return results
 
 
-@dataclass(slots=True, eq=False)
-class Batch:
+class Batch(Struct, eq=False):
     """Edits that are saved together, from the moment that they leave the queue."""
 
     edits: list[Edit]

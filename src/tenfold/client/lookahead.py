@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import operator
-from dataclasses import dataclass, field
 from functools import reduce
+
+from msgspec import Struct, field
 
 from tenfold.client.snapshot import Snapshot, chunks_under
 from tenfold.client.survey import Hint
@@ -26,8 +27,7 @@ def ask_for_edges(base: Snapshot, offset: int, length: int) -> None:
         base.fetcher.ask_ahead(first, count)
 
 
-@dataclass(slots=True, eq=False)
-class Ahead:
+class Ahead(Struct, eq=False):
     """One waiting edit's fetch, from the newest version at the time. What later ones do not change still holds."""
 
     older: Snapshot

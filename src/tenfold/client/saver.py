@@ -5,8 +5,9 @@ version that the grants show, and has saved when seven servers acknowledge. That
 so a session that edits alone goes on in one round trip, and need not wait for one version before it sends the next.
 """
 
-from dataclasses import dataclass, field
 from pathlib import Path
+
+from msgspec import Struct, field
 
 from tenfold.client.announcer import Announcer
 from tenfold.client.author import Author
@@ -43,8 +44,7 @@ _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 
 
-@dataclass(slots=True)
-class _Save:
+class _Save(Struct, eq=False):
     """What one batch keeps across its attempts."""
 
     batch: Batch

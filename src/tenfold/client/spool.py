@@ -6,7 +6,6 @@ attempt: the next one reuses every run whose plaintext and position are the same
 
 import asyncio
 import os
-import tempfile
 import weakref
 from array import array
 from collections import deque
@@ -14,7 +13,7 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
-from tenfold.client.scratch import write_all
+from tenfold.client.scratch import disk_file, write_all
 from tenfold.client.waiting import abandon
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
@@ -34,7 +33,7 @@ class _File:
     """Closed with its last reference, because a thread may still be using it when the spool is closed."""
 
     def __init__(self, folder: Path | None) -> None:
-        file = tempfile.TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
+        file = disk_file(folder)
         self._descriptor = file.fileno()
         weakref.finalize(self, file.close).atexit = False
 

@@ -159,12 +159,27 @@ class TlsChannel:
 
 async def _resolve(address: str) -> list[tuple[socket.AddressFamily, tuple[object, ...]]]:
     """A numeric address needs no thread."""
-    place = split_address(address)
+    host, port = split_address(address)
     try:
-        found = socket.getaddrinfo(*place, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+        found = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
     except socket.gaierror:
-        found = await asyncio.get_running_loop().getaddrinfo(*place, type=socket.SOCK_STREAM)
+        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     return [(family, where) for family, _, _, _, where in found]
+
+
+async def _reach(attempt: socket.socket, where: tuple[object, ...]) -> None:
+    """uvloop's `sock_connect` would resolve the address again, on a pool of threads."""
+    loop = asyncio.get_running_loop()
+    with contextlib.suppress(BlockingIOError):
+        attempt.connect(where)
+    settled = asyncio.Event()
+    loop.add_writer(attempt.fileno(), settled.set)
+    try:
+        await settled.wait()
+    finally:
+        loop.remove_writer(attempt.fileno())
+    if error := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+        raise OSError(error, "cannot connect")
 
 
 async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
@@ -173,7 +188,7 @@ async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
             attempt = undo.enter_context(socket.socket(family))
             attempt.setblocking(False)
             channel.usual_congestion = congestion.stop_pacing(attempt)
-            await asyncio.get_running_loop().sock_connect(attempt, where)
+            await _reach(attempt, where)
             undo.pop_all()
             channel.connecting = None
             channel.start(attempt, _client_context(), certificate(server.key))

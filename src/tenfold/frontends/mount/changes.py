@@ -1,14 +1,13 @@
 """What has been written to a file on top of one of its versions."""
 
 import os
-import tempfile
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
 from tenfold.client.draft import Draft
-from tenfold.client.scratch import write_all
+from tenfold.client.scratch import disk_file, write_all
 from tenfold.client.source import WINDOW_BYTES
 
 
@@ -76,7 +75,7 @@ class Changes:
 
     def _room_for(self, length: int) -> IO[bytes]:
         if self._written_bytes <= WINDOW_BYTES < self._written_bytes + length:
-            on_disk = tempfile.TemporaryFile(dir=self._scratch, buffering=0)  # noqa: SIM115
+            on_disk = disk_file(self._scratch)
             for offset, data in self._windows(0):
                 write_all(on_disk.fileno(), offset, data)
             self.close()
