@@ -6,6 +6,7 @@ from tests.history.lineage import check_lineage
 from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
 
 SAVED_ON = 7
+NO_ID = "00" * 32
 READABLE_ON = 3
 
 
@@ -74,6 +75,8 @@ def _quorums(calls, holdings, needed):
             first_held[version].setdefault((holding.server, share), holding.at_s)
 
     def spread(version, at_s):
+        if version[1] == NO_ID:  # A floor that names only a number.
+            return max((spread(other, at_s) for other in list(first_held) if other[0] == version[0]), default=0)
         held = [place for place, since_s in first_held[version].items() if since_s <= at_s]
         return min(len({server for server, _ in held}), len({share for _, share in held}))
 

@@ -3,8 +3,9 @@
 import random
 
 from tenfold.format.statements import parse_statement
+from tenfold.protocol import accept
 from tenfold.protocol.messages import Report
-from tenfold.protocol.reading import Answer, Verdict, choose, is_settled
+from tenfold.protocol.reading import Answer, Verdict, choose, forced_floor, is_settled
 from tenfold.protocol.view import Standing
 from tests.protocol.versions import claim, notice, version
 from tests.refusals import refused
@@ -111,3 +112,12 @@ def test_a_saved_version_is_never_passed_over_whoever_answers_and_seven_outvote_
         assert choice.header in (None, V2, V3)
         found += choice.verdict is Verdict.FOUND
     assert found > 2000
+
+
+def test_a_floor_that_makes_room_drops_older_versions_but_settles_none(monkeypatch):
+    piled = answers("123c 123c 123c 12c 12c 12c 12c")
+    assert forced_floor(piled, V3).sequence == 0
+    monkeypatch.setattr(accept, "MAX_HEADERS_BYTES", 2000)
+    floor = forced_floor(piled, V3)
+    assert V1.version < floor < V2.version
+    assert not is_settled(piled, V2, floor)

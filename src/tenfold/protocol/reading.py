@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
-from tenfold.format.statements import NO_VERSION, Claim, Header, Statement, Version
+from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Statement, Version
 from tenfold.protocol import accept
 from tenfold.protocol.messages import Report
 from tenfold.protocol.state import Receipt
@@ -147,14 +147,16 @@ def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> boo
 
 
 def forced_floor(answers: Sequence[Answer], base: Header) -> Version:
-    """The newest version up to a writer's base that seven hold, if it must be called saved to make room.
+    """A floor that makes room, once versions have piled up so far that servers would refuse every save.
 
-    No reader can pass over such a version, so nothing needs the older ones. It is done only when they have piled up
-    so far that servers would otherwise refuse every save, because a watcher might be shown an edit that then fails.
+    No reader can pass over a version that seven hold, so nothing needs the older ones. But a delayed rival may still
+    replace it, so the floor has only its number, and names no version as saved.
     """
     piled = max(sum(len(header.raw) for header in answer.known.values()) for answer in answers)
     if 2 * piled <= accept.MAX_HEADERS_BYTES:
         return NO_VERSION
     holdings = ({header.version for header, _ in answer.copies} for answer in answers if answer.counts)
     held = Counter(version for versions in holdings for version in versions if version <= base.version)
-    return max((version for version, count in held.items() if count >= WRITE_QUORUM), default=NO_VERSION)
+    return Version(
+        max((version.sequence for version, count in held.items() if count >= WRITE_QUORUM), default=0), NO_ID
+    )
