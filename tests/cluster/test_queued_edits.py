@@ -26,7 +26,10 @@ async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid
 
 
 @pytest.mark.parametrize("seed", range(2))
-async def test_staggered_edits_whose_fetches_are_several_versions_old_agree_with_a_plain_file(shared_grid, seed):
+async def test_staggered_edits_whose_fetches_are_several_versions_old_agree_with_a_plain_file(
+    shared_grid, seed, monkeypatch
+):
+    monkeypatch.setattr("tenfold.net.link.FAR_S", 0)
     rng = random.Random(seed)
     plain = bytearray(rng.randbytes(4 << 20))
     async with tenfold.connect(shared_grid.home) as grid:

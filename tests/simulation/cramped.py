@@ -13,6 +13,7 @@ LIMITS = (
     {"client.snapshot._CACHED_CHUNKS": 1, "client.fetch._MAX_CACHED_NODES": 4, "client.fetch._NODES_PER_REQUEST": 2},
     {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot")},
     {"protocol.editors.ALWAYS_KEPT": 1, "protocol.editors.RECENT_US": 0},
+    {"net.link.FAR_S": 0},
     {"store.files.CACHED_FILES": 1, "store.pages.CACHED_PAGES": 2},
     {"store.files.RETIRED_S": 0.01},
     {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},

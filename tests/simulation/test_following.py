@@ -19,6 +19,11 @@ from tests.simulation.world import simulated
 LETTERS = b"ABCD"
 
 
+@pytest.fixture(autouse=True)
+def every_server_is_far(monkeypatch):
+    monkeypatch.setattr("tenfold.net.link.FAR_S", 0)
+
+
 def sequences(rule):
     return sorted({Header.parse(write.header).sequence for _, _, write in rule.caught})
 
@@ -55,6 +60,17 @@ async def test_a_few_go_out_at_once_and_the_rest_wait_to_go_together(world):
     writes.release()
     assert [stat.sequence for stat in await asyncio.gather(*saves)] == [2, 3, 4, 5, 6, 6, 6]
     assert await file.read() == b"_ABCDEFG"
+
+
+@simulated()
+async def test_on_a_near_link_they_wait_and_share_a_version(world, monkeypatch):
+    monkeypatch.undo()
+    file = await world.device().create(b"_")
+    await file.read()
+    writes = world.hold(Write)
+    saves = await appends(file)
+    writes.release()
+    assert [stat.sequence for stat in await asyncio.gather(*saves)] == [2, 3, 3, 3]
 
 
 @pytest.mark.parametrize("rival", [False, True])

@@ -27,7 +27,6 @@ INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 PIN_EVERY_S = 10.0
 _RANK_HOLDS_S = 0.25
 _QUICK_SOURCES = 5
-_FAR_S = 0.008
 _FEW_CHUNKS = 10
 _NODES_PER_REQUEST = 192
 _MAX_CACHED_NODES = 50_000
@@ -58,7 +57,7 @@ def spares(link: Link, count: int) -> int:
     """
     if count > SEGMENT_CHUNKS:
         return 0
-    return 1 if count > _FEW_CHUNKS or 0 < link.round_trip_s < _FAR_S else 3
+    return 3 if link.far and count <= _FEW_CHUNKS else 1
 
 
 async def compute(host: Host, count: int, work: Callable[[], T]) -> T:

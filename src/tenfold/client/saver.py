@@ -209,7 +209,7 @@ class Saver(EditQueue):
             upload.send(delivery, first.progress, more=more)
             successor = upload.successor(header)
             self._lookahead.note_sent(successor)
-            leads = bool(claimed and base) and self._may_lead(batch)
+            leads = bool(claimed and base) and self._may_lead(batch, delivery)
             if leads:
                 self._claimed = successor, sequence + 1
                 self._lead(batch, successor)
@@ -240,7 +240,10 @@ class Saver(EditQueue):
         batch.exposed.append(sequence)
         self._claims.note(sequence)
 
-    def _may_lead(self, batch: Batch) -> bool:
+    def _may_lead(self, batch: Batch, delivery: Delivery) -> bool:
+        """With seven holders near, the time goes on work and not on waiting, and edits had better share a version."""
+        if [self._peers.link(key).far for key in delivery.holders.servers].count(False) >= WRITE_QUORUM:
+            return False
         small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
         return small and self._line[-1] is batch and not self._claims.contended
 

@@ -133,10 +133,11 @@ class SmallUpload(Upload):
         written: dict[Node, bytes] = {}
         for first, count in spans:
             plaintext = b"".join([draft.whole[at] for at in range(first, first + count)])
-            code = partial(self._code, first, plaintext, self._peers.host.random.randbytes(count * SALT_BYTES))
-            coded = await compute(self._peers.host, count, code)
+            salts = self._peers.host.random.randbytes(count * SALT_BYTES)
+            coded, leaves = await compute(
+                self._peers.host, count, partial(chunks.code, self._key, first, plaintext, salts)
+            )
             self._coded.append((first, coded))
-            leaves = chunks.coded_leaves(coded)
             written |= {(0, first + at): leaves[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}
         self._fold(change, known, written)
 
@@ -159,9 +160,6 @@ class SmallUpload(Upload):
         super()._pass_caches_to(snapshot)
         snapshot.cache |= self._draft.whole
         snapshot.trim_cache()
-
-    def _code(self, first: int, plaintext: bytes, salts: bytes) -> bytes:
-        return chunks.encode(chunks.seal(self._key, first, plaintext, salts))
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""

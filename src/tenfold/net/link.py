@@ -20,6 +20,7 @@ QUIET_REQUESTS = 32
 """A server that has said nothing for QUIET_S is sent no more than this many requests."""
 DEAD_S = 30.0
 IDLE_S = 600.0
+FAR_S = 0.008
 REDIAL_S = (0.02, 1.0)
 
 
@@ -28,6 +29,8 @@ class Link:
         self.server = server
         self.round_trip_s = 0.0
         """A running mean over prompt requests; 0 before the first."""
+        self.far = True
+        """No reply on this connection has come within FAR_S. Unlike the mean, that does not change with the load."""
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
         self.down = False
@@ -121,6 +124,7 @@ class Link:
             self.backlog -= 1
             sample = self._heard_at - sent_at
             self.round_trip_s += (sample - self.round_trip_s) / 8 if self.round_trip_s else sample
+            self.far = self.far and sample >= FAR_S
         on_reply(reply)
 
     def on_close(self) -> None:
@@ -144,7 +148,7 @@ class Link:
         if self._closed or now < self._dial_at:
             return None
         self._channel = self._host.dial(self.server, self)
-        self._heard_at = now
+        self._heard_at, self.far = now, True
         signature = self._identity.signer.sign("hello", self.server.key)
         self._channel.send(0, messages.encode(Hello(messages.PROTOCOL, self._identity.admission.raw, signature)))
         self._watch()
