@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+from tenfold.store import _writeback
 from tenfold.store.errors import StoreError
 from tenfold.threads import Threads
 
@@ -25,6 +26,8 @@ MAX_WARY_S = 60.0
 CREDIT_S = 2.0
 """That much time without a stall pays for the next ones in advance, so that a lone slow sync costs nothing more."""
 STALL_S = 0.5
+BULK_BYTES = 128 << 10
+WRITEBACK_BYTES = 2 << 20
 
 
 class Disk(Protocol):
@@ -141,6 +144,11 @@ class FolderDisk:
             done = os.pwritev(descriptor.number, pieces, offset)
         while done < length:
             done += os.pwrite(descriptor.number, b"".join(pieces)[done:], offset + done)
+        # Otherwise the disk idles while an upload arrives, and the upload waits while the disk syncs.
+        if length >= BULK_BYTES and threading.get_ident() != self._owner:
+            start, stop = (at - at % WRITEBACK_BYTES for at in (offset, offset + length))
+            if start < stop:
+                _writeback.start(descriptor.number, start, stop - start)
         self._note_wait(started)
 
     def truncate(self, name: str, size: int) -> None:

@@ -1,0 +1,23 @@
+/* Linux's sync_file_range, which Python's os module lacks. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <fcntl.h>
+
+static PyObject *start(PyObject *module, PyObject *args) {
+    int descriptor;
+    long long offset, length;
+    if (!PyArg_ParseTuple(args, "iLL", &descriptor, &offset, &length)) return NULL;
+#ifdef SYNC_FILE_RANGE_WRITE
+    /* Without a WAIT flag this leaves a failed write for the next fdatasync to report. */
+    Py_BEGIN_ALLOW_THREADS
+    (void)sync_file_range(descriptor, offset, length, SYNC_FILE_RANGE_WRITE);
+    Py_END_ALLOW_THREADS
+#endif
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {{"start", start, METH_VARARGS, NULL}, {NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_writeback", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__writeback(void) { return PyModule_Create(&definition); }
