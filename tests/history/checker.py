@@ -20,7 +20,7 @@ def check(history):
     found = []
     for file, made in calls.items():
         found += _outcomes(made)
-        found += check_lineage(made)
+        found += check_lineage(made, history.sizes.get(file))
         found += _watches(made)
         if history.complete:
             found += _quorums(made, holdings[file], SAVED_ON - history.liars)

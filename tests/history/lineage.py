@@ -14,6 +14,8 @@ import bisect
 import itertools
 import math
 from collections import defaultdict
+from collections.abc import Container
+from typing import NamedTuple
 
 from tests.history.record import EDITS, NO_VERSION, READS, Outcome, Violation, digest_of, short, updated
 
@@ -58,25 +60,43 @@ def shows(read, content):
     return read.digest is None or read.digest == digest_of(content[read.offset : stop])
 
 
-def extensions(content, waiting, usable, guesses, certain=(), author=None):
-    """Every (content, edits still waiting) that usable edits lead to: any of the `certain`, and `guesses` others.
+class Leeway(NamedTuple):
+    """Limits that make a search quick. One that finds an order within them has found a true one."""
+
+    guesses: float = math.inf
+    """How many edits a checkpoint may take that it does not itself confirm."""
+    sizes: Container[int] | None = None
+    """The sizes of all versions. One version has the edits of one session, so only at these may another take over."""
+
+
+def extensions(content, waiting, usable, leeway, certain=(), author=None):
+    """Every (content, edits still waiting) that usable edits lead to. The `certain` ones are no guesses.
 
     Given the session that signed `content`, an edit straight after its own session's may miss others' confirmed ones.
     """
-    states = [(content, waiting, guesses, author, frozenset())]
+    states = [(content, waiting, leeway.guesses, author, frozenset(), None)]
     seen = set(states)
-    for content, waiting, guesses, author, missed in states:
-        yield content, waiting
+    for content, waiting, guesses, author, missed, unfinished in states:
+        if not unfinished:
+            yield content, waiting
         for edit in waiting:
-            if not (usable(edit) and (guesses or edit in certain)):
+            if not (usable(edit) and (guesses or edit in certain) and unfinished in (None, edit.session)):
                 continue
             passed = [other for other in (*waiting, *missed) if precedes(other, edit)]
             confirmed = [other for other in passed if other.outcome is Outcome.DONE]
             if any(edit.session != author or other.session == author for other in confirmed):
                 continue
-            left, guesses_left = waiting.difference(passed, [edit]), guesses - (edit not in certain)
-            state = apply(content, edit), left, guesses_left, author and edit.session, missed.union(confirmed)
-            if state[0] is not IMPOSSIBLE and state not in seen:
+            if (after := apply(content, edit)) is IMPOSSIBLE:
+                continue
+            state = (
+                after,
+                waiting.difference(passed, [edit]),
+                guesses - (edit not in certain),
+                author and edit.session,
+                missed.union(confirmed),
+                edit.session if leeway.sizes and len(after or b"") not in leeway.sizes else None,
+            )
+            if state not in seen:
                 seen.add(state)
                 states.append(state)
         if len(states) > MAX_STATES:
@@ -100,7 +120,7 @@ class Checkpoint:
         return self.sizes <= {len(content or b"")}
 
 
-def check_lineage(calls):
+def check_lineage(calls, sizes=None):
     created = next(call for call in calls if call.kind == "create")
     edits = sorted((call for call in calls if call.kind in EDITS), key=lambda call: call.start_s)
     by_version = defaultdict(list)
@@ -125,12 +145,13 @@ def check_lineage(calls):
                 oldest = newest = bisect.bisect_right(versions, call.version) - 1
             checkpoints[oldest].first_chance.append(call)
             checkpoints[newest].last_chance.add(call)
-    # Most histories are explained with few guesses, which is quick. Only a search without that limit can refuse one.
-    if all(any(_search(created.data, edits, checkpoints, guesses)) for guesses in (1, 2, 3, 4)):
-        yield from _search(created.data, edits, checkpoints, math.inf)
+    # Most histories are explained with little leeway. Only a search without limits can refuse one.
+    tries = [Leeway(1), Leeway(2), *([Leeway(sizes=sizes)] if sizes else []), Leeway(3), Leeway(4)]
+    if all(any(_search(created.data, edits, checkpoints, leeway)) for leeway in tries):
+        yield from _search(created.data, edits, checkpoints, Leeway())
 
 
-def _search(content, edits, checkpoints, guesses):
+def _search(content, edits, checkpoints, leeway):
     states = {(content, frozenset(), frozenset())}
     begun = 0
     starts = [edit.start_s for edit in edits]
@@ -140,7 +161,7 @@ def _search(content, edits, checkpoints, guesses):
         states = {
             (after, left, unexplained.union(point.first_chance))
             for content, waiting, unexplained in states
-            for after, left in extensions(content, waiting.union(new), _may_be_in(point), guesses, point.edits)
+            for after, left in extensions(content, waiting.union(new), _may_be_in(point), leeway, point.edits)
             if left.isdisjoint(point.edits) and point.fits(after)
         }
         if not states:
@@ -150,7 +171,7 @@ def _search(content, edits, checkpoints, guesses):
         unexplained_reads, survivors = set(), set()
         for content, waiting, reads in states:
             reads = frozenset(
-                read for read in reads if not _explains(read, point, content, waiting, edits, begun, guesses)
+                read for read in reads if not _explains(read, point, content, waiting, edits, begun, leeway)
             )
             if reads.isdisjoint(point.last_chance):
                 survivors.add((content, waiting, reads))
@@ -166,7 +187,7 @@ def _may_be_in(point):
     return lambda edit: edit.outcome not in NOT_APPLIED and edit.start_s < point.confirmed_s
 
 
-def _explains(read, point, content, waiting, edits, begun, guesses):
+def _explains(read, point, content, waiting, edits, begun, leeway):
     if read.version == point.version:
         return shows(read, content)
     later = itertools.takewhile(lambda edit: edit.start_s < read.end_s, (edits[at] for at in range(begun, len(edits))))
@@ -174,5 +195,5 @@ def _explains(read, point, content, waiting, edits, begun, guesses):
     def visible(edit):
         return edit.start_s < read.end_s and not (edit.outcome in NOT_APPLIED and edit.end_s < read.start_s)
 
-    shown = extensions(content, waiting.union(later), visible, guesses, author=point.author)
+    shown = extensions(content, waiting.union(later), visible, leeway, author=point.author)
     return any(shows(read, after) for after, _ in shown)

@@ -91,6 +91,8 @@ class History(msgspec.Struct):
     liars: int = 0
     siblings: bool = False
     """Somebody signed two versions under one number on purpose."""
+    sizes: dict[str, set[int]] = {}
+    """Of each file's stored versions. They only guide the search, and cannot change its verdict."""
 
     def bury(self, process, at_s):
         """A device's process has died, so the edits that it was not waiting for can make no more progress."""

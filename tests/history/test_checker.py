@@ -34,11 +34,11 @@ def held(at_s, *numbers, server="s0", share=0, **more):
     return Holding(at_s, server, "f", [(v(number), share) for number in numbers], v(max(numbers)), **more)
 
 
-def objections(events, complete=False):
+def objections(events, complete=False, sizes=()):
     calls = [Call("f", "a", "create", 0, data=b"_", end_s=0, outcome=DONE)]
     calls += [event for event in events if isinstance(event, Call)]
     holdings = [event for event in events if isinstance(event, Holding)]
-    return [violation.check for violation in check(History(calls, holdings, complete))]
+    return [violation.check for violation in check(History(calls, holdings, complete, sizes={"f": set(sizes)}))]
 
 
 A = edit("a", 1, 2, b"A", (1, 2))
@@ -147,7 +147,17 @@ def cases(table):
 
 @pytest.mark.parametrize("name", ALLOWED)
 def test_allows(name):
-    assert objections(ALLOWED[name]) == []
+    assert objections(ALLOWED[name]) == objections(ALLOWED[name], sizes=[99]) == []
+
+
+def test_the_sizes_of_versions_lead_through_more_orders_than_could_be_tried():
+    unknown = [edit(f"d{number}", 1, 2, bytes([number]) * (1 << number), UNKNOWN) for number in range(12)]
+    events = [
+        *unknown,
+        edit("a", 3, 4, b"A", (1, 4097)),
+        read(5, 6, b"".join([b"_", *(e.data for e in unknown), b"A"])),
+    ]
+    assert objections(events, sizes=[4097, *(1 << number for number in range(13))]) == []
 
 
 def test_allows_pruning_below_a_version_that_seven_hold():
@@ -156,7 +166,7 @@ def test_allows_pruning_below_a_version_that_seven_hold():
 
 @pytest.mark.parametrize(("name", "events"), cases(REFUSED))
 def test_objects(name, events):
-    assert objections(events) == [name]
+    assert objections(events) == objections(events, sizes=range(20)) == [name]
 
 
 @pytest.mark.parametrize(("name", "events"), cases(REFUSED_IF_COMPLETE))

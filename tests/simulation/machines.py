@@ -147,6 +147,7 @@ class SimServer(Machine):
         def note(index, state):
             loaded.add(index)
             self.world.headers.update((copy.header.id, copy.header) for copy in state.copies)
+            self.world.history.sizes.setdefault(index.hex(), set()).update(copy.header.size for copy in state.copies)
             holding = holding_of(
                 state, self.world.clock(), self.name, index, disk=self.disks, run=self.runs, told=False
             )
