@@ -196,3 +196,23 @@ async def test_an_unsaved_version_that_found_no_room_is_completed_when_there_is_
     assert len(await offers(world, file, draft.header.version)) == 3
     world.calm()
     await restored(world, file, limit_s=40)
+
+
+@pytest.mark.parametrize(("holders", "rotten"), [(3, 1), (5, 3)])
+@simulated(seeds=range(2))
+async def test_a_writer_stops_building_on_a_version_that_the_other_servers_cannot_get(world, holders, rotten):
+    """The append does not touch the rotten chunk, so only the servers that lack the version notice it."""
+    file, hand, saved = await saved_file(world)
+    no_repair = world.hold(Supply)
+    draft = hand.sign(saved, b"x" * 9000)
+    for server in hand.holders[:holders]:
+        await hand.send(draft, server)
+    await asyncio.sleep(10)
+    for share, server in enumerate(hand.holders[:rotten]):
+        server.rot(draft.write(share).runs[0][1][:64])
+    no_repair.release()
+    for server in hand.holders[holders:]:
+        server.latency_s = 0.02
+    writer = await world.device().open(file.cap)
+    await writer.append(b" and more")
+    assert await writer.read() == b"saved and more"

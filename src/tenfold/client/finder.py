@@ -12,6 +12,7 @@ from tenfold.client.waiting import Patience
 from tenfold.errors import NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.protocol import recovery
 from tenfold.protocol.messages import Report, Watch
 from tenfold.protocol.reading import READ_QUORUM, Verdict
 
@@ -64,6 +65,12 @@ class Finder:
         failed = snapshot.header.id
         self.let_down |= {(key, failed) for key in snapshot.fetcher.let_down}
         self.let_down |= {(key, version) for key, version in self._passed_over if version != failed}
+
+    async def check_readable(self, snapshot: Snapshot) -> None:
+        """Raise FetchError if a version that few servers have cannot be fetched whole. Nothing can be saved on it."""
+        if snapshot.header.version > self.floor and not recovery.outlasts_liars(snapshot.fetcher.sources):
+            async for _ in Snapshot(snapshot.fetcher, self.read_key).stream():
+                pass
 
     def survey(self) -> Survey:
         return Survey(self.peers, self.index, self.take_let_down())

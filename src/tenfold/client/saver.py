@@ -67,6 +67,8 @@ class Saver(EditQueue):
         """A base, and the number above it that an earlier save claimed."""
         self._strewn = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
+        self._unconfirmed = False
+        """The last attempt got too few answers, perhaps because servers could not get its base."""
 
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
@@ -176,6 +178,9 @@ class Saver(EditQueue):
                     await self._lookahead.hand_over(edit.ahead, base)
         draft = Draft(base, save.spool)
         try:
+            if base and self._unconfirmed:
+                await self._finder.check_readable(base)
+                patience.excuse(self._peers.host.now() - started_at)
             results = self._earlier_results(batch, base) or await apply_all(batch.edits, draft)
             if all(failure for _, failure in results):
                 if claimed and base:
@@ -219,6 +224,7 @@ class Saver(EditQueue):
                 # The key is still new, and servers ration claims on unknown files.
                 self._claimed = None, max(sequence, delivery.least_sequence) + 1
             self._explain_failure(save, delivery, patience, started_at)
+        self._unconfirmed = False
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_saved(header.version)
         self._finder.latest, self._finder.latest_at_us = successor, self._peers.host.wall_us()
@@ -278,6 +284,7 @@ class Saver(EditQueue):
             raise Contended
         if len(save.batch.exposed) == 1 and delivery.progressed_at > delivery.started_at:
             patience.renew()  # Time spent on a first, long upload was not spent on an outage.
+        self._unconfirmed = True
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
 
     def _take_claimed(self) -> tuple[Snapshot | None, int] | None:

@@ -25,9 +25,14 @@ def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
     return distinct_shares(sources(answers, header.version)) >= NEEDED_SHARES
 
 
+def outlasts_liars(offers: Iterable[Source]) -> bool:
+    """Whether three shares are left if three servers' are false or rotten."""
+    return len(placed(offers)) >= NEEDED_SHARES + LIARS
+
+
 def is_sound(answers: Sequence[Answer], header: Header) -> bool:
-    """Whether repair may ignore all older versions: this one is saved, or survives three false or rotten shares."""
-    return header.version == floor_of(answers) or len(placed(sources(answers, header.version))) >= NEEDED_SHARES + LIARS
+    """Whether repair may ignore all older versions."""
+    return header.version == floor_of(answers) or outlasts_liars(sources(answers, header.version))
 
 
 def can_keep(answer: Answer | None, header: Header) -> bool:
