@@ -39,7 +39,7 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
     if state.find(header.id, copy.share):
         return state
     check_newer(state, header)
-    doubts = tuple(doubt for doubt in state.doubts if doubt.id != header.id)
+    doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.id != header.id)
     kept = _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version, state.receipt))
     if len(kept.copies) > 2 and not _fits(kept):
         raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
@@ -89,7 +89,7 @@ def _pruned(state: FileState) -> FileState:
     # The newest copy of a share stays even below the floor: catching up from it moves only what changed.
     newest = {copy.share: copy for copy in state.copies}
     copies = tuple(copy for copy in state.copies if copy.header.version >= floor or newest[copy.share] is copy)
-    doubts = tuple(doubt for doubt in state.doubts if doubt.version >= floor)
+    doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.version >= floor)
     notice = state.notice if state.notice and state.notice.saved == floor else None
     # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.
     claim = state.claim if state.claim and state.claim.sequence > floor.sequence else None

@@ -121,7 +121,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
 
     def encode(self) -> bytes:
         copies = [(copy.header.raw, copy.share, copy.added_chunks) for copy in self.copies]
-        claim, notice = (statement.raw if statement else b"" for statement in (self.claim, self.notice))
+        claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts]
         return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt))
 

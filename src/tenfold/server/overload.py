@@ -28,14 +28,11 @@ _SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
 
 
 def is_small(request: Message) -> bool:
-    match request:
-        case Look() | GetHashes():
-            return True
-        case Fetch():
-            return request.count <= _SMALL_CHUNKS
-        case Write() if request.runs:
-            return len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES
-    return False
+    if isinstance(request, Write):
+        return bool(request.runs) and len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES
+    if isinstance(request, Fetch):
+        return request.count <= _SMALL_CHUNKS
+    return isinstance(request, (Look, GetHashes))
 
 
 class Overload:

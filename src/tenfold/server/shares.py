@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cached_property, partial
 
 from tenfold.client.fetch import compute
 from tenfold.client.peers import Peers
@@ -46,6 +46,10 @@ class Shares:
         self.eager = Eager()
         self._pins = Pins()
 
+    @cached_property
+    def _loop(self) -> asyncio.AbstractEventLoop:
+        return asyncio.get_running_loop()
+
     # ---- In ----
 
     def header(self, raw: bytes) -> Header:
@@ -74,7 +78,7 @@ class Shares:
         kept = accept.with_copy(state, Copy(header, share, added_chunks))
         if not state.copies or state.copies[-1].share != share:
             self.on_other_share(header.index, share)
-        delta = Delta(header.id, share, header.chunks, base, list(runs), list(extents), list(holes))
+        delta = Delta(header.id, share, header.chunks, base, tuple(runs), tuple(extents), tuple(holes))
         self.update(header.index, state, kept, delta)
         return kept
 
@@ -95,7 +99,7 @@ class Shares:
 
     async def changed(self, index: bytes, timeout_s: float) -> None:
         """Wait until the file's state changes, or the time runs out."""
-        loop = asyncio.get_running_loop()
+        loop = self._loop
         waiter: asyncio.Future[None] = loop.create_future()
         waiters = self._waiters.setdefault(index, {})
         waiters[waiter] = None
@@ -133,9 +137,9 @@ class Shares:
         validate.check_spans([(first, count)], header.chunks)
         self._fetched.append(header.id)
         try:
-            records = await self.store.read(header.index, header.id, share, first, count)
             around = tree.around([(first, count)], header.chunks)
-            proof = b"".join(await self.store.nodes(header.index, header.id, share, around))
+            records, hashes = await self.store.read_with_nodes(header.index, header.id, share, first, count, around)
+            proof = b"".join(hashes)
             check = partial(validate.check_records, header, share, first, records, proof)
             await compute(self.peers.host, count, check)
         except KeyError:
@@ -150,7 +154,7 @@ class Shares:
 
         if header.parent in self._fetched and not self._preparing:
             self._preparing = True
-            self.eager.start(self._build_tree(header, share), at_once=False)
+            self._loop.call_soon(lambda: self.eager.start(self._build_tree(header, share), at_once=True))
 
     async def _build_tree(self, header: Header, share: int) -> None:
         try:

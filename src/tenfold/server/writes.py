@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from tenfold.format import tree, validate
-from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice
@@ -192,19 +192,21 @@ class Writes:
         self, peer: Connection, request: Write, state: FileState, header: Header, base: Header | None
     ) -> FileState:
         """Everything is checked against the two signed roots, so no disk read stands before the acknowledgement."""
-        if sum(len(records) for _, records in request.runs) > MAX_RUN_CHUNKS * RECORD_BYTES:
-            raise Refusal(Reason.TOO_LARGE, f"a write has at most {MAX_RUN_CHUNKS} chunks")
-        runs = [Run(first, records, validate.leaves_of(records, request.share)) for first, records in request.runs]
-        spans = [(run.first, len(run.leaves) // HASH_BYTES) for run in runs]
-        change = validate.Change(base.chunks if base else 0, header.chunks, spans, request.holes)
+        runs, spans, added = [], [], 0
         written: dict[Node, bytes] = {}
-        for run in runs:
-            written |= tree.cover_hashes(run.first, run.leaves)
+        for first, records in request.runs:
+            if added * RECORD_BYTES + len(records) > MAX_RUN_CHUNKS * RECORD_BYTES:
+                raise Refusal(Reason.TOO_LARGE, f"a write has at most {MAX_RUN_CHUNKS} chunks")
+            leaves, count = validate.leaves_of(records, request.share), len(records) // RECORD_BYTES
+            runs.append(Run(first, records, leaves))
+            spans.append((first, count))
+            written |= tree.cover_hashes(first, leaves)
+            added += count
+        change = validate.Change(base.chunks if base else 0, header.chunks, spans, request.holes)
         change.check(header, change.check_kept(base, request.hashes), written)
         if state.find(header.id, request.share):
             # The same again. Its records are written afresh, in case the first ones have rotted.
             return self._shares.keep(state, header, request.share, header.id, runs) if runs else state
-        added = sum(count for _, count in spans)
         self.admit(state, header, added, 0)
         return self._shares.keep(state, header, request.share, request.base, runs, (), change.holes, added)
 

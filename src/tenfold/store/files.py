@@ -20,6 +20,7 @@ CACHED_FILES = 2048
 RETIRED_S = 5.0
 MAX_RETIRED_BYTES = 32 << 20
 MAX_PINS = 4096
+MAX_UNCOUNTED = 4
 LIKELY_ROW_BYTES = 2048
 BEFORE_ROW_BYTES = 56 << 10
 """The upper pages that the row's checkpoint wrote, and the last segment, or all of a small file."""
@@ -177,6 +178,11 @@ class Files:
                 self._retire(file, key, now)
         file.state, file.held = state, held
         self.touch(file)
+
+    def count_if_many(self) -> None:
+        """A busy file is best counted once for many saves, but many files at once would be a pause."""
+        if len(self._uncounted) > MAX_UNCOUNTED:
+            self.counted()
 
     def counted(self) -> Tables:
         """The tables, brought up to date. An acknowledgement does not wait for this."""

@@ -29,6 +29,8 @@ _HOLE = bytes(RECORD_BYTES)
 
 Root: TypeAlias = "int | Page"
 """A page's place, or zero for no page; or a page that is only in memory."""
+Seen: TypeAlias = "dict[int, Page]"
+"""By key, the pages of one tree that a read has come across. The root is always there."""
 
 
 class Page(msgspec.Struct, eq=False, gc=False):
@@ -127,7 +129,7 @@ class Pages:
         self._remember(place, page)
         return place
 
-    async def _find(self, key: int, seen: dict[int, Page], before_bytes: int = 0) -> Page:
+    async def _find(self, key: int, seen: Seen, before_bytes: int = 0) -> Page:
         page = seen[ROOT_KEY]
         for shift in range(key.bit_length() - 1 - SLOT_BITS, -1, -SLOT_BITS):
             at = (key >> shift) % SLOTS
@@ -135,17 +137,15 @@ class Pages:
             page = seen[key >> shift] = child or await self.load(page.places[at], 0 if shift else before_bytes)
         return page
 
-    async def nodes(self, root: Root, nodes: list[Node]) -> list[bytes]:
-        seen = {ROOT_KEY: await self.load(root)}
+    async def nodes(self, seen: Seen, nodes: list[Node]) -> list[bytes]:
         trees = {}
         for key in _pages.keys_of(nodes):
             trees[key] = (seen.get(key) or await self._find(key, seen)).tree()
         return _pages.pick(nodes, trees)
 
-    async def records(self, root: Root, first: int, count: int) -> bytes:
+    async def records(self, seen: Seen, first: int, count: int) -> bytes:
         if not 0 <= first <= first + count <= MAX_CHUNKS:
             raise ValueError(f"there are no chunks {first} to {first + count}")
-        seen = {ROOT_KEY: await self.load(root)}
         parts: list[bytes] = []
         key, stop = MAX_CHUNKS + first, MAX_CHUNKS + first + count
         while key < stop:

@@ -37,7 +37,10 @@ def weigh(state: bytes, delta: Delta | None) -> int:
     """A little more than a save takes in the log."""
     if not delta:
         return len(state)
-    return len(state) + sum(len(run.records) + len(run.leaves) + 24 for run in delta.runs) + 12 * len(delta.holes)
+    size = len(state) + 12 * len(delta.holes)
+    for run in delta.runs:
+        size += len(run.records) + len(run.leaves) + 24
+    return size
 
 
 class Parts:
@@ -51,7 +54,7 @@ class Parts:
         self.pages = Pages(volume, self.packs)
         self.index = Index(self.packs, manifest.index_keys, manifest.index_places)
         self.files = Files(self.packs, self.index, self.tables, manifest.number)
-        self.log.after_replies = self.files.counted
+        self.log.after_replies = self.files.count_if_many
         self.checkpoints = volume.watermark(manifest.number)
         self.wanted_checkpoint = 0
         self.needed_checkpoint = 0

@@ -13,7 +13,7 @@ from tenfold.store.disk import Disk
 from tenfold.store.editor import append_extent
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 from tenfold.store.log import MetaPut
-from tenfold.store.pages import Root
+from tenfold.store.pages import ROOT_KEY, Seen
 from tenfold.store.parts import Parts
 from tenfold.store.recovery import recover
 from tenfold.store.tables import BUCKETS, Totals
@@ -151,13 +151,24 @@ class Store:
 
     async def read(self, index: bytes, version: bytes, share: int, first: int, count: int) -> bytes:
         """Records, not validated; zeros for holes. Raises KeyError if the copy is gone, or DamagedError."""
-        return await self._use(index, version, share, lambda root: self._parts.pages.records(root, first, count))
+        return await self._use(index, version, share, lambda seen: self._parts.pages.records(seen, first, count))
 
     async def nodes(self, index: bytes, version: bytes, share: int, nodes: list[Node]) -> list[bytes]:
         """Hashes of the version's tree. Raises as `read` does."""
-        return await self._use(index, version, share, lambda root: self._parts.pages.nodes(root, nodes))
+        return await self._use(index, version, share, lambda seen: self._parts.pages.nodes(seen, nodes))
 
-    async def _use(self, index: bytes, version_id: bytes, share: int, use: Callable[[Root], Awaitable[T]]) -> T:
+    async def read_with_nodes(
+        self, index: bytes, version: bytes, share: int, first: int, count: int, nodes: list[Node]
+    ) -> tuple[bytes, list[bytes]]:
+        """Both, in one walk down the tree."""
+        pages = self._parts.pages
+
+        async def both(seen: Seen) -> tuple[bytes, list[bytes]]:
+            return await pages.records(seen, first, count), await pages.nodes(seen, nodes)
+
+        return await self._use(index, version, share, both)
+
+    async def _use(self, index: bytes, version_id: bytes, share: int, use: Callable[[Seen], Awaitable[T]]) -> T:
         parts, key = self._parts, (version_id, share)
         while True:
             self._volume.check()
@@ -170,7 +181,7 @@ class Store:
                 if current and version.delta and version.view is None:
                     version.view = root
                     version.weight += VIEW_BYTES
-                return await use(root)
+                return await use({ROOT_KEY: await parts.pages.load(root)})
             except DamagedError:
                 if removals != parts.packs.removals:
                     continue
