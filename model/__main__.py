@@ -6,7 +6,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
-from model.protocol import RULES
+from model import doubts, protocol
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, LARGER, SMALL
@@ -14,19 +14,23 @@ from model.setups import FULL, LARGER, SMALL
 MEMORY_BYTES = 4 << 30
 SETUPS = SMALL | FULL | LARGER
 SCRIPTED = "councillors forget"
-NAMES = [SCRIPTED, *SETUPS]
+DOUBTS = "inherited doubts"
+NAMES = [SCRIPTED, DOUBTS, *SETUPS]
+RULES = protocol.RULES | doubts.RULES
 
 
 def search(name, schedules, without=""):
     if name == SCRIPTED:
         return councillors_forget(without)
+    if name == DOUBTS:
+        return doubts.exhaust_doubts(3, without)
     setup = SETUPS[name]._replace(without=without)
     return wander(setup, range(schedules)) if name in FULL else exhaust(setup)
 
 
 def break_rule(rule, names, schedules):
     for name in names:
-        if name == SCRIPTED and rule != "steady":
+        if (name == SCRIPTED and rule != "steady") or (name == DOUBTS) != (rule in doubts.RULES):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"

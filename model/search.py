@@ -30,12 +30,12 @@ def exhaust(setup):
                 visited.add(name)
                 saves += after.saved
                 if after.denials and stale_read(after) is not None:
-                    return Result(len(visited), saves, "stale read", _unwound((path, step)))
+                    return Result(len(visited), saves, "stale read", unwound((path, step)))
                 queue.append((after, (path, step)))
     return Result(len(visited), saves)
 
 
-def _unwound(path):
+def unwound(path):
     steps = []
     while path:
         path, step = path

@@ -2,6 +2,7 @@
 
 import pytest
 
+from model.doubts import exhaust_doubts
 from model.schedules import councillors_forget
 from model.search import exhaust, wander
 from model.setups import FULL, SMALL
@@ -46,3 +47,17 @@ def test_a_councillor_must_answer_twice_in_one_run():
 
 def test_a_power_cut_is_for_good_without_the_cold_start():
     assert wander(FULL["10 servers"]._replace(without="cold-start"), range(30)).failure.startswith("never recovers")
+
+
+@pytest.mark.parametrize(
+    ("without", "failure"),
+    [
+        ("", ""),
+        ("bequests", "a save is refuted"),
+        ("full-jury", "a save is refuted"),
+        ("earlier-juries", "never refuted"),
+        ("excuses", "never refuted"),
+    ],
+)
+def test_a_doubt_is_refuted_exactly_when_it_should_be(without, failure):
+    assert exhaust_doubts(2, without).failure == failure
