@@ -37,7 +37,7 @@ starting design needed seven too). And a save that is in flight during a join ma
 ## The model
 
 `model/` has one save, one reader, and every message of a join, a poll and a handover as a step of its own. It leaves
-out claims, doubts, warrants and splitting, which only the simulator covers. Two slots with a quorum of two keep the
+out claims, warrants, eras and splitting, which only the simulator covers; [doubts](lost-disks.md) have a model of their own. Two slots with a quorum of two keep the
 overlap of one. Each process is capped at 4 GiB. `python -m model --schedules 3000` finds no stale read:
 
 | Setup | States |

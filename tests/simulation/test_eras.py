@@ -194,3 +194,33 @@ async def test_a_sound_group_endorses_no_new_era(world):
         return len(await liar.run(seat.local.ask_all([server.key for server in others], request, Endorsed, 10)))
 
     assert (await endorsements(0), await endorsements(1)) == (9, 0)
+
+
+async def reopening_amid_faults(world):
+    """Far and slow servers race to begin the era. No file that was confirmed in it may be left behind by another."""
+    rng = world.random
+    file, holders = await written_to(world, 7)
+    for server in world.servers:
+        server.latency_s = rng.choice((0.001, 0.001, 0.02, 0.2))
+    lost = rng.choice((7, 7, 8, 10))
+    for server in holders[:lost]:
+        server.wipe()
+        world.loop.call_later(rng.choice((0, 0, 3)) * rng.random(), server.start)
+    creations = [asyncio.ensure_future(outcome(world.device(timeout_s=20).create(b"new"))) for _ in range(2)]
+    for server in rng.choices(holders, k=rng.randint(0, 6)):
+        await asyncio.sleep(rng.choice((0.01, 0.3, 3)) * rng.random())
+        stop, go = rng.choice(((server.pause, server.resume), (server.kill, server.start)))
+        if server.up:
+            stop()
+            world.loop.call_later(rng.choice((0.1, 3, 8)), go)
+    await asyncio.gather(*creations)
+    world.calm()
+    await new_file(world)
+    await asyncio.sleep(15)
+    error = await unrecorded(world, file, "read")
+    assert isinstance(error, UnavailableError) and isinstance(error, NotFoundError) == (lost == 10)
+    world.caps.remove(file.cap)
+
+
+def test_a_group_reopens_amid_faults():
+    simulated(seeds=[*range(8), 127], group_bits=0)(reopening_amid_faults)()

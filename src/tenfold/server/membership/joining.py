@@ -8,16 +8,17 @@ from tenfold.client.polls import POLL_TIMEOUT_S, Answers
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum, warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed
-from tenfold.protocol.reading import LIARS
+from tenfold.protocol.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.view import ERAS, NO_SLOT, Council, Tenure, Term, View, Warrant
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback
-from tenfold.server.membership.seat import Seat
+from tenfold.server.membership.seat import Loss, Seat
 
 OTHER_HOLDERS_S = 0.5
 """How long a joiner that has enough sources waits for the other holders. Seven outvote three liars."""
 MAX_ROUNDS = 4
+OPENING_S = 5.0
 
 
 async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
@@ -114,12 +115,17 @@ def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:
 
 def _era_after_loss(seat: Seat, slot: int) -> int:
     """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
-    if not seat.bereft or seat.bereft[0] != seat.view.holders[slot]:
-        seat.bereft = seat.view.holders[slot], seat.view.era
-    era = seat.bereft[1] + 1
-    if era > seat.view.era and not (seat.is_needed or seat.invitation):
+    view, now = seat.view, seat.local.host.now()
+    if not seat.bereft or seat.bereft.holder != view.holders[slot]:
+        seat.bereft = Loss(view.holders[slot], view.era, now)
+    if seat.bereft.era < view.era:
+        return view.era
+    if not (seat.is_needed or seat.invitation):
         raise Setback("too few holders have their disks")
-    return max(era, seat.view.era)
+    # A bid for yet another era could arrive late, and take the first new files with it.
+    if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < seat.bereft.at + OPENING_S:
+        raise Setback("others are beginning an era")
+    return view.era + 1
 
 
 async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:

@@ -37,6 +37,14 @@ class Invitation(NamedTuple):
     incumbent: Tenure
 
 
+class Loss(NamedTuple):
+    """How things stood when a join first found its group bereft."""
+
+    holder: Tenure
+    era: int
+    at: float
+
+
 async def found(store: Store) -> None:
     """Mark the disk with which a server was set up. An empty disk without the mark may have lost anything."""
     store.put_meta(_ORIGINAL, b"1")
@@ -76,8 +84,7 @@ class Seat(Known):
         self.hurried_until = 0.0
         self.needed_until = 0.0
         """A member has just asked for a new era. Without that, lost disks can still be put back with no harm done."""
-        self.bereft: tuple[Tenure, int] | None = None
-        """If a join found the group bereft: the holder that it was to follow, and the era at that time."""
+        self.bereft: Loss | None = None
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.wake = asyncio.Event()

@@ -1,0 +1,59 @@
+# Telling an interrupted write from a lost save, and going on when nobody can
+
+## Doubts that are inherited
+
+One simulated schedule in 50,000 left a file unreadable for good (seed 3008203 on b97878a). An unsaved version was on two
+servers, and after a power cut all the others doubted it. Each doubter asked the ten holders of its own arrival for seven
+denials. A holder that had merely inherited the doubt could not deny it, and an emptied disk counted only in the very
+tenure in which it was emptied. Three earlier patches had each added one more special case.
+
+| Option | Why not |
+|---|---|
+| Ask everyone who has ever sat on the council, and keep no records | On a grid that has grown, that is very many servers, and a few are always away |
+| Copy the first doubter's jury along with the doubt | A version on its way can still be saved later, by other holders. One liar's false jury would block everyone |
+| Let each heir name only its predecessor | One forgetful stand-in that has held two slots hides two acknowledgements |
+| **Let each heir name all ten holders of its arrival, and follow them back** | Chosen. An heir counts as a denial once that jury is clear |
+
+The others were rejected by argument. The rule is one recursion, from the present holders, and `protocol/refutation.py`
+opens with the proof. A server records only that it never had the share, whether its disk was empty, and a jury for each
+tenure that it began in doubt.
+
+`python -m model "inherited doubts"` visits 3,951,909 states of four slots on six servers, with three joins and two
+losses of one disk. No save is refuted, and a version on one server always is. Leaving out any of its four rules breaks
+one of the two within five steps. `tests/simulation/tangle.py` makes the faults dense in the product: the old rule failed
+2 of its first 300 seeds, and the new one none of 1,500.
+
+Two cases cannot be decided by any rule.
+
+- **Three holders are away after a power cut.** One share, three absent holders and three old disks make seven, so the
+  version may be saved. The file waits for them, for their revocation, or for `revive`.
+- **Three miss a save, no notice is sent, and five forget it on old disks.** Every disk is then exactly as it would be
+  had the write been interrupted after two servers, so whatever answers "unavailable" here does so after every such
+  write. Only forgetting that shows can be acted on: a jury with more than three emptied disks is now never clear, which
+  turns four emptied disks and an old one from the old version into "unavailable".
+
+## Seven lost disks
+
+Nobody could catch up from the three that were left, so the group took no save and no new file ever again. On ten
+servers that is the whole grid. Reading the old files is out of the question, since the three may have missed any save.
+
+| Option | Why not |
+|---|---|
+| The cooperative declares the loss, and all files are read again | Old versions return without their writers knowing, and their readers cannot tell |
+| Mark each file that the three know as unproven | The mark needs a place in every state, digest and report, and a rule against liars who spread it |
+| **Number the group's eras, and give each its own sequence numbers** | Chosen. Servers keep nothing for each file, and a revived version outranks every lost one, also on devices that saw those |
+
+The era is ten bits of a tenure's number, so the existing warrants protect it. It begins only when a member needs it.
+Seven disks that merely failed to mount would otherwise cost every file of the group a `revive`.
+
+Revoked holders now count as empty disks when a server joins. They cannot count so in a poll: four replaced holders
+whose old councillors have since been revoked would pass for current. A group that has lost most of its council
+therefore needs some of those keys to run again.
+
+## What I had wrong
+
+- **"Excuse at most three lost disks."** Four emptied disks and an old one still came to seven. More than three must
+  void the excuse altogether.
+- **"Any joiner may begin the next era."** One that arrived just after another's bid asked for era 2, was held up, and
+  published that after a file had been made in era 1. It happened in one of 450 random reopenings, and cost that file a
+  `revive`. Such a joiner now gives the others five seconds first. That makes it rarer, not impossible.
