@@ -147,7 +147,7 @@ async def test_seven_revoked_holders_are_replaced_when_the_group_is_needed(world
     assert await unrecorded(world, file, "read") == b"v1"
 
 
-@simulated(servers=24, group_bits=0)
+@simulated(servers=14, group_bits=0)
 async def test_four_revoked_holders_are_not_waited_for_after_a_power_cut(world):
     file, holders = await stored_everywhere(world, b"v1")
     for server in world.servers:
