@@ -57,3 +57,8 @@ therefore needs some of those keys to run again.
 - **"Any joiner may begin the next era."** One that arrived just after another's bid asked for era 2, was held up, and
   published that after a file had been made in era 1. It happened in one of 450 random reopenings, and cost that file a
   `revive`. Such a joiner now gives the others five seconds first. That makes it rarer, not impossible.
+- **"The existing warrants protect the era."** An endorser with an old view used to be harmless, because the low numbers that
+  it signed outranked nothing. Eras and generations outrank everything. A second reading found three ways for one server to
+  use that (`tests/simulation/test_false_eras.py`). Endorsers whose ten holders were all long revoked found the group bereft
+  without hearing anyone. Founders that had yet to begin looked like empty disks. And a holder of a new generation could be
+  signed for in the old era, which brought old versions back. Endorsers now poll first, and publish every holder's bid.

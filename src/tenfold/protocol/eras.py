@@ -4,7 +4,7 @@ The three that are left may have missed any save, so nobody can catch up from th
 
 1. A joiner finds the group *bereft*: every holder knows of its bid or is revoked, and fewer than four have their disks.
    Whatever its slot acknowledged, it did so in the era of that moment or before.
-2. It takes a tenure of a later era, for which four endorsers check the same. Then it may adopt from those left.
+2. It takes a tenure of a later era, for which four endorsers poll and see the same. Then it may adopt from those left.
 3. Every new tenure carries the era on. Any four witnesses include one that joined since, so every quorum shows it.
 4. Each era has its own range of sequence numbers. A device neither reads, builds on, nor confirms a version below it.
 
@@ -23,6 +23,10 @@ ERA_SEQUENCES = 1 << 53
 
 
 def is_bereft(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+    """A founder that has yet to bid has no disk to show either, but it has lost nothing."""
+    own_views = (answers[key].view if key in answers else None for key in view.servers)
+    if any(own and not own.bids[slot].run for slot, own in enumerate(own_views)):
+        return False
     return len(quorum.holders_among(view, answers)) < READ_QUORUM and quorum.is_roll_called(view, answers, revoked)
 
 

@@ -1,5 +1,7 @@
 """When a server signs a warrant. It relies on what it sees itself, never on the word of the one who asks."""
 
+from contextlib import suppress
+
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import warrants
 from tenfold.protocol.group_messages import Endorse, Endorsed, Poll, Seen
@@ -20,9 +22,10 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         tenure = Tenure(request.number, asker)
         subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
-        tenure, bid = Tenure(request.number, asker), seat.view.bids[request.slot].tenure
-        subject = warrants.about_tenure(request.slot, tenure)
-        agreed = await _is_next(seat, request.slot, tenure) and (
+        tenure = Tenure(request.number, asker)
+        subject, is_next = warrants.about_tenure(request.slot, tenure), await _is_next(seat, request.slot, tenure)
+        bid = seat.view.bids[request.slot].tenure
+        agreed = is_next and (
             asker == seat.view.servers[request.slot]
             or (asker == bid.server and (tenure.era > bid.era or tenure.generation > bid.generation))
             or (asker in council.members and await _may_take(seat, asker, request.slot))
@@ -33,26 +36,37 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
 
 
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
-    """A new era puts every file of the group out of reach, so it is only for a group that is seen to be bereft."""
-    opens = tenure.era > seat.view.era and seat.is_bereft(await seat.poll(seat.is_bereft))
-    era = seat.view.era + (opens and tenure.era > seat.view.era)
+    """A new era puts every file of the group out of reach, so it is only for a group that is seen to be bereft.
+
+    A new era or generation outranks tenures that this server may not have heard of, so it polls first.
+    """
+    opens = tenure.era > seat.view.era
+    if opens or tenure.generation > seat.view.bids[slot].tenure.generation:
+        answers = await seat.poll(lambda answers: seat.is_polled(answers) and (not opens or seat.is_bereft(answers)))
+        if not seat.is_polled(answers):
+            return False
+        opens = tenure.era > seat.view.era and seat.is_bereft(answers)
+    era = seat.view.era + opens
     return tenure.era == era and tenure.number == seat.view.bids[slot].tenure.next_number(seat.generation, era)
 
 
 async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:
-    """Warrants can be saved up, and a holder cannot be undone. So a newcomer's bid must be public, and its only one."""
+    """Warrants can be saved up, and a holder cannot be undone.
 
-    def is_only_bid() -> bool:
+    So the bid must be public, of the present era, and a newcomer's only one.
+    """
+
+    def is_fit() -> bool:
         view = seat.view
         alone = view.bidders.count(tenure.server) == 1 and tenure.server not in view.servers
-        return view.bids[slot].tenure.rank == tenure.rank and (alone or view.servers[slot] == tenure.server)
+        highest = view.bids[slot].tenure.rank == tenure.rank and tenure.era >= view.era
+        return highest and (alone or view.servers[slot] == tenure.server)
 
-    if is_only_bid() and seat.view.servers[slot] != tenure.server:
-        try:
+    if is_fit():
+        with suppress(Setback):
             await joining.publish(seat, seat.view)
-        except Setback:
-            return False
-    return is_only_bid()
+            return is_fit()
+    return False
 
 
 async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
