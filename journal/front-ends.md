@@ -32,6 +32,12 @@ collector mattered more. Medians of 40 interleaved runs of a 4 KiB `write`, on a
 `os._exit` gained nothing more, and a mount or a server cannot run without the collector. So it is off while a command
 imports, and those objects are then frozen: 172 ms before and 149 after, in a later run. Importing `asyncio`, `ssl` and `argparse` alone took 55 ms.
 
+A second pass found about 110 ms, of which 65 are Python and the libraries, whatever this project does. Not importing
+`json`, `tempfile`, `shutil` and the IDNA codec, four fewer dataclasses, and connecting without uvloop's thread pool
+left a `write` at 111 ms and took a `get` from 104 to 100 (medians of 40, in turn). This time `os._exit` did help:
+101 and 95. A resident process behind a thin command would be far quicker. It was not built, because it would
+keep caps in memory and stay running after the command.
+
 ## Closing after an exception
 
 fsspec, pandas and text wrappers call `close` in the same way whether or not their work failed, so half a table replaced a whole one.

@@ -38,15 +38,4 @@ price is 270 lines of C that see a peer's bytes, of which it parses eight. They 
 A shortcut in the Python version for "one record is one frame" saved 2% of the bytecodes and parsed frames in a second
 place. It was never committed.
 
-## Bulk
-
-A 1 GiB upload took 10.2 s, on a disk that takes 4.6 GB/s.
-
-| Change | Seconds |
-|---|---|
-| The ten uploads share one read of the spool | 7.9 |
-| One system call for a frame, and a thread pool without `concurrent.futures` | 7.0 |
-| glibc told not to map each buffer afresh, which the spool now causes by freeing one large block | 6.4 |
-
-The last change with 16 threads took the peak as high as 224 MiB, probably because each thread's arena kept its own free memory.
-With 8 threads and a smaller block it is about 105.
+Large transfers have [a page of their own](bulk.md).
