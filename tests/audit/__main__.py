@@ -9,7 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import checker, network, outside, recording
+from tests.audit import checker, network, outside, recording, turns
 from tests.audit.faults import Faults
 from tests.audit.record import Log, load
 
@@ -20,7 +20,11 @@ def run(options):
     scratch = Path(tempfile.mkdtemp(prefix="tenfold-audit-", dir=options.scratch))
     options.folder = folder = scratch / "record"
     print(f"{options.servers} servers, seed {options.seed}, in {scratch}", flush=True)
-    with outside.Grid(scratch, options.servers, cuts=True) as grid, ThreadPoolExecutor(1) as thread:
+    with (
+        outside.Grid(scratch, options.servers, cuts=True) as grid,
+        network.far_links(),
+        ThreadPoolExecutor(1) as thread,
+    ):
         recording.prepare(folder, grid.unused_home)
         faults = thread.submit(_inject, grid, folder, options)
         recording.record(folder, grid.unused_home, options.devices, options.seed, faults.done)
@@ -78,6 +82,7 @@ def check(options):
         print(f"{way:9} {action:8} {count:6}  {dict(outcomes.most_common())}")
     calm = [each for each in operations if each.calm]
     print(f"the calm steps took {max((each.end for each in calm), default=0) - (calm[0].start if calm else 0):.0f} s")
+    print(f"{turns.overlapping(operations)} versions were sent before the one ahead of them was confirmed")
     violations = checker.check(operations, options.skew_s)
     for rule, promise in checker.RULES.items():
         broken = [violation for violation in violations if violation.rule == rule]
@@ -101,7 +106,7 @@ def main():
             command.add_argument("folder", type=lambda text: Path(text).absolute())
         if function in (run, record):
             command.add_argument("--seconds", type=float, default=120)
-            command.add_argument("--devices", type=int, default=6, help="at least 4")
+            command.add_argument("--devices", type=int, default=8, help="at least 5")
             command.add_argument("--seed", type=int, default=0)
         if function in (prepare, record, finish):
             command.add_argument("--home", type=Path, required=True, help="a member's device folder; only copied")

@@ -9,6 +9,7 @@ import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
+from tests.audit import turns
 from tests.audit.contents import CELLS, FIRST
 from tests.audit.record import kind_of
 from tests.audit.recording import is_as_whole_as_it_can_be, is_whole
@@ -23,8 +24,9 @@ RULES = {
     "lost": "5: a confirmed edit is never dropped",
     "twice": "5: an edit is applied once",
     "reordered": "5: edits take effect in order, and the next save settles an unknown one",
+    "out-of-turn": "edits to one open file take effect in the order of the calls, awaited or not",
     "applied": "an edit that was reported unavailable or refused is not applied",
-    "taken-back": "follow gives only what stays",
+    "taken-back": "follow and watch give only what stays",
     "stuck": "6: faults cost only time",
     "miscounted": "check counts distinct shares, one for each server",
     "ending": "only the documented errors, in one line; no crash, and no cap in a log",
@@ -66,7 +68,7 @@ def _endings(operations):
 def _effort(operations):
     busy = [operation for operation in operations if not operation.calm]
     done = {(operation.way, operation.action) for operation in busy if operation.outcome == "done"}
-    needed = {*itertools.product(("api", "command", "mount"), ("write", "read")), ("observer", "check")}
+    needed = {*itertools.product(("api", "command", "mount", "far"), ("write", "read")), ("observer", "check")}
     for way, action in sorted(needed - done):
         yield Violation("idle", "", f"no {action} succeeded by way of the {way}")
 
@@ -85,7 +87,25 @@ class _File:
 
     def violations(self):
         content = {"ledger": self._ledger, "folder": self._folder}.get(self.kind, self._cells)
-        return [*self._calm(), *content(), *self._versions(), *self._servers()]
+        return [*self._calm(), *content(), *self._turns(), *self._versions(), *self._watches(), *self._servers()]
+
+    def _turns(self):
+        if self.kind == "ledger":
+            found = turns.in_ledger(self.reads, self.writes)
+        else:
+            found = turns.in_cells(self.reads, self.writes, self.skew_s)
+        return (Violation("out-of-turn", *each) for each in found)
+
+    def _watches(self):
+        watches = self._done("watch")
+        given = _Highest([(watch.end, watch.sequence) for watch in watches], self.skew_s)
+        winners = {save.sequence: save.version for save in self.saves if save.version}
+        for watch in watches:
+            if winners.setdefault(watch.sequence, watch.version) != watch.version:
+                yield Violation("taken-back", watch.name, f"another version of {self.name} was saved under its number")
+        for read in self.reads:
+            if read.version and read.sequence < given.before(read.start):
+                yield Violation("taken-back", read.name, f"{self.name} went below a version that a watch had given")
 
     def _calm(self):
         last = {operation.calm: operation for operation in self.all}

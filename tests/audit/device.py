@@ -13,6 +13,8 @@ from tests.audit import contents, outside, ways
 from tests.audit.record import Log, files_of, kind_of
 
 ROOT = "root"
+QUIET = ("ledger-3", "ledger-4", "ledger-5", "sheet-2", "sheet-3")
+"""Other devices seldom change these, so that a far one mostly edits alone."""
 TASKS = 4
 LIFE_S = 3600
 
@@ -39,12 +41,39 @@ class Device:
 
     async def work(self, pause_s):
         while True:
-            file, writes = self.random.choice(self.files), self.random.random() < 0.5
+            file = self.random.choice(self.files)
+            if file in QUIET and self.random.random() < 0.6:
+                continue
+            writes = self.random.random() < (0.05 if file in QUIET else 0.5)
             in_cell = kind_of(file) == "sheet" and (writes or self.random.random() < 0.5)
             cell = self.random.randrange(contents.CELLS) if in_cell else None
             cancels = self.label == "api" and self.random.random() < 0.03
             await self.do("write" if writes else "read", file, cell, self.random.random() / 20 if cancels else None)
             await asyncio.sleep(self.random.expovariate(1 / pause_s))
+
+    async def volleys(self):
+        """Starts edits to one open file without waiting for those before, and cancels some."""
+        while True:
+            file, gap_s = self.random.choice(QUIET), self.random.choice([0.005, 0.015, 0.04])
+            cells = self.random.sample(range(contents.CELLS), 3) if kind_of(file) == "sheet" else [None]
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(self.random.randint(2, 60)):
+                    patience_s = self.random.random() / 10 if self.random.random() < 0.02 else None
+                    tasks.create_task(self.do("write", file, self.random.choice(cells), patience_s))
+                    await asyncio.sleep(self.random.expovariate(1 / gap_s))
+            await self.do("read", file)
+
+    async def watch(self, grid, file, cap):
+        while True:
+            name = self.log.begin("watch", file=file, way=self.label)
+            try:
+                async for stat in (await grid.open(cap)).watch():
+                    self.log.end(name, **ways.stamp(stat))
+                    await asyncio.sleep(0.1)
+                    name = self.log.begin("watch", file=file, way=self.label)
+            except Exception as error:
+                self.log.end(name, **ways.ending_of(error))
+                await asyncio.sleep(0.2)
 
     async def observe(self):
         while True:
@@ -78,7 +107,16 @@ async def main(folder, home, label, random):
         async with tenfold.connect(home) as grid:
             device = Device(folder, label, ways.Api(grid, caps, random), random)
             ledger = random.choice([file for file in caps if kind_of(file) == "ledger"])
-            await asyncio.gather(*(device.work(0.08) for _ in range(TASKS)), device.follow(grid, ledger, caps[ledger]))
+            watched = random.choice([file for file in device.files if kind_of(file) != "folder"])
+            await asyncio.gather(
+                *(device.work(0.08) for _ in range(TASKS)),
+                device.follow(grid, ledger, caps[ledger]),
+                device.watch(grid, watched, caps[watched]),
+            )
+    elif label == "far":
+        async with tenfold.connect(home) as grid:
+            files = {file: await grid.open(caps[file]) for file in QUIET}
+            await Device(folder, label, ways.OpenFiles(grid, caps, random, files), random).volleys()
     elif label == "mount":
         (point := home.with_name("mount")).mkdir()
         mount = subprocess.Popen([outside.TENFOLD, "mount", caps[ROOT], point, "--home", home])

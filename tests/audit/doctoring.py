@@ -57,6 +57,42 @@ def put_the_last_record_first(operations):
     names.insert(0, names.pop())
 
 
+def volley(operations, file, cells):
+    """Adds confirmed edits of one far process, all under way at once and until after the last read."""
+    model = last(operations, file, "writable")
+    names = [f"far-added-{turn}" for turn in range(len(cells))]
+    for name, cell in zip(names, cells, strict=True):
+        operations.append(dataclasses.replace(model, name=name, way="far", calm="", cell=cell, end=model.end + 1000))
+    return names
+
+
+@breaks("out-of-turn")
+def swap_two_appends_made_together(operations):
+    last(operations, "ledger-3", "final").names += reversed(volley(operations, "ledger-3", [None, None]))
+
+
+@breaks("out-of-turn")
+def show_an_append_without_the_one_before(operations):
+    names = volley(operations, "ledger-3", [None, None])
+    final = last(operations, "ledger-3", "final")
+    earlier_read(operations, "ledger-3", final.names + names[1:])
+    final.names += names
+
+
+@breaks("out-of-turn")
+def let_the_first_of_two_writes_win(operations):
+    first, _, third = volley(operations, "sheet-2", [1, 1, 2])
+    last(operations, "sheet-2", "final").names[1:3] = first, third
+
+
+@breaks("taken-back")
+def watch_a_version_that_does_not_stay(operations):
+    for action, sequence, later_s in (("watch", 1 << 62, 0), ("read", 1 << 61, 1000)):
+        earlier_read(operations, "page-0", last(operations, "page-0", "final").names)
+        vars(operations[-1]).update(action=action, sequence=sequence, version=action)
+        operations[-1].start += later_s
+
+
 @breaks("stale")
 def read_a_ledger_one_save_short(operations):
     earlier_read(operations, "ledger-0", last(operations, "ledger-0", "final").names[:-1])

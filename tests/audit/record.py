@@ -16,7 +16,7 @@ FILES = "files.json"
 class Operation:
     name: str
     action: str
-    """write, read, follow, check, repair; or a fault: forget (an old or empty disk), rot, fault; or a finding."""
+    """write, read, follow, watch, check, repair; a fault: forget (an old or empty disk), rot, fault; or a finding."""
     file: str = ""
     way: str = ""
     start: float = 0
@@ -34,6 +34,15 @@ class Operation:
     health: dict | None = None
     server: str = ""
     note: str = ""
+
+    @property
+    def process(self):
+        return self.name.rpartition("-")[0]
+
+    @property
+    def turn(self):
+        """Its place among the calls of its process."""
+        return int(self.name.rpartition("-")[2])
 
 
 class Log:

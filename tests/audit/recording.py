@@ -14,12 +14,12 @@ import time
 from pathlib import Path
 from random import Random
 
-from tests.audit import contents, outside, ways
-from tests.audit.device import ROOT, Device
+from tests.audit import contents, network, outside, ways
+from tests.audit.device import QUIET, ROOT, Device
 from tests.audit.record import FILES, Log, files_of, kind_of
 
-NAMES = ("ledger-0", "ledger-1", "ledger-2", "sheet-0", "sheet-1", "page-0", "folder-0")
-WAYS = ("api", "mount", "command", "observer", "api", "api", "mount", "api")
+NAMES = ("ledger-0", "ledger-1", "ledger-2", "sheet-0", "sheet-1", "page-0", "folder-0", *QUIET)
+WAYS = ("api", "mount", "command", "observer", "far", "api", "api", "far", "mount", "api")
 CALM_S = 120
 """How long the calm grid gets for each step before it counts as stuck."""
 
@@ -125,7 +125,8 @@ class _Process:
             home = shutil.copytree(self.home, self.own / "home")
             command = [sys.executable, "-m", "tests.audit.device", self.folder, home, self.way, str(seed)]
             with (self.folder / f"{self.way}.log").open("ab") as errors:
-                self.child = subprocess.Popen(command, stdout=errors, stderr=errors, process_group=0)
+                group = network.FAR_GROUP if self.way == "far" and os.geteuid() == 0 else None
+                self.child = subprocess.Popen(command, stdout=errors, stderr=errors, process_group=0, group=group)
         elif time.monotonic() > self.wakes_at:
             self._signal(signal.SIGCONT)
 

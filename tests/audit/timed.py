@@ -15,9 +15,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from tests.audit import network, outside, scripts
+from tests.audit import network, outside, recoveries, scripts
 
-SCRIPTS = {name: each for name, each in vars(scripts).items() if hasattr(each, "servers")}
+SCRIPTS = {name: each for name, each in (vars(scripts) | vars(recoveries)).items() if hasattr(each, "servers")}
 
 
 class Stopwatch:

@@ -1,6 +1,7 @@
 """The three ways to use a file. `write` gives fields for the record; `read` gives those and `data` or `names`."""
 
 import asyncio
+import io
 import json
 import os
 import shutil
@@ -15,7 +16,7 @@ class EndingError(Exception):
         self.fields = {"outcome": outcome, "note": note, **fields}
 
 
-def _stamp(stat):
+def stamp(stat):
     return {"sequence": stat.sequence, "version": stat.version}
 
 
@@ -29,17 +30,17 @@ class Api:
             return {}
         file = await self.grid.open(self.caps[target])
         if kind_of(target) == "sheet":
-            return _stamp(await file.write(cell * contents.STRIDE_BYTES, contents.cell(name)))
+            return stamp(await file.write(cell * contents.STRIDE_BYTES, contents.cell(name)))
         if kind_of(target) == "page":
-            return _stamp(await file.replace(contents.page(name)))
+            return stamp(await file.replace(contents.page(name)))
         record, choice = contents.record(name), self.random.random()
         if choice < 0.1:
             await file.update(lambda old: old + record)
             return {}
         if choice < 0.3:
             seen = await file.stat()
-            return _stamp(await file.write(seen.size, record, if_version=seen.version))
-        return _stamp(await file.append(record))
+            return stamp(await file.write(seen.size, record, if_version=seen.version))
+        return stamp(await file.append(record))
 
     async def read(self, target, cell):
         if kind_of(target) == "folder":
@@ -50,7 +51,24 @@ class Api:
         if self.random.random() < 0.5:
             return {"data": await file.read()}
         async with file.snapshot() as snapshot:
-            return {"data": await snapshot.read(), **_stamp(snapshot.stat)}
+            return {"data": await snapshot.read(), **stamp(snapshot.stat)}
+
+
+class OpenFiles(Api):
+    """Each write calls the product before it awaits anything, so the record has the order of the calls."""
+
+    def __init__(self, grid, caps, random, files):
+        super().__init__(grid, caps, random)
+        self.files = files
+
+    async def write(self, target, name, cell):
+        file, choice = self.files[target], self.random.random()
+        data = contents.record(name) if cell is None else contents.cell(name)
+        if cell is None and choice < 0.01:
+            await file.update(lambda old: old + data)
+            return {}
+        given = io.BytesIO(data) if choice > 0.98 else data
+        return stamp(await (file.append(given) if cell is None else file.write(cell * contents.STRIDE_BYTES, given)))
 
 
 def ending_of(error):
