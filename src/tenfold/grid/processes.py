@@ -85,6 +85,9 @@ def _detach(folders: Sequence[Path], serve: Serve, reporter: int) -> None:
     if os.fork():
         return
     gc.freeze()
+    # These servers share the machine with their devices. One that woke would otherwise stop a device in mid-send.
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     for number, folder in enumerate(folders):
         if os.fork() == 0:
             _exit_after(partial(_serve, serve, folder, number, reporter))
