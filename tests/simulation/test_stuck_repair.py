@@ -216,3 +216,23 @@ async def test_a_writer_stops_building_on_a_version_that_the_other_servers_canno
     writer = await world.device().open(file.cap)
     await writer.append(b" and more")
     assert await writer.read() == b"saved and more"
+
+
+@simulated(seeds=range(2))
+async def test_a_pull_of_a_version_that_was_here_as_a_spare_is_followed_by_another(world):
+    """A second share of one version changes no digest, so nobody would tell this server again of the newer one."""
+    file, hand, saved = await saved_file(world)
+    server, held_back = hand.holders[0], world.hold(Compare)
+    first = hand.sign(saved, b"first")
+    for holder in hand.holders[2:]:
+        await hand.send(first, holder)
+    assert isinstance(await hand.ask(server, Mend(saved.index, 1)), Done)
+    slow = world.hold(Records, targets=[server])
+    await world.until(lambda: slow.caught)
+    second = hand.sign(first.header, b"second")
+    for holder in hand.holders[1:]:
+        await hand.send(second, holder)
+    held_back.release()
+    await asyncio.sleep(15)
+    slow.release()
+    await restored(world, file)

@@ -208,10 +208,11 @@ class Mender:
         await fetch_or_condemn(self._store, pull, fetcher)
         if job.spare:
             self._shares.on_other_share(job.index, job.share)
+        before = (await self._store.load(job.index)).fingerprint()
         await pull.commit()
-        # Whoever had news during the pull will see the file change, and ask again if this was not enough.
-        # A version below the floor changes no digest, so for that nobody would.
-        job.again = False
+        # Whoever had news during the pull will see the digest change, and ask again if this was not enough.
+        # It does not change for a version below the floor, or for a second share of one.
+        job.again = (await self._store.load(job.index)).fingerprint() == before
         self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
         job.again |= header.version < state.floor()
