@@ -18,6 +18,21 @@ The first search kept every order. One schedule in 10,000 had so many edits in f
 The search now first allows only one, then two, three and four edits that a checkpoint does not itself confirm.
 Finding an order is proof enough, and only the unlimited search may refuse a history.
 
+Volleys of edits with unknown outcomes overflowed it again, three times in 100,000. So the simulator now passes on the
+sizes of all stored versions, and one more attempt lets the editing session change only at such a size. Those three
+then took 0.02 to 1.2 s, where the unlimited search had given up after 13 to 62 s. Wrong sizes cannot change a verdict.
+
+Three rules have changed since the checker was written.
+
+| Seed | What it reported | Why the rule was wrong, and the rule now |
+|---|---|---|
+| 1197829 on cb725fa | Wrong data | A read began at 0.06 s, when only version 1 was saved, and waited for paused servers. A rival's save was confirmed at 0.501. At 0.502 the creator tried an edit as version 2, under its standing claim, and three servers that had missed the rival took it. The read returned exactly those bytes: newer than all that was saved when it began, as promise 3 asks. The checker put the rival's edit first. Now a read, and only a read, may show an edit without others' confirmed ones if it comes straight after its own session's. |
+| 5015092 on 1a820d1 | Too many orders | Versions that a watch gave were judged as reads. They are now checkpoints, which is stricter: nothing had checked that later versions descend from them. |
+| 5046865 on 1a820d1 | Failed although seven servers were well | A snapshot took an interrupted write on three servers, one of them a liar. `read` moves to another version, but a snapshot cannot. It is excused only if fewer than three well servers ever had its version. |
+
+The first and the present search judged the same 200 histories of each of eight planted bugs, and objected to as
+many: 37, 56, 30, 49, 9, 3, 2 and 1.
+
 ## Planted bugs
 
 Each is patched in from the tests (`tests/simulation/planted.py`). The counts are schedules with a violation, out of
@@ -68,10 +83,42 @@ Each has a script that fails without its fix.
 | 1 in 10,000 | A saved version stayed at nine shares. | Repair kept trying a newer, unsaved version whose shares had rotted. |
 | 1 in 100,000 | A snapshot's read failed with seven servers well. | It searched for sources only once, and one of them died afterwards. |
 | 1 in 10,000 | A server stayed one version behind. | Its pull ended below the floor, which changes no digest, so nobody asked again. |
+| 1068315, 1068731, 3008203 | A file stayed unreadable. 1169182 did too, and was not examined. | An inherited doubt: see [lost disks](lost-disks.md). |
+| 1014427 | Ten servers held nine distinct shares for good. | A stand-in fetched for one slot and got another. Digests ignore share numbers, and the mark that makes up for that was set on changes of membership, which missed an urgent invitation. It is now set where a share is stored. |
+| 1177541 | A saved version stayed at seven shares. | Three unsaved versions above it had a rotten share. Repair fell back by one only. |
+| 1154554 | Nine shares. | A holder of such a version saw nothing to do for the one below. |
+| Reading 1177541 | A read failed with seven servers well. | It remembered only the last version that had let it down, and chose two in turn. |
+| 5004607, 5041650 | An interrupted write stayed at three shares. | The other disks were full at the first look, and repair took that for an answer. |
+| 5321075 | Nine shares. | News came during the fetch of a version that was already there as a spare, which changes no digest. |
+| 5138902 | No append was ever saved again. | The writer kept building on an unsaved version with a rotten chunk that it never touched, and that seven servers could never fetch. |
+| Script | A watch missed a confirmed save until the next one. | Its writer died before the notice, and the next claimant died too. See below. |
+| Script | A writer that had been idle for minutes got an unknown outcome. | See below. |
 
-No random schedule produced a wrong answer from the unmodified product (one was reported; see below). All that they found was a loss of
+No random schedule produced a wrong answer from the unmodified product (the one report was the checker's fault). All that they found was a loss of
 availability or of shares, so the calm phase found more than the history checker did. Most came from two rare things
 at once, usually rot and something else. Lowering the store's and the client's limits found nothing of its own.
+
+### Making repair converge
+
+Most lost shares had one shape: a difference between digests is listed once, and the job that it started ended too soon.
+Listing every standing difference again after 10 s, 20 s and so on would hide all such faults. It was not built, because
+each interrupted write leaves a difference, and an idle grid would keep asking about them all. Instead:
+
+- A job goes down the versions until one is saved or on six servers, which three rotten or false shares cannot undo.
+- It ends only when every present holder has answered, nothing was turned down for room, and its last fetch changed the
+  digest. From then on, whatever could alter the conclusion alters a digest or the membership.
+- Every difference is listed again after an hour regardless. That covers a lost spare copy, and whatever this argument misses.
+- A failing job rests for a quarter of the time that it has been failing. It used to rest for all of it.
+
+### Receipts and idle writers
+
+A watcher cannot tell a version that was saved before a claim from one that arrived after it, which the claimant may yet
+overwrite. Waiting and then trusting it would make an answer depend on a timeout. So a server that grants a claim stores
+what it would have acknowledged until then, in the same disk write. In memory only, that would not survive restarts.
+
+An idle writer's attempt under its old number can be on three silent servers, and headers remember sessions for only two
+minutes. No reply can show without a clock that the attempt is not an ancestor. So the attempt is not made: after 90 s
+without a read or save the session claims. That costs a round trip only if the chunks were cached.
 
 ## The long runs
 
@@ -81,16 +128,21 @@ at once, usually rot and something else. Lowering the store's and the client's l
 | 40,000 schedules from seed 100,000 | 5ec2481 | No failure; 20 minutes on 16 processes of an overloaded machine |
 | Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
 | Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
-| 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read above, and four below; 4 minutes on 256 cores |
-| 100,000 schedules from seed 1,100,000 | cb725fa | Four failures, all below |
+| 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read, 1014427, 1067665, 1068315 and 1068731; 4 minutes on 256 cores |
+| 100,000 schedules from seed 1,100,000 | cb725fa | Four failures: 1154554, 1169182, 1177541 and 1197829 |
 | 40,000 schedules from seed 1,200,000 | 2cac99d | No failure in 38,750; the last part of 1,250 was stopped before it reported |
-| 10,000 schedules from seed 3,000,000 | b97878a | One failure, 3008203, below. The audit on 10 and on 40 servers, 150 s each, held |
+| 10,000 schedules from seed 3,000,000 | b97878a | One failure, 3008203. The audit on 10 and on 40 servers, 150 s each, held |
+| 6,000 schedules from seed 4,000,000 | 8219c4f | No failure |
+| 100,000 schedules from seed 5,000,000 | 1a820d1 | Four failures: 5004607 and 5041650 in repair, 5015092 and 5046865 in the checker |
+| 100,000 schedules from seed 5,100,000 | eebd341 | Four failures: 5138902, and three with too many orders to check |
+| 100,000 schedules from seed 5,200,000 | e8af349 | No failure; 4.5 minutes on 160 cores |
+| 210,000 schedules from seed 5,300,000 | 13acbcc | One failure, 5321075 |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
 | The same | 2cac99d | All 1,358 pass, in 26 minutes all told |
 
-The first two sets of schedules were the start of a run of 100,000 that was stopped early.
+A seed replays on the commit of its run. The first two sets of schedules were the start of a run of 100,000 that was stopped early.
 
 The device that ended left no traceback. It had been stopped by the run at the moment when the shell that had started the run
 exited. An 8 s run started in the same way did the same.
@@ -100,17 +152,7 @@ Two cores showed two faults. Where the kernel's outgoing ports start at 16384, t
 saves on their way from one device, servers fell silent for over a second and 4,096 creates at once failed: 7 of 10 runs failed,
 some beside busy loops, and 2 did not end in 45 s. With 32, 64 or 128 all 10 passed, and 128 still had retries, so it is now 64.
 
-### Still failing
-
-A seed replays on the commit of its run.
-
-| Seeds | What happens | Cause |
-|---|---|---|
-| 1068315, 1068731, 3008203, 1169182 | A file stays unreadable. The first two still were after 25 minutes; the last was not examined. | An unsaved version is on two servers, and all others doubt it. A successor in a slot, or an emptied disk in a later tenure, has only inherited the doubt and counts neither as denying nor as emptied, so seven are never reached. |
-| 1014427, 1154554, 1177541 | Nine, nine and seven distinct shares after 40 s of calm. The first still had nine after 25 minutes. | Not found. |
-| 1197829 | The checker reports wrong data. | A gap in the checker. The read showed an edit that was under way and later failed, newer than all that was saved when the read began. The checker insists that a save confirmed during the read comes before that edit. |
-
-Seed 1067665 is mended. A server refused its folder as format 129, because the manifest's checksum was seeded with the
+In seed 1067665 a server refused its folder as format 129, because the manifest's checksum was seeded with the
 format, and the same bit flipped there and in the body's first byte cancelled out. The checksum now covers both.
 
 ## Wrong guesses
@@ -128,7 +170,7 @@ format, and the same bit flipped there and in the body's first byte cancelled ou
 - More than three lost, old or rotten disks among a file's holders.
 - Liars together with faults of the other seven. Liars here lie about files, not about membership.
 - Rot that nobody reads stays until scrubbing finds it, which the 40 s of calm do not wait for.
-- A watch can miss a confirmed save until the next one, if its writer dies before sending the notice and another
-  device then claims and dies too.
+- A watch can still miss a save whose writer died before its notice, if a claim followed and fewer than seven holders can
+  show a receipt with one stamp. The next save ends that.
 - A power cut everywhere, an unsaved version and three holders that are away but not revoked can together keep that
-  file unavailable until one returns.
+  file unavailable until one returns. [Lost disks](lost-disks.md) says why, and what ends it.
