@@ -42,7 +42,7 @@ def needless_failures(history, unwell):
         if call.outcome in (Outcome.FAILED, Outcome.UNKNOWN) and call.error and "Cancelled" not in call.error:
             held = (holding for holding in history.holdings if holding.file == call.file and holding.at_s < call.end_s)
             able = {holding.server for holding in held if call.version in dict(holding.shares)} - unwell
-            if not call.version or len(able) >= READABLE_ON:
+            if not (call.version and call.error.startswith("FetchError")) or len(able) >= READABLE_ON:
                 yield Violation("failed although seven servers were well", str(call))
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.history.checker import check, needless_failures
+from tests.history.checker import NO_ID, check, needless_failures
 from tests.history.record import Call, History, Holding, Outcome, digest_of, updated
 
 DONE, FAILED, UNKNOWN, CANCELLED = Outcome.DONE, Outcome.FAILED, Outcome.UNKNOWN, Outcome.CANCELLED
@@ -136,7 +136,11 @@ REFUSED = {
 }
 REFUSED_IF_COMPLETE = {
     "confirmed by too few": [[A, *SEVEN[:6]], [A, *SEVEN[:6], held(1.5, 1, server="s6", share=0)]],
-    "called saved too early": [[*SEVEN[:6], held(2, 1, floor=v(1))]],
+    "called saved too early": [
+        [*SEVEN[:6], held(2, 1, floor=v(1))],
+        [*SEVEN[:6], held(2, 1, floor=(1, NO_ID))],
+        [*SEVEN, held(2, 1, 2, floor=(2, NO_ID))],
+    ],
     "pruned early": [[held(1, 1), held(2, 2)]],
 }
 
@@ -174,9 +178,17 @@ def test_objects_when_it_knows_every_change(name, events):
     assert objections(events, complete=True) == [name]
 
 
-@pytest.mark.parametrize(("version", "holders", "excused"), [(v(1), 3, True), (v(1), 4, False), (None, 3, False)])
+@pytest.mark.parametrize(
+    ("version", "holders", "error", "excused"),
+    [
+        (v(1), 3, "FetchError", True),
+        (v(1), 4, "FetchError", False),
+        (None, 3, "FetchError", False),
+        (v(1), 3, "ShedFetchError", False),
+    ],
+)
 def test_a_failed_read_is_excused_only_if_it_was_tied_to_a_version_that_the_well_servers_lack(
-    version, holders, excused
+    version, holders, error, excused
 ):
-    failed = Call("f", "reader", "read", 2, end_s=3, outcome=FAILED, error="FetchError", version=version)
+    failed = Call("f", "reader", "read", 2, end_s=3, outcome=FAILED, error=error, version=version)
     assert bool(list(needless_failures(History([failed], SEVEN[:holders]), {"s0"}))) != excused

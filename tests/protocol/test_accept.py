@@ -82,6 +82,12 @@ def test_holding_a_version_promises_the_next_sixteen_numbers():
     assert [number for number in range(1, 24) if accept.may_grant(state, claim(number, by=1))] == [22, 23]
 
 
+def test_a_server_that_only_knows_of_a_version_keeps_its_promise_too():
+    """Its predecessor in the slot may have acknowledged it."""
+    for state in accept.with_doubt(FileState(), version(5)), accept.with_notice(FileState(), notice(version(5))):
+        assert [accept.may_grant(state, claim(number, by=1)) for number in (21, 22)] == [False, True]
+
+
 def test_a_promised_number_is_not_granted_to_a_claim_that_came_from_a_peer():
     assert not accept.may_grant(accept.with_claim(holding(version(5)), claim(6, by=1)), claim(6, by=1))
 

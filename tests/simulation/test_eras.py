@@ -147,8 +147,7 @@ async def test_seven_revoked_holders_are_replaced_when_the_group_is_needed(world
     assert await unrecorded(world, file, "read") == b"v1"
 
 
-@simulated(servers=14, group_bits=0)
-async def test_four_revoked_holders_are_not_waited_for_after_a_power_cut(world):
+async def four_revoked_holders_miss_a_power_cut(world):
     file, holders = await stored_everywhere(world, b"v1")
     for server in world.servers:
         server.kill(power=True)
@@ -158,6 +157,11 @@ async def test_four_revoked_holders_are_not_waited_for_after_a_power_cut(world):
     assert await read_from(world, file, world.servers) is None
     world.amend(revoked=tuple(server.key for server in holders[:4]))
     assert await (await world.device(timeout_s=30).open(file.cap)).read() == b"v1"
+
+
+@pytest.mark.parametrize("servers", [14, 24])
+def test_four_revoked_holders_are_not_waited_for_after_a_power_cut(servers):
+    simulated(servers, group_bits=0)(four_revoked_holders_miss_a_power_cut)()
 
 
 @pytest.mark.parametrize("announced", [False, True])
