@@ -267,6 +267,7 @@ class File:
             try:
                 await self._saver.save(Edit(apply, alone=True, creates=True, anew=True, progress=progress))
             except FileExistsError:
+                await self.read(0, 1)  # Its shares are listed, but they may have rotted.
                 return False
         return True
 
