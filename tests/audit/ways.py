@@ -54,6 +54,11 @@ class Api:
             return {"data": await snapshot.read(), **stamp(snapshot.stat)}
 
 
+class _Stream(io.BytesIO):
+    def seekable(self):
+        return False
+
+
 class OpenFiles(Api):
     """Each write calls the product before it awaits anything, so the record has the order of the calls."""
 
@@ -67,7 +72,7 @@ class OpenFiles(Api):
         if cell is None and choice < 0.01:
             await file.update(lambda old: old + data)
             return {}
-        given = io.BytesIO(data) if choice > 0.98 else data
+        given = _Stream(data) if choice > 0.99 else io.BytesIO(data) if choice > 0.98 else data
         return stamp(await (file.append(given) if cell is None else file.write(cell * contents.STRIDE_BYTES, given)))
 
 

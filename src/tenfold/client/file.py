@@ -43,6 +43,8 @@ class File:
         self._peers = finder.peers
         self._announcer = announcer
         self._scratch = scratch
+        self._calls = asyncio.Lock()
+        """Every edit passes through it once, so that none overtakes an earlier one whose stream is being copied."""
 
     def __repr__(self) -> str:
         return f"<File {self.cap!r}>"
@@ -165,12 +167,13 @@ class File:
     async def truncate(self, size: int, *, if_version: str | None = None) -> Stat:
         check_place(0, size)
         check_size(size)
+        await self._in_turn()
         return await self._change(Edit(lambda draft: draft.truncate(size), _hint(size, 1)), if_version)
 
     async def replace(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
         """Make `data` the whole content, as one version. Only the chunks that differ are sent."""
         self.cap.write_cap()
-        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+        with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
             edit = Edit(lambda draft: replace(draft, source, self._finder.read_key, progress), progress=progress)
             edit.alone = True
@@ -188,6 +191,7 @@ class File:
                 if not old.startswith(chunk, at):
                     await draft.write(at, chunk)
 
+        await self._in_turn()
         return await self._change(Edit(apply, _hint(0, None)), None)
 
     async def delete(self, *, if_version: str | None = None) -> Stat:
@@ -197,6 +201,7 @@ class File:
             await draft.truncate(0)
             draft.deleted = True
 
+        await self._in_turn()
         return await self._save(Edit(apply, alone=True), if_version)
 
     async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
@@ -204,11 +209,13 @@ class File:
 
         It runs again whenever another device got in first. If it raises, nothing that it did is saved.
         """
+        await self._in_turn()
         result, _ = await self._saver.save(Edit(function, self._first_need()))
         return cast(T, result)
 
     async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
         """As `edit`, but in a version of its own, which it returns. `near` is the offset and length it needs."""
+        await self._in_turn()
         return await self._change(Edit(function, _hint(*near) if near else NO_HINT, alone=True), None)
 
     async def replace_in(self, draft: Draft, data: Data) -> None:
@@ -281,9 +288,13 @@ class File:
     def _saver(self) -> Saver:
         return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
 
+    async def _in_turn(self, data: Data = b"") -> Source:
+        async with self._calls:
+            return await Source.of(self._peers.host, data, self._scratch)
+
     async def _write(self, offset: int | None, data: Data, if_version: str | None, progress: Progress | None) -> Stat:
         self.cap.write_cap()
-        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+        with contextlib.closing(await self._in_turn(data)) as source:
             check_size((offset or 0) + source.size if source.size else 0)
 
             def apply(draft: Draft) -> Awaitable[None]:
