@@ -24,7 +24,26 @@ A save to a place that is cached takes 1.3 ms where the floor takes 1.2, so the 
 | Sources stay the same, and build the next tree while idle | `bd8435c` | `bench/timeline.py`: 410 to 500 µs for the first fetch's reply | → 335 to 350 µs; the save 2.69–3.15 → 2.62–2.92 ms |
 | A queued edit fetches ahead | `06f615a` | Five saves a second at 40 ms: a queued save waited for four round trips | p90 201 → 158 ms, p99 237 → 202, one run each |
 | Send to the quickest seven first, slowest of them first | `5a0b7f4`, reverted | The seventh reply is all that counts | Median 3.13–3.49 → 2.91–3.30 ms, but p99 5.4–5.9 → 6.3–6.9 |
+| Send the fetch before setting the save up | `e240cd8` | The first fetch left 172 µs after the call | → 43 µs; the save 2.98 → 2.88 ms, two devices taking turns |
+| A spare fetch | `bc7d15b` | [slow-tail.md](slow-tail.md) | p99 5.0–5.6 → 3.5–3.8 ms |
+| Send before the last save is confirmed | `4bfe1c9` | [following.md](following.md) | For far links only |
+| A local grid's servers do not preempt | `4008504` | Below | A fifth off a save that follows a pause |
 | `O_DIRECT` or `O_DSYNC` for the log | Not built | Ten processes syncing 4.7 KB | 370 to 455 µs for all three ways |
+
+## Who gets the processor
+
+After a pause, each of a save's sends took 110 µs on a quiet machine and 30 on a busy one. The device was being preempted
+twice in each save: the kernel woke the ten servers on about five of 32 processors, its own among them. Saves 12 ms
+apart, six runs of 250 each, alternately; the floor was 1.22–1.37 ms, and 1.60–1.72 with the same pauses.
+
+| Servers | p50 ms | p99 ms | Device preempted, each save |
+|---|---|---|---|
+| As they were | 3.72–4.67 | 5.6–6.6 | 1.7–1.9 |
+| Under `SCHED_BATCH` | 3.20–4.08 | 4.0–5.5 | 0.1–0.2 |
+| Each pinned to a processor | 3.02–3.56 | 4.1–4.9 | 1.1–1.5 |
+
+A local grid uses `SCHED_BATCH`. Pinning was a little quicker, but would confine a server's threads and make two grids
+collide. Neither means anything for servers on machines of their own, so this is a gain for loopback only.
 
 ## Against the baseline
 
