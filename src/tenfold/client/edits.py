@@ -12,8 +12,8 @@ from collections.abc import Awaitable, Callable
 from msgspec import Struct, field
 
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import FetchError
 from tenfold.client.finder import Finder, check_exists
+from tenfold.client.gathering import FetchError
 from tenfold.client.lookahead import Ahead, Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress

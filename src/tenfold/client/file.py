@@ -11,12 +11,13 @@ from tenfold.client.announcer import Announcer
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
 from tenfold.client.edits import Edit
-from tenfold.client.fetch import PIN_EVERY_S, FetchError
 from tenfold.client.finder import Finder
+from tenfold.client.gathering import FetchError
 from tenfold.client.replace import replace
 from tenfold.client.saver import Saver
 from tenfold.client.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.client.source import WINDOW_BYTES, Data, Progress, Source, check_size
+from tenfold.client.suppliers import PIN_EVERY_S
 from tenfold.client.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
 from tenfold.client.waiting import Patience
 from tenfold.errors import BadInputError, ConflictError, OverloadedError, TenfoldError, UnavailableError

@@ -2,8 +2,9 @@
 
 from collections.abc import AsyncGenerator
 
-from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.fetch import Fetcher
 from tenfold.client.floors import Floors
+from tenfold.client.gathering import FetchError
 from tenfold.client.peers import Peers
 from tenfold.client.round import TOO_MANY_SHED, Round
 from tenfold.client.snapshot import Snapshot

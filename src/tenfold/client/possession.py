@@ -2,9 +2,10 @@
 
 from functools import partial
 
-from tenfold.client.fetch import PIN_EVERY_S, compute, records_in
+from tenfold.client.fetch import compute, records_in
 from tenfold.client.peers import Peers
 from tenfold.client.round import is_shed
+from tenfold.client.suppliers import PIN_EVERY_S
 from tenfold.client.waiting import Patience, together
 from tenfold.errors import OverloadedError
 from tenfold.format import validate

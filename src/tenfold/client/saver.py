@@ -14,8 +14,8 @@ from tenfold.client.author import Author
 from tenfold.client.claims import Claims, Contended
 from tenfold.client.draft import Draft
 from tenfold.client.edits import SMALL_BYTES, Batch, EditQueue, Results, apply_all
-from tenfold.client.fetch import FetchError, GoneError
 from tenfold.client.finder import Finder
+from tenfold.client.gathering import FetchError, GoneError
 from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat

@@ -2,9 +2,11 @@
 
 from collections.abc import Callable, Container
 
-from tenfold.client.fetch import Fetcher, cost, spares
+from tenfold.client.fetch import Fetcher
+from tenfold.client.gathering import spares
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, TOO_MANY_SHED, Round
+from tenfold.client.suppliers import cost
 from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal

@@ -8,8 +8,8 @@ import errno
 from contextlib import ExitStack
 
 from tenfold.client.draft import Draft
-from tenfold.client.fetch import FetchError
 from tenfold.client.file import File
+from tenfold.client.gathering import FetchError
 from tenfold.client.grid import Grid
 from tenfold.client.readahead import ReadAhead
 from tenfold.client.snapshot import Snapshot, Stat

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from tenfold.client.fetch import FetchError
+from tenfold.client.gathering import FetchError
 from tenfold.client.inquiry import Inquiry
 from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal

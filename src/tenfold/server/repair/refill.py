@@ -2,7 +2,8 @@
 
 import asyncio
 
-from tenfold.client.fetch import Fetcher, FetchError
+from tenfold.client.fetch import Fetcher
+from tenfold.client.gathering import FetchError
 from tenfold.format import tree
 from tenfold.format.statements import Header
 from tenfold.server.repair.jobs import Job

@@ -5,8 +5,10 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, FetchError, compute, cost, records_in
+from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
+from tenfold.client.gathering import FetchError
 from tenfold.client.round import LATE_S
+from tenfold.client.suppliers import cost
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
