@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
-from tenfold.client.waiting import wait
+from tenfold.client.tally import Tally
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links, OnReply
@@ -62,25 +62,14 @@ class Contacts:
         enough: Callable[[dict[bytes, R]], bool] = lambda _: False,
     ) -> dict[bytes, R]:
         """The replies of that kind that come before the time is up, or until there are enough."""
-        replies: dict[bytes, R] = {}
-        waiting = dict.fromkeys(keys)
-        done = asyncio.Event()
+        tally = Tally(enough)
 
         def on_reply(key: bytes, reply: Message | None) -> None:
-            if done.is_set():
-                return
-            del waiting[key]
-            if isinstance(reply, kind):
-                replies[key] = reply
-            if not waiting or enough(replies):
-                done.set()
+            tally.record(key, reply if isinstance(reply, kind) else None)
 
-        for key in waiting:
+        for key in tally.expect(keys):
             self.send(key, request, partial(on_reply, key))
-        if waiting:
-            await wait(done, timeout_s)
-        done.set()
-        return replies
+        return await tally.result(timeout_s)
 
     async def ask(self, key: bytes, request: Message, kind: type[R], timeout_s: float) -> R | None:
         return (await self.ask_all([key], request, kind, timeout_s)).get(key)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from tenfold.client.contacts import Contacts
-from tenfold.client.waiting import wait
+from tenfold.client.tally import Tally
 from tenfold.errors import TenfoldError
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum
@@ -55,44 +55,23 @@ class Known:
         Once there are enough answers, wait up to `patience_s` more for the `awaited` servers, or for all.
         With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
         """
-        return await _Round(self, enough, push, mend, patience_s, awaited).run()
+        return await _Polling(self, Tally(enough, patience_s, awaited), push=push, mend=mend).run()
 
 
-class _Round:
-    def __init__(
-        self,
-        known: Known,
-        enough: Callable[[Answers], bool],
-        push: bool,
-        mend: bool,
-        patience_s: float,
-        awaited: Iterable[bytes] | None,
-    ) -> None:
+class _Polling:
+    def __init__(self, known: Known, tally: Tally[Seen], *, push: bool, mend: bool) -> None:
         self._known = known
         self._contacts = known.contacts
-        self._enough = enough
+        self._tally = tally
         self._push = push
         self._mend = mend
-        self._patience_s = patience_s
-        self._awaited = None if awaited is None else tuple(awaited)
-        self._answers: Answers = {}
-        self._asked: set[bytes] = set()
-        self._waiting: set[bytes] = set()
-        self._done = asyncio.Event()
-        self._timer: asyncio.TimerHandle | None = None
         self._first = known.view
 
     async def run(self) -> Answers:
         self._ask(self._first.everyone)
         # Those whom the view names may all be gone, if it is old.
         self._ask(server.key for server in self._contacts.book.roster.placement.council(self._known.group))
-        try:
-            await wait(self._done, POLL_TIMEOUT_S)
-        finally:
-            self._done.set()
-            if self._timer:
-                self._timer.cancel()
-        return self._answers
+        return await self._tally.result(POLL_TIMEOUT_S)
 
     def _request(self, push: bool) -> Poll:
         view = self._known.view
@@ -100,29 +79,15 @@ class _Round:
 
     def _ask(self, keys: Iterable[bytes]) -> None:
         request = self._request(self._push)
-        for key in keys:
-            if key not in self._asked:
-                self._asked.add(key)
-                self._waiting.add(key)
-                self._contacts.send(key, request, partial(self._on_reply, key, self._known.view))
+        for key in self._tally.expect(keys):
+            self._contacts.send(key, request, partial(self._on_reply, key, self._known.view))
 
     def _on_reply(self, key: bytes, sent: View, reply: Message | None) -> None:
-        self._waiting.discard(key)
-        before = self._known.view
-        usable = isinstance(reply, Seen) and self._take(key, sent, reply)
-        if self._done.is_set():
-            return
-        if usable and isinstance(reply, Seen):
-            self._answers[key] = reply
-        if self._known.view is not before or before is not self._first:
+        """A late answer can still raise the view."""
+        seen = reply if isinstance(reply, Seen) and self._take(key, sent, reply) else None
+        if self._known.view is not self._first and not self._tally.closed:
             self._ask(self._known.view.everyone)
-        if not self._waiting:
-            self._done.set()
-        elif self._enough(self._answers):
-            if not self._patience_s or (self._awaited is not None and self._waiting.isdisjoint(self._awaited)):
-                self._done.set()
-            elif not self._timer:
-                self._timer = asyncio.get_running_loop().call_later(self._patience_s, self._done.set)
+        self._tally.record(key, seen)
 
     def _take(self, key: bytes, sent: View, seen: Seen) -> bool:
         self._contacts.compare(key, seen.roster, seen.addresses)
