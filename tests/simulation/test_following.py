@@ -94,7 +94,7 @@ async def test_each_is_applied_once_however_far_they_got(world, whole, reached, 
 
 
 def test_a_retry_must_remember_which_followers_its_base_contains():
-    forgetful = edit("client.saver.Saver._note_attempt", "len(self._line) > 1", "False")
+    forgetful = edit("client.edits.EditQueue._note_attempt", "len(self._line) > 1", "False")
     with forgetful(), pytest.raises(AssertionError, match="_ABCDABCD"):
         test_each_is_applied_once_however_far_they_got(whole=3, reached=6, rival=False)
 

@@ -15,6 +15,7 @@ from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
 from tenfold.protocol.accept import PROMISED
+from tenfold.protocol.editors import STANDING_US
 from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.messages import MAX_TURN_MS, Propose, Report, Withdraw
 from tenfold.protocol.reading import WRITE_QUORUM, Verdict, forced_floor
@@ -60,6 +61,8 @@ class Claims:
         self._peers = finder.peers
         self._signer = signer
         self._session = session
+        self.standing: tuple[Snapshot | None, int] | None = None
+        """A base, and the number above it that an earlier save claimed."""
         self._highest = 0
         self._ahead_us = 0
         self._waiting_with = 0
@@ -76,6 +79,17 @@ class Claims:
         """A number that has been used or promised."""
         self._highest = max(self._highest, sequence)
         self._ahead_us = max(self._ahead_us, sequence - self._clock_us())
+
+    def take_standing(self) -> tuple[Snapshot | None, int] | None:
+        """The standing claim, once, unless a write under it is already known to be futile."""
+        claimed, self.standing = self.standing, None
+        latest = self._finder.latest
+        if not claimed or (latest and not (claimed[0] and claimed[0].header.version >= latest.header.version)):
+            return None
+        if claimed[0] and abs(self._peers.host.wall_us() - self._finder.latest_at_us) > STANDING_US:
+            return None
+        links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
+        return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None
 
     async def claim(self, edit: Edit, losses: int, work_s: float) -> tuple[Snapshot | None, int]:
         """One try for a base and the number to write above it. `work_s` is how long the last attempt took."""
@@ -131,12 +145,13 @@ class Claims:
             raise absent_error()
         return None, claim.sequence
 
-    def begin(self) -> bool:
-        """A save begins. False if the turn that was kept for it has been given up."""
+    def begin(self) -> None:
+        """A save begins. If the turn has been given up to a rival, so has the standing claim."""
         pause, self._pause = self._pause, None
         if pause:
             pause.cancel()
-        return bool(self._holding) or not self.contended
+        if self.contended and not self._holding:
+            self.standing = None
 
     def keeps_turn(self, queued_at: float) -> bool:
         """Whether to expect another edit straight after this one, and to make rivals wait for it."""

@@ -19,7 +19,9 @@ from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.survey import NO_HINT, Hint
 from tenfold.client.waiting import Signal
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.format.statements import Header
+from tenfold.protocol.editors import last_by
 
 MAX_IN_FLIGHT = 4
 """Unconfirmed versions of one session. It must not pass `accept.PROMISED`."""
@@ -90,6 +92,15 @@ class Batch(Struct, eq=False):
     """What a batch ahead of it gave up on."""
     moved: Signal = field(default_factory=Signal)
 
+    def earlier_results(self, base: Snapshot | None, session: bytes) -> Results | None:
+        """What the edits returned, if the base already contains them."""
+        if not (base and self.attempts):
+            return None
+        last = last_by(base.header, session)
+        if not last and self.exposed and base.header.forgotten >= self.exposed[0]:
+            raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
+        return self.attempts.get(last)
+
 
 class EditQueue(abc.ABC):
     """Batches that have begun form a line. Only the first may claim or retry; the others can only follow it."""
@@ -137,6 +148,16 @@ class EditQueue(abc.ABC):
 
     def _has_room(self, may_follow: bool) -> bool:
         return not self._line or (self._open and may_follow and len(self._line) < MAX_IN_FLIGHT)
+
+    def _note_attempt(self, batch: Batch, base: Snapshot | None, header: Header, results: Results) -> None:
+        """The new version contains this batch, and every other in the line that its base does."""
+        if base and len(self._line) > 1:
+            last = last_by(base.header, header.session)
+            for other in self._line:
+                if last in other.attempts:
+                    other.attempts[header.sequence] = other.attempts[last]
+        batch.attempts[header.sequence] = results
+        batch.exposed.append(header.sequence)
 
     def _lead(self, batch: Batch, sent: Snapshot) -> None:
         """Let others follow this version. That starts a moment later, so that edits made together go out together."""
@@ -203,6 +224,21 @@ class EditQueue(abc.ABC):
                 batch.append(edit)
                 size += edit.size
         return batch
+
+    def _fail(self, batch: Batch, error: Exception) -> None:
+        outage = isinstance(error, UnavailableError)
+        if isinstance(error, OSError):
+            error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
+        failure = error
+        if batch.exposed and not isinstance(error, OutcomeUnknownError):
+            failure = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
+            failure.__cause__ = error
+        for edit in batch.edits:
+            edit.settle(failure)
+        if outage:
+            self._refuse_queued(error, self._finder.peers.timeout_s)
+            for follower in self._followers(batch):
+                follower.outage = error
 
     def _refuse_queued(self, error: Exception, waited_s: float) -> None:
         long_ago = self._now() - waited_s

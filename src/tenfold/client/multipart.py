@@ -39,7 +39,7 @@ class MultipartUpload(Upload):
         self._parts: list[tuple[int, int, int]] = []
 
     async def seal(self) -> None:
-        draft, spool = self._draft, self._draft.spool
+        draft, spool = self.draft, self.draft.spool
         await draft.spill()
         await spool.finish()
         spool.previous = draft.slots
@@ -104,7 +104,7 @@ class MultipartUpload(Upload):
             delivery.receive(key, reply if isinstance(reply, Refused) else None)
 
     async def _send_part(self, key: bytes, commit: Commit, first: int, slot: int, count: int) -> Message | None:
-        link, spool = self._peers.link(key), self._draft.spool
+        link, spool = self._peers.link(key), self.draft.spool
         proof = b"".join([self._tiling[node] for node in tree.around([(first, count)], self._chunks)])
         timeout_s = 6 * self._peers.timeout_s
         if (key, slot) in self._delivered:

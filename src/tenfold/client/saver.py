@@ -6,6 +6,7 @@ so a session that edits alone goes on in one round trip, and need not wait for o
 """
 
 from pathlib import Path
+from typing import NoReturn
 
 from msgspec import Struct, field
 
@@ -20,18 +21,15 @@ from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
-from tenfold.client.upload import Delivery
+from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
 from tenfold.errors import (
     NotFoundError,
-    OutcomeUnknownError,
     OverloadedError,
-    TenfoldError,
     UnavailableError,
 )
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
-from tenfold.protocol.editors import STANDING_US, last_by
 from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.group_messages import Reopen
 from tenfold.protocol.messages import Write
@@ -55,6 +53,18 @@ class _Save(Struct, eq=False):
     work_s: float = 0.0
 
 
+class _Attempt(Struct, eq=False):
+    """One try at saving a batch, under one number."""
+
+    base: Snapshot | None
+    sequence: int
+    standing: bool
+    """It goes under a standing claim. No server was asked for it, so the base may be out of date."""
+    started_at: float
+    leads: bool = False
+    """Other batches may follow it before it is confirmed."""
+
+
 class Saver(EditQueue):
     def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
         super().__init__(finder)
@@ -63,8 +73,6 @@ class Saver(EditQueue):
         self._announcer = announcer
         self._scratch = scratch
         self._claims = Claims(finder, signer, self._author.session)
-        self._claimed: tuple[Snapshot | None, int] | None = None
-        """A base, and the number above it that an earlier save claimed."""
         self._strewn = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
         self._unconfirmed = False
@@ -72,11 +80,11 @@ class Saver(EditQueue):
 
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
-        self._claimed = None, self._peers.groups.view(self._finder.index).era * ERA_SEQUENCES + 1
+        self._claims.standing = None, self._peers.groups.view(self._finder.index).era * ERA_SEQUENCES + 1
 
     def expect_write(self, offset: int, length: int) -> None:
         """Let the servers work on the fetch while this device sets the save up."""
-        if self._claimed and (base := self._claimed[0]) and self._is_free(may_follow=True):
+        if self._claims.standing and (base := self._claims.standing[0]) and self._is_free(may_follow=True):
             ask_for_edges(base, offset, length)
 
     async def abandon_new_file(self) -> None:
@@ -94,8 +102,7 @@ class Saver(EditQueue):
         await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
     async def _save_batch(self, batch: Batch) -> None:
-        if not self._claims.begin():
-            self._claimed = None
+        self._claims.begin()
         save = _Save(batch, Spool(self._peers.host, self._finder.read_key, self._scratch))
         try:
             results, stat = await self._save(save)
@@ -108,21 +115,6 @@ class Saver(EditQueue):
             if self._line[0] is batch:
                 self._claims.end()
             self._announcer.finish(save.delivery, save.spool)
-
-    def _fail(self, batch: Batch, error: Exception) -> None:
-        outage = isinstance(error, UnavailableError)
-        if isinstance(error, OSError):
-            error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
-        failure = error
-        if batch.exposed and not isinstance(error, OutcomeUnknownError):
-            failure = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
-            failure.__cause__ = error
-        for edit in batch.edits:
-            edit.settle(failure)
-        if outage:
-            self._refuse_queued(error, self._peers.timeout_s)
-            for follower in self._followers(batch):
-                follower.outage = error
 
     async def _save(self, save: _Save) -> tuple[Results, Stat]:
         peers, batch = self._peers, save.batch
@@ -166,40 +158,57 @@ class Saver(EditQueue):
             self._peers.link(key).send(Reopen(index), lambda reply: None)
 
     async def _attempt(self, save: _Save, patience: Patience) -> tuple[Results, Stat]:
-        batch, first = save.batch, save.batch.edits[0]
-        claimed = self._take_claimed()
-        if not claimed and self._line[0] is not batch:
-            raise Contended
-        base, sequence = claimed or await self._claims.claim(first, save.losses, save.work_s)
-        started_at = self._peers.host.now()
-        if claimed and base:
-            for edit in batch.edits:
-                if edit.ahead:
-                    await self._lookahead.hand_over(edit.ahead, base)
-        draft = Draft(base, save.spool)
+        """Get a base and a number, apply the edits, and deliver the version."""
+        attempt = await self._begin(save)
+        base, draft = attempt.base, Draft(attempt.base, save.spool)
         try:
             if base and self._unconfirmed:
                 await self._finder.check_readable(base)
-                patience.excuse(self._peers.host.now() - started_at)
-            results = self._earlier_results(batch, base) or await apply_all(batch.edits, draft)
-            if all(failure for _, failure in results):
-                if claimed and base:
-                    raise Contended  # The failure may only be due to a base that is out of date.
-                # An exposed attempt is certain not to take effect only once a version without it is saved above it.
-                # A deletion gets no next save, so this is the only chance to have it known as saved.
-                if not (batch.exposed or (base and base.header.deleted and base.header.version > self._finder.floor)):
-                    if base and base.header.version == self._finder.floor:
-                        # The unused claim keeps watchers from seeing for themselves that the base is settled.
-                        self._announcer.saved(self._author.signer, base.header, soon=True)
-                    return results, draft.base
+                patience.excuse(self._peers.host.now() - attempt.started_at)
+            results = save.batch.earlier_results(base, self._author.session) or await apply_all(save.batch.edits, draft)
+            if all(failure for _, failure in results) and self._may_end_unsaved(save.batch, attempt):
+                return results, draft.base
             upload = upload_of(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
         except FetchError as error:
             if base:
                 self._finder.note_failure(base)
-            if claimed and isinstance(error, GoneError):
+            if attempt.standing and isinstance(error, GoneError):
                 raise Contended from None
             raise
+        return results, await self._deliver(save, attempt, upload, results, patience)
+
+    async def _begin(self, save: _Save) -> _Attempt:
+        batch = save.batch
+        standing = self._claims.take_standing()
+        if not standing and self._line[0] is not batch:
+            raise Contended
+        base, sequence = standing or await self._claims.claim(batch.edits[0], save.losses, save.work_s)
+        attempt = _Attempt(base, sequence, bool(standing), self._peers.host.now())
+        if standing and base:
+            for edit in batch.edits:
+                if edit.ahead:
+                    await self._lookahead.hand_over(edit.ahead, base)
+        return attempt
+
+    def _may_end_unsaved(self, batch: Batch, attempt: _Attempt) -> bool:
+        """Every edit has failed. Whether that can be reported without saving a version."""
+        base = attempt.base
+        if attempt.standing and base:
+            raise Contended  # The failure may only be due to a base that is out of date.
+        if batch.exposed:
+            return False  # It is certain not to take effect only once a version without it is saved above it.
+        if base and base.header.deleted and base.header.version > self._finder.floor:
+            return False  # A deletion gets no next save, so this is the only chance to have it known as saved.
+        if base and base.header.version == self._finder.floor:
+            # The unused claim keeps watchers from seeing for themselves that the base is settled.
+            self._announcer.saved(self._author.signer, base.header, soon=True)
+        return True
+
+    async def _deliver(
+        self, save: _Save, attempt: _Attempt, upload: Upload, results: Results, patience: Patience
+    ) -> Stat:
+        batch, first, draft, sequence = save.batch, save.batch.edits[0], upload.draft, attempt.sequence
         sealed_at = self._peers.host.now()
         async with self._peers.sending:
             floor = self._finder.floor
@@ -209,42 +218,33 @@ class Saver(EditQueue):
             header = self._author.sign(draft, sequence, upload.root, floor, anew=first.anew)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
-            self._note_attempt(batch, base, sequence, results)
+            self._note_attempt(batch, attempt.base, header, results)
+            self._claims.note(sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
             upload.send(delivery, first.progress, more=more)
             successor = upload.successor(header)
             self._lookahead.note_sent(successor)
-            leads = bool(claimed and base) and self._may_lead(batch, delivery)
-            if leads:
-                self._claimed = successor, sequence + 1
+            if attempt.standing and attempt.base and self._may_lead(batch, delivery):
+                attempt.leads = True
+                self._claims.standing = successor, sequence + 1
                 self._lead(batch, successor)
             saved = await self._is_saved(batch, delivery)
         if not saved:
-            if claimed and not base and not delivery.highest:
-                # The key is still new, and servers ration claims on unknown files.
-                self._claimed = None, max(sequence, delivery.least_sequence) + 1
-            self._explain_failure(save, delivery, patience, started_at)
-        self._unconfirmed = False
+            self._raise_failure(save, attempt, delivery, patience)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
+        self._note_saved(attempt, delivery, successor)
+        return successor.stat
+
+    def _note_saved(self, attempt: _Attempt, delivery: Delivery, saved: Snapshot) -> None:
+        header, base = saved.header, attempt.base
+        self._unconfirmed = False
         self._finder.note_saved(header.version)
-        self._finder.latest, self._finder.latest_at_us = successor, self._peers.host.wall_us()
-        successor.fetcher.take_acknowledgers([(key, standing.slot) for key, standing in delivery.counted.items()])
-        if not leads:
-            self._claimed = successor, sequence + 1
+        self._finder.latest, self._finder.latest_at_us = saved, self._peers.host.wall_us()
+        saved.fetcher.take_acknowledgers([(key, standing.slot) for key, standing in delivery.counted.items()])
+        if not attempt.leads:
+            self._claims.standing = saved, attempt.sequence + 1
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
-        return results, successor.stat
-
-    def _note_attempt(self, batch: Batch, base: Snapshot | None, sequence: int, results: Results) -> None:
-        """The new version contains this batch, and every other in the line that its base does."""
-        if base and len(self._line) > 1:
-            last = last_by(base.header, self._author.session)
-            for other in self._line:
-                if last in other.attempts:
-                    other.attempts[sequence] = other.attempts[last]
-        batch.attempts[sequence] = results
-        batch.exposed.append(sequence)
-        self._claims.note(sequence)
 
     def _may_lead(self, batch: Batch, delivery: Delivery) -> bool:
         """With seven holders near, the time goes on work and not on waiting, and edits had better share a version."""
@@ -263,14 +263,17 @@ class Saver(EditQueue):
             )
         finally:
             if not (saved or batch.stranded):
-                self._claimed = None
+                self._claims.standing = None
                 self._strand_followers(batch)
         if batch.stranded:
             raise Contended
         return saved
 
-    def _explain_failure(self, save: _Save, delivery: Delivery, patience: Patience, started_at: float) -> None:
-        sequence = delivery.header.sequence
+    def _raise_failure(self, save: _Save, attempt: _Attempt, delivery: Delivery, patience: Patience) -> NoReturn:
+        sequence = attempt.sequence
+        if attempt.standing and not attempt.base and not delivery.highest:
+            # The key is still new, and servers ration claims on unknown files.
+            self._claims.standing = None, max(sequence, delivery.least_sequence) + 1
         if delivery.may_be_stored:
             self._strewn = sequence
         if delivery.may_be_stored < NEEDED_SHARES:
@@ -280,29 +283,9 @@ class Saver(EditQueue):
             raise refusal
         if delivery.highest:
             self._claims.note(delivery.highest)
-            save.work_s = self._peers.host.now() - started_at
+            save.work_s = self._peers.host.now() - attempt.started_at
             raise Contended
         if len(save.batch.exposed) == 1 and delivery.progressed_at > delivery.started_at:
             patience.renew()  # Time spent on a first, long upload was not spent on an outage.
         self._unconfirmed = True
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
-
-    def _take_claimed(self) -> tuple[Snapshot | None, int] | None:
-        """The standing claim, once, unless a write under it is already known to be futile."""
-        claimed, self._claimed = self._claimed, None
-        latest = self._finder.latest
-        if not claimed or (latest and not (claimed[0] and claimed[0].header.version >= latest.header.version)):
-            return None
-        if claimed[0] and abs(self._peers.host.wall_us() - self._finder.latest_at_us) > STANDING_US:
-            return None
-        links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
-        return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None
-
-    def _earlier_results(self, batch: Batch, base: Snapshot | None) -> Results | None:
-        """What the edits returned, if the base already contains them."""
-        if not (base and batch.attempts):
-            return None
-        last = last_by(base.header, self._author.session)
-        if not last and batch.exposed and base.header.forgotten >= batch.exposed[0]:
-            raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
-        return batch.attempts.get(last)

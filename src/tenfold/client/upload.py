@@ -78,7 +78,7 @@ class Upload(ABC):
     def __init__(self, peers: Peers, draft: Draft, read_key: bytes) -> None:
         self.root = b""
         self._peers = peers
-        self._draft = draft
+        self.draft = draft
         self._key = read_key
         self._base = draft.snapshot
         self._chunks = chunk_count(draft.size)
@@ -104,7 +104,7 @@ class Upload(ABC):
 
     def _plan(self, written: list[Span]) -> Change:
         """Chunks that were cut off and not written again become holes."""
-        kept_chunks = self._draft.kept_chunks
+        kept_chunks = self.draft.kept_chunks
         old_chunks = self._base.header.chunks if self._base else 0
         cut_chunks = min(old_chunks, self._chunks) - kept_chunks
         self._holes = tree.subtract([(kept_chunks, cut_chunks)], written) if cut_chunks > 0 else []
@@ -124,7 +124,7 @@ class SmallUpload(Upload):
         self._coded: list[tuple[int, bytes]] = []
 
     async def seal(self) -> None:
-        draft = self._draft
+        draft = self.draft
         spans = draft.spans()
         change = self._plan(spans)
         needed = change.kept + change.replaced
@@ -153,17 +153,17 @@ class SmallUpload(Upload):
     def _pass_caches_to(self, snapshot: Snapshot) -> None:
         """It takes over whatever the base had cached that still holds."""
         base = self._base
-        if base and self._draft.kept_chunks == base.header.chunks:
+        if base and self.draft.kept_chunks == base.header.chunks:
             snapshot.changes = self._tiling
             snapshot.cache, base.cache = base.cache, {}
             snapshot.fetcher.nodes, base.fetcher.nodes = base.fetcher.nodes, {}
         super()._pass_caches_to(snapshot)
-        snapshot.cache |= self._draft.whole
+        snapshot.cache |= self.draft.whole
         snapshot.trim_cache()
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""
-        draft, base = self._draft, self._base
+        draft, base = self.draft, self._base
         edges_are_fetched = all(first in draft.patches and first + count - 1 in draft.patches for first, count in spans)
         if base and draft.patches and not edges_are_fetched:
             await together((job() for job in (draft.resolve, partial(base.fetcher.hashes, nodes))), 2)
