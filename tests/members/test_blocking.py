@@ -15,7 +15,7 @@ from tenfold.client import blocking
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {
         method
-        for method, code in vars(getattr(tenfold, name)).items()
+        for method, code in inspect.getmembers(getattr(tenfold, name))
         if not method.startswith("_") and (inspect.iscoroutinefunction(code) or inspect.isasyncgenfunction(code))
     }
     assert waiting - set(vars(getattr(blocking, name))) == internal

@@ -8,7 +8,7 @@ _RUN_CHUNKS = 2
 LIMITS = (
     {
         **{f"client.{module}.MAX_RUN_CHUNKS": _RUN_CHUNKS for module in ("draft", "multipart", "snapshot", "source")},
-        **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in ("source", "file", "readahead")},
+        **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in ("source", "reader", "readahead")},
     },
     {"client.snapshot._CACHED_CHUNKS": 1, "client.fetch._MAX_CACHED_NODES": 4, "client.fetch._NODES_PER_REQUEST": 2},
     {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot")},

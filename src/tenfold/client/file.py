@@ -1,8 +1,8 @@
-"""An open file: what members' programs call."""
+"""An open file: what members' programs call. `reader.py` has the half that only reads."""
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable
 from functools import cached_property
 from pathlib import Path
 from typing import TypeVar, cast
@@ -12,36 +12,24 @@ from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.draft import Draft
 from tenfold.client.edits import Edit
 from tenfold.client.finder import Finder
-from tenfold.client.gathering import FetchError
+from tenfold.client.reader import LAST_CHUNK, Reader, hint_for
 from tenfold.client.replace import replace
 from tenfold.client.saver import Saver
-from tenfold.client.snapshot import Snapshot, Stat, check_place, chunks_under
-from tenfold.client.source import WINDOW_BYTES, Data, Progress, Source, check_size
-from tenfold.client.suppliers import PIN_EVERY_S
-from tenfold.client.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
-from tenfold.client.waiting import Patience
-from tenfold.errors import BadInputError, ConflictError, OverloadedError, TenfoldError, UnavailableError
-from tenfold.format import tree
+from tenfold.client.snapshot import Stat, check_place
+from tenfold.client.source import Data, Progress, Source, check_size
+from tenfold.client.survey import NO_HINT
+from tenfold.errors import BadInputError, ConflictError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
-from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
+from tenfold.format.chunks import CHUNK_BYTES
 
 T = TypeVar("T")
 
-_LAST_CHUNK: Hint = (None, 1)
 
-
-def _hint(offset: int, length: int | None) -> Hint:
-    first, count = chunks_under(offset, MAX_HINT_CHUNKS // 2 * CHUNK_BYTES if length is None else length)
-    return (first, count) if first < MAX_CHUNKS and count <= MAX_HINT_CHUNKS else NO_HINT
-
-
-class File:
+class File(Reader):
     """Every change returns once it is saved. With `if_version`, it is made only to exactly that version."""
 
     def __init__(self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None) -> None:
-        self.cap = cap
-        self._finder = finder
-        self._peers = finder.peers
+        super().__init__(cap, finder)
         self._announcer = announcer
         self._scratch = scratch
         self._calls = asyncio.Lock()
@@ -49,110 +37,6 @@ class File:
 
     def __repr__(self) -> str:
         return f"<File {self.cap!r}>"
-
-    # ---- Reading ----
-
-    async def stat(self) -> Stat:
-        return (await self._finder.current()).stat
-
-    @property
-    def last_seen(self) -> Stat | None:
-        """The newest version that was read or saved through this object. It may be out of date."""
-        return self._finder.latest.stat if self._finder.latest else None
-
-    @property
-    def latest(self) -> Snapshot | None:
-        """That version itself. Hold it in `pinned` to go on reading it."""
-        return self._finder.latest
-
-    async def read(self, offset: int = 0, length: int | None = None) -> bytes:
-        """Bytes of one version: the last one saved before the call, or a newer one."""
-        check_place(offset, length)
-        self.cap.read_cap()
-        patience = Patience(self._peers.host, self._peers.timeout_s)
-        while True:
-            snapshot = await self._finder.current(_hint(offset, length), patience)
-            try:
-                if min(snapshot.size - offset, snapshot.size if length is None else length) <= WINDOW_BYTES:
-                    return await snapshot.read(offset, length)
-                with self.pinned(snapshot):
-                    return await snapshot.read(offset, length)
-            except FetchError as error:
-                await self._before_retry(snapshot, patience, error)
-
-    async def stream(
-        self, offset: int = 0, length: int | None = None, *, progress: Progress | None = None
-    ) -> AsyncGenerator[bytes]:
-        """The same bytes as `read`, in parts and in bounded memory."""
-        check_place(offset, length)
-        self.cap.read_cap()
-        patience = Patience(self._peers.host, self._peers.timeout_s)
-        snapshot = await self._finder.current(_hint(offset, length), patience)
-        done = 0
-        while True:
-            try:
-                left = None if length is None else length - done
-                with self.pinned(snapshot, brief=min(snapshot.size, left or snapshot.size) <= WINDOW_BYTES):
-                    async with contextlib.aclosing(snapshot.stream(offset + done, left)) as parts:
-                        async for part in parts:
-                            done += len(part)
-                            if progress:
-                                progress(done, min(snapshot.size - offset, length or snapshot.size))
-                            yield part
-                            patience.renew()
-                return
-            except FetchError as error:
-                await self._before_retry(snapshot, patience, error)
-            newer = await self._finder.current(patience=patience)
-            if await _agree(snapshot, newer, offset, done):
-                snapshot = newer
-
-    @contextlib.asynccontextmanager
-    async def snapshot(self, near: tuple[int, int] | None = None) -> AsyncIterator[Snapshot]:
-        """The current version, which stays readable until the block ends. `near` is as for `commit`."""
-        self.cap.read_cap()
-        snapshot = await self._finder.current(_hint(*near) if near else self._first_need())
-        with self.pinned(snapshot, brief=True):
-            yield snapshot
-
-    async def look(self, function: Callable[[Snapshot], Awaitable[T]]) -> T:
-        """Run `function` on the current version, and again on a fresh snapshot if its servers fail meanwhile."""
-        patience = Patience(self._peers.host, self._peers.timeout_s)
-        while True:
-            async with self.snapshot() as snapshot:
-                try:
-                    return await function(snapshot)
-                except FetchError as error:
-                    await self._before_retry(snapshot, patience, error)
-
-    async def watch(self) -> AsyncGenerator[Stat]:
-        """The current version, then later ones as they are saved. A slow caller skips some."""
-        async with contextlib.aclosing(self._finder.settled()) as snapshots:
-            async for snapshot in snapshots:
-                yield snapshot.stat
-
-    async def follow(self, offset: int = 0) -> AsyncGenerator[bytes]:
-        """The file from `offset`, then whatever is appended to it, for ever."""
-        check_place(offset)
-        self.cap.read_cap()
-        start = offset
-        while True:
-            async with contextlib.aclosing(self._finder.settled(_LAST_CHUNK)) as snapshots:
-                async for snapshot in snapshots:
-                    if start < offset > snapshot.size:
-                        raise TenfoldError("the file has been cut shorter than what was already read")
-                    try:
-                        with self.pinned(snapshot, brief=True):
-                            async with contextlib.aclosing(snapshot.stream(offset)) as parts:
-                                async for part in parts:
-                                    offset += len(part)
-                                    yield part
-                    except FetchError:
-                        self._finder.note_failure(snapshot)
-                        break
-            await asyncio.sleep(0.1)
-
-    # ---- Changing ----
 
     async def write(
         self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
@@ -169,7 +53,7 @@ class File:
         check_place(0, size)
         check_size(size)
         await self._in_turn()
-        return await self._change(Edit(lambda draft: draft.truncate(size), _hint(size, 1)), if_version)
+        return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version)
 
     async def replace(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
         """Make `data` the whole content, as one version. Only the chunks that differ are sent."""
@@ -193,7 +77,7 @@ class File:
                     await draft.write(at, chunk)
 
         await self._in_turn()
-        return await self._change(Edit(apply, _hint(0, None)), None)
+        return await self._change(Edit(apply, hint_for(0, None)), None)
 
     async def delete(self, *, if_version: str | None = None) -> Stat:
         """Free the file's space for good."""
@@ -217,7 +101,7 @@ class File:
     async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
         """As `edit`, but in a version of its own, which it returns. `near` is the offset and length it needs."""
         await self._in_turn()
-        return await self._change(Edit(function, _hint(*near) if near else NO_HINT, alone=True), None)
+        return await self._change(Edit(function, hint_for(*near) if near else NO_HINT, alone=True), None)
 
     async def replace_in(self, draft: Draft, data: Data) -> None:
         """What `replace` does, for the function given to `commit`."""
@@ -253,8 +137,8 @@ class File:
         from tenfold.client.health import salvage
 
         self.cap.write_cap()
-        if data is not None and self.cap.directory:
-            raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
+        if data is not None:
+            self._refuse_directory()
         with contextlib.suppress(UnavailableError):
             await self.read(0, 1)
             return False
@@ -281,10 +165,6 @@ class File:
 
     # ---- Internals ----
 
-    def _first_need(self) -> Hint:
-        """Every use of a directory starts at its first chunk, which can come along with the version."""
-        return _hint(0, 1) if self.cap.directory and not self._finder.latest else NO_HINT
-
     @cached_property
     def _saver(self) -> Saver:
         return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
@@ -301,13 +181,16 @@ class File:
             def apply(draft: Draft) -> Awaitable[None]:
                 return source.write_to(draft.write, draft.size if offset is None else offset)
 
-            hint = _LAST_CHUNK if offset is None else _hint(offset, source.size)
+            hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
             return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
 
     async def _change(self, edit: Edit, if_version: str | None) -> Stat:
+        self._refuse_directory()
+        return await self._save(edit, if_version)
+
+    def _refuse_directory(self) -> None:
         if self.cap.directory:
             raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
-        return await self._save(edit, if_version)
 
     async def _save(self, edit: Edit, if_version: str | None) -> Stat:
         if if_version is not None:
@@ -315,31 +198,6 @@ class File:
             edit.alone = True
         _, stat = await self._saver.save(edit)
         return stat
-
-    async def _before_retry(self, snapshot: Snapshot, patience: Patience, error: FetchError) -> None:
-        if patience.spent():
-            raise error
-        if isinstance(error, OverloadedError):
-            await self._peers.retries.wait_or_raise()
-        self._finder.note_failure(snapshot)
-        await patience.pause()
-
-    @contextlib.contextmanager
-    def pinned(self, snapshot: Snapshot, *, brief: bool = False) -> Iterator[None]:
-        """Servers keep a superseded version for a few seconds anyway, so a `brief` use starts without a pin."""
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle
-
-        def renew() -> None:
-            nonlocal timer
-            snapshot.fetcher.keep_pinned()
-            timer = loop.call_later(PIN_EVERY_S / 2, renew)
-
-        timer = loop.call_later(1.0 if brief else 0.0, renew)
-        try:
-            yield
-        finally:
-            timer.cancel()
 
 
 def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:
@@ -353,17 +211,3 @@ def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Calla
         return apply(draft)
 
     return checked
-
-
-async def _agree(old: Snapshot, new: Snapshot, offset: int, length: int) -> bool:
-    """Whether a reader that has handed out this part of one version may go on with another."""
-    if not length or old.header.id == new.header.id:
-        return True
-    if new.size < offset + length:
-        return False
-    nodes = tree.cover(*chunks_under(offset, length))
-    if not all(node in old.fetcher.nodes for node in nodes):
-        return False
-    with contextlib.suppress(FetchError):
-        return await new.fetcher.hashes(nodes) == {node: old.fetcher.nodes.get(node) for node in nodes}
-    return False
