@@ -34,7 +34,7 @@ class Built:
         return chunks.records(b"".join(self.coded[first:][:count]), share)
 
     def hashes(self, nodes):
-        leaves = [chunks.coded_leaves(one) for one in self.coded]
+        leaves = _leaves(self.coded)
         return b"".join(reference.node(leaves, *node) for node in nodes)
 
     def write(self, share):
@@ -52,6 +52,10 @@ class Built:
         return Commit(0, self.header.raw, self.base and self.base.header.id, share, [])
 
 
+def _leaves(coded):
+    return [chunks.leaves(chunks.records(one, 0), 0) for one in coded]
+
+
 class Raw:
     """A member with a link to each server of a ten-server grid."""
 
@@ -66,11 +70,11 @@ class Raw:
         coded, plaintext = list(base.coded if base else []), bytearray(base.plaintext if base else b"")
         for at in written:
             data = plaintext[at * CHUNK_BYTES : (at + 1) * CHUNK_BYTES] = os.urandom(CHUNK_BYTES)
-            coded[at : at + 1] = [chunks.encode(chunks.seal(cap.read_cap().read_key, at, data, os.urandom(SALT_BYTES)))]
+            coded[at : at + 1] = [chunks.code(cap.read_cap().read_key, at, data, os.urandom(SALT_BYTES))[0]]
         defaults = {
             "sequence": sequence or (base.header.sequence + 10 if base else 100),
             "size": len(plaintext),
-            "root": reference.root([chunks.coded_leaves(one) for one in coded]),
+            "root": reference.root(_leaves(coded)),
             "deed": make_deed(self.identity.signer, self.identity.admission, cap.index),
             "session": os.urandom(8),
         }

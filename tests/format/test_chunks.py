@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from tenfold.format import chunks
+from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, RECORD_BYTES, SALT_BYTES, SEALED_BYTES
 from tests.format import reference
 from tests.refusals import flipped
@@ -20,7 +20,8 @@ def split(data, unit):
 def sealed_chunks(count, first=0):
     rng = random.Random(count)
     plaintext, salts = rng.randbytes(count * CHUNK_BYTES), rng.randbytes(count * SALT_BYTES)
-    return plaintext, salts, chunks.seal(KEY, first, plaintext, salts)
+    coded, _ = chunks.code(KEY, first, plaintext, salts)
+    return plaintext, salts, b"".join(one[:SEALED_BYTES] for one in split(coded, CODED_BYTES))
 
 
 @pytest.mark.parametrize(("first", "count"), [(0, 0), (0, 1), (255, 3), (2**20 - 70, 70)])
@@ -32,16 +33,16 @@ def test_every_step_agrees_with_the_reference(first, count):
     expected = [reference.code(one) for one in split(sealed, SEALED_BYTES)]
     coded = chunks.encode(sealed)
     assert len(coded) == count * CODED_BYTES
-    assert chunks.coded_leaves(coded) == b"".join(leaf for leaf, _ in expected)
+    leaves = b"".join(leaf for leaf, _ in expected)
     for share in range(10):
         records = chunks.records(coded, share)
         assert records == b"".join(ten[share] for _, ten in expected)
-        assert chunks.leaves(records, share) == chunks.coded_leaves(coded)
-    assert chunks.code(KEY, first, plaintext, salts) == (coded, chunks.coded_leaves(coded))
+        assert chunks.leaves(records, share) == leaves
+    assert chunks.code(KEY, first, plaintext, salts) == (coded, leaves)
     ten = chunks.all_records(coded)
     assert ten == tuple(chunks.records(coded, share) for share in range(10))
     for three in itertools.combinations(enumerate(ten), 3):
-        assert chunks.open_records(KEY, first, three) == (plaintext, chunks.coded_leaves(coded))
+        assert chunks.open_records(KEY, first, three) == (plaintext, leaves)
 
 
 @pytest.mark.parametrize("bad", range(3))
@@ -66,9 +67,9 @@ def test_any_three_shares_in_any_order_decode():
 def test_a_hole_is_zeros_in_every_form_and_sealed_zeros_are_not_a_hole():
     coded = chunks.encode(bytes(SEALED_BYTES))
     assert chunks.records(coded, 7) == bytes(RECORD_BYTES)
-    assert chunks.coded_leaves(coded) == chunks.leaves(bytes(RECORD_BYTES), 7) == chunks.parents(bytes(64)) == bytes(32)
+    assert chunks.leaves(bytes(RECORD_BYTES), 7) == tree.cover_hashes(0, bytes(64))[1, 0] == bytes(32)
     assert chunks.unseal(KEY, 9, bytes(SEALED_BYTES)) == bytes(CHUNK_BYTES)
-    assert any(chunks.coded_leaves(chunks.encode(chunks.seal(KEY, 0, bytes(CHUNK_BYTES), bytes(SALT_BYTES)))))
+    assert any(chunks.code(KEY, 0, bytes(CHUNK_BYTES), bytes(SALT_BYTES))[1])
 
 
 @pytest.mark.parametrize("hole", [False, True])
@@ -77,13 +78,13 @@ def test_every_byte_of_a_record_decides_its_leaf(hole):
     for share in range(10):
         record = chunks.records(coded, share)
         altered = b"".join(flipped(record, at, at % 8) for at in range(RECORD_BYTES))
-        assert chunks.coded_leaves(coded) not in split(chunks.leaves(altered, share), 32)
+        assert chunks.leaves(record, share) not in split(chunks.leaves(altered, share), 32)
 
 
 def test_a_record_leads_to_its_leaf_only_under_its_own_share_number():
-    coded = chunks.encode(sealed_chunks(1)[2])
+    coded, leaves = chunks.code(KEY, 0, *sealed_chunks(1)[:2])
     for share, other in itertools.permutations(range(10), 2):
-        assert chunks.leaves(chunks.records(coded, share), other) != chunks.coded_leaves(coded)
+        assert chunks.leaves(chunks.records(coded, share), other) != leaves
 
 
 def test_a_chunk_unseals_only_unaltered_with_its_key_at_its_position():
@@ -100,15 +101,14 @@ RECORD = bytes(RECORD_BYTES)
 @pytest.mark.parametrize(
     "call",
     [
-        lambda: chunks.seal(KEY[1:], 0, bytes(CHUNK_BYTES), bytes(SALT_BYTES)),
-        lambda: chunks.seal(KEY, 0, bytes(CHUNK_BYTES - 1), bytes(SALT_BYTES)),
-        lambda: chunks.seal(KEY, 0, bytes(2 * CHUNK_BYTES), bytes(SALT_BYTES)),
+        lambda: chunks.code(KEY[1:], 0, bytes(CHUNK_BYTES), bytes(SALT_BYTES)),
+        lambda: chunks.code(KEY, 0, bytes(CHUNK_BYTES - 1), bytes(SALT_BYTES)),
+        lambda: chunks.code(KEY, 0, bytes(2 * CHUNK_BYTES), bytes(SALT_BYTES)),
         lambda: chunks.unseal(KEY, 0, bytes(SEALED_BYTES + 1)),
         lambda: chunks.encode(b"x"),
         lambda: chunks.records(bytes(CODED_BYTES), 10),
         lambda: chunks.leaves(RECORD, -1),
         lambda: chunks.leaves(RECORD[1:], 0),
-        lambda: chunks.parents(bytes(96)),
         lambda: chunks.decode((0, RECORD), (1, RECORD), (1, RECORD)),
         lambda: chunks.decode((0, RECORD), (1, RECORD), (10, RECORD)),
         lambda: chunks.decode((0, RECORD * 2), (1, RECORD), (2, RECORD * 2)),

@@ -42,10 +42,9 @@ def test_bad_caps(why):
 
 def test_a_chunk():
     salt, plaintext = material(CHUNK["label"])
-    sealed = chunks.seal(unhex(CHUNK["read_key"]), CHUNK["position"], plaintext, salt)
-    coded = chunks.encode(sealed)
-    assert sealed.hex() == CHUNK["sealed"]
-    assert chunks.coded_leaves(coded).hex() == CHUNK["leaf"]
+    coded, leaf = chunks.code(unhex(CHUNK["read_key"]), CHUNK["position"], plaintext, salt)
+    assert coded[: chunks.SEALED_BYTES].hex() == CHUNK["sealed"]
+    assert leaf.hex() == CHUNK["leaf"]
     assert [chunks.records(coded, share).hex() for share in range(10)] == CHUNK["records"]
 
 
@@ -79,7 +78,7 @@ def record(labels, at, share):
     if not labels[at]:
         return bytes(chunks.RECORD_BYTES)
     salt, plaintext = material(labels[at])
-    return chunks.records(chunks.encode(chunks.seal(unhex(CHANGES["read_key"]), at, plaintext, salt)), share)
+    return chunks.records(chunks.code(unhex(CHANGES["read_key"]), at, plaintext, salt)[0], share)
 
 
 @pytest.mark.parametrize("case", CHANGES["proofs"], ids=lambda case: f"{case['first']}+{case['count']}")

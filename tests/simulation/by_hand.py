@@ -46,13 +46,11 @@ class Hand:
         """A version that replaces `base`'s content. To the checker it is an edit whose outcome nobody knows."""
         count, identity = chunk_count(len(content)), self.device.identity
         salts = self.world.random.randbytes(count * SALT_BYTES)
-        coded = chunks.encode(
-            chunks.seal(self.cap.read_cap().read_key, 0, content.ljust(count * CHUNK_BYTES, b"\0"), salts)
-        )
+        coded, leaves = chunks.code(self.cap.read_cap().read_key, 0, content.ljust(count * CHUNK_BYTES, b"\0"), salts)
         usual = {
             "sequence": sequence or base.sequence + 1,
             "size": len(content),
-            "root": tree.fold(tree.cover_hashes(0, chunks.coded_leaves(coded)), count),
+            "root": tree.fold(tree.cover_hashes(0, leaves), count),
             "deed": make_deed(identity.signer, identity.admission, self.cap.index),
             "session": self.session,
             "parent": base.id,

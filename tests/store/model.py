@@ -3,7 +3,7 @@
 import random
 from typing import NamedTuple
 
-from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, parents
+from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.statements import NO_VERSION, Header
@@ -11,6 +11,7 @@ from tenfold.format.tree import EMPTY, merge
 from tenfold.protocol import accept
 from tenfold.protocol.state import Copy
 from tenfold.store.store import Delta, Run
+from tests.format import reference
 
 COOPERATIVE = Signer(b"c" * 32)
 MEMBER = Signer(b"m" * 32)
@@ -28,7 +29,7 @@ class Content(NamedTuple):
         hashes = {at: leaf for at, (_, leaf) in self.chunks.items() if at >> level == index}
         for _ in range(level):
             pairs = {at >> 1 for at in hashes}
-            hashes = {at: parents(hashes.get(2 * at, EMPTY) + hashes.get(2 * at + 1, EMPTY)) for at in pairs}
+            hashes = {at: reference.node([hashes.get(2 * at + side, EMPTY) for side in (0, 1)], 1, 0) for at in pairs}
         return hashes.get(index, EMPTY)
 
 

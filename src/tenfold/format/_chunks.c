@@ -179,8 +179,6 @@ static int record_step(Job *job, u8 *out, const u8 **in) {
     return 1;
 }
 
-static int coded_leaf_step(Job *job, u8 *out, const u8 **in) { return memcpy(out, in[0] + LEAF_AT, HASH), 1; }
-
 static int leaf_step(Job *job, u8 *out, const u8 **in) {
     if (is_zero(in[0], RECORD)) return memset(out, 0, HASH), 1;
     hash(out, SHORT_HASH, 'P', in[0], PIECE, in[0], 0);
@@ -199,13 +197,12 @@ static int decode_step(Job *job, u8 *out, const u8 **in) {
 
 static int decode_salt_step(Job *job, u8 *out, const u8 **in) { return combine(out, job->inverse[0], in, SALT), 1; }
 
-static int parent_step(Job *job, u8 *out, const u8 **in) { return parent(out, in[0]), 1; }
-
 /* ---- Several steps in one pass: a chunk stays in the cache, and the GIL changes hands once. ---- */
 
 static int code_step(Job *job, u8 *out, const u8 **in) {
     const u8 *made = out;
-    return seal_step(job, out, in) && encode_step(job, out, &made) && coded_leaf_step(job, job->extra[0], &made);
+    if (!seal_step(job, out, in) || !encode_step(job, out, &made)) return 0;
+    return memcpy(job->extra[0], out + LEAF_AT, HASH), 1;
 }
 
 static int all_records_step(Job *job, u8 *out, const u8 **in) {
@@ -306,15 +303,12 @@ static PyObject *map_three(PyObject *args, Step step, Job *job, Py_ssize_t in_un
 }
 
 #define FUNCTION(name) static PyObject *py_##name(PyObject *module, PyObject *args)
-FUNCTION(seal) { return map_keyed(args, seal_step, CHUNK, SEALED, 2, 0); }
 FUNCTION(unseal) { return map_keyed(args, unseal_step, SEALED, CHUNK, 1, 0); }
 FUNCTION(code) { return map_keyed(args, code_step, CHUNK, CODED, 2, 1); }
 FUNCTION(encode) { return map_one(args, "y#", encode_step, SEALED, CODED); }
 FUNCTION(records) { return map_one(args, "y#i", record_step, CODED, RECORD); }
 FUNCTION(all_records) { return map_one(args, "y#", all_records_step, CODED, RECORD); }
-FUNCTION(coded_leaves) { return map_one(args, "y#", coded_leaf_step, CODED, HASH); }
 FUNCTION(leaves) { return map_one(args, "y#i", leaf_step, RECORD, HASH); }
-FUNCTION(parents) { return map_one(args, "y#", parent_step, 2 * HASH, HASH); }
 FUNCTION(decode) { return map_three(args, decode_step, &(Job){0}, RECORD, SEALED); }
 FUNCTION(decode_salts) { return map_three(args, decode_salt_step, &(Job){0}, SALT, SALT); }
 FUNCTION(open_records) {
@@ -327,9 +321,8 @@ FUNCTION(open_records) {
 
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(seal),   METHOD(unseal),  METHOD(encode), METHOD(records),      METHOD(coded_leaves),
-    METHOD(leaves), METHOD(parents), METHOD(decode), METHOD(decode_salts), METHOD(code),
-    METHOD(all_records), METHOD(open_records), {NULL},
+    METHOD(code),   METHOD(encode), METHOD(records),      METHOD(all_records),  METHOD(leaves),
+    METHOD(decode), METHOD(unseal), METHOD(decode_salts), METHOD(open_records), {NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_chunks", NULL, -1, methods};
 

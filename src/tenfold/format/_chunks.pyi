@@ -1,19 +1,14 @@
 """Each function raises ValueError on a part of a chunk or a share number outside 0 to 9."""
 
-def seal(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> bytes: ...
 def unseal(key: bytes, first: int, sealed: bytes, /) -> bytes: ...
 def encode(sealed: bytes, /) -> bytes: ...
 def records(coded: bytes, share: int, /) -> bytes: ...
-def coded_leaves(coded: bytes, /) -> bytes: ...
 def leaves(records: bytes, share: int, /) -> bytes: ...
-def parents(pairs: bytes, /) -> bytes:
-    """The tree's next level above an even number of hashes."""
-
 def decode(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) -> bytes:
     """Sealed chunks from three (share number, records)."""
 
 def code(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
-    """`seal`, `encode` and `coded_leaves` in one pass: the coded chunks and their leaves."""
+    """Seal and `encode` in one pass: the coded chunks and their leaves."""
 
 def all_records(coded: bytes, /) -> tuple[bytes, ...]:
     """`records` of every share."""

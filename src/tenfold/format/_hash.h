@@ -24,7 +24,7 @@ static void hash(u8 *out, size_t keep, u8 tag, const u8 *a, size_t a_length, con
 }
 
 /* The node of a file's tree above two adjacent hashes. */
-static void parent(u8 *out, const u8 *pair) {
+static inline void parent(u8 *out, const u8 *pair) {
     if (is_zero(pair, 2 * HASH))
         memset(out, 0, HASH);
     else

@@ -1,7 +1,8 @@
 """Sealing, coding and hashing of chunks. Every function takes any number of consecutive chunks as one string.
 
-    plaintext --seal--> sealed --encode--> coded --records--> one share's records --leaves--> leaves
-    plaintext <-unseal- sealed <------------decode----------- three shares' records
+    plaintext --code--> coded --records--> one share's records --leaves--> leaves
+    three shares' records --decode--> sealed --unseal--> plaintext
+                                      sealed --encode--> coded, which is how repair makes another share
 
 A hole is all zeros in every one of these forms. The coded form never leaves the process: it holds the hashes
 from which any share's records follow cheaply. Large inputs release the GIL.
@@ -21,13 +22,10 @@ SEGMENT_CHUNKS = 32
 MAX_CHUNKS = 1 << 20
 MAX_FILE_BYTES = MAX_CHUNKS * CHUNK_BYTES
 
-seal = _chunks.seal
 unseal = _chunks.unseal
 encode = _chunks.encode
 records = _chunks.records
-coded_leaves = _chunks.coded_leaves
 leaves = _chunks.leaves
-parents = _chunks.parents
 decode = _chunks.decode
 decode_salts = _chunks.decode_salts
 code = _chunks.code
