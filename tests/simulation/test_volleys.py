@@ -101,8 +101,8 @@ def test_every_edit_takes_effect_as_reported_and_in_order():
 @pytest.mark.parametrize(
     "bug",
     [
-        edit("client.saver.Saver._note_attempt", "len(self._line) > 1", "False"),
-        edit("client.saver.Saver._explain_failure", "delivery.may_be_stored < NEEDED_SHARES", "True"),
+        edit("client.edits.EditQueue._note_attempt", "len(self._line) > 1", "False"),
+        edit("client.saver.Saver._raise_failure", "delivery.may_be_stored < NEEDED_SHARES", "True"),
         edit("client.snapshot.Snapshot.inherit", " if (0, at) not in changes", ""),
     ],
 )
