@@ -12,7 +12,7 @@ from tenfold.protocol.addresses import Move
 from tenfold.protocol.group_messages import News
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local
-from tenfold.store.store import StoreError
+from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
 
@@ -40,7 +40,7 @@ class Newsroom:
 
     def keep(self) -> None:
         book, store = self._local.book, self._local.store
-        with suppress(StoreError):
+        with suppress(StoreError, DiskFullError):
             store.put_meta(_ROSTER, book.roster_raw or None)
             store.put_meta(_MOVES, msgspec.msgpack.encode(list(book.moves.values())) if book.moves else None)
 

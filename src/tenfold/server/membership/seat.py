@@ -16,7 +16,7 @@ from tenfold.protocol.group_messages import Poll, Seen
 from tenfold.protocol.placement import Group
 from tenfold.protocol.view import NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.server.membership.local import Local
-from tenfold.store.store import Store, StoreError
+from tenfold.store.store import DiskFullError, Store, StoreError
 
 _ORIGINAL = b"original"
 _PREFIX = b"view/"
@@ -175,7 +175,7 @@ class Seat(Known):
         request = Poll(self.group, self.local.book.roster.serial, self.view.mark, self.view)
         seen = await self.local.ask(key, request, Seen, POLL_TIMEOUT_S)
         if seen and seen.view and seen.bits <= self.group.bits:
-            with suppress(Refusal, StoreError):
+            with suppress(Refusal, StoreError, DiskFullError):
                 self.believe(seen.view)
 
     def restate(self) -> None:
