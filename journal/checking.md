@@ -91,6 +91,7 @@ Each has a script that fails without its fix.
 | 5004607, 5041650 | An interrupted write stayed at three shares. | The other disks were full at the first look, and repair took that for an answer. |
 | 5321075 | Nine shares. | News came during the fetch of a version that was already there as a spare, which changes no digest. |
 | 5138902 | No append was ever saved again. | The writer kept building on an unsaved version with a rotten chunk that it never touched, and that seven servers could never fetch. |
+| 5647690 | A traceback while comparing views. | The disk's reserve was gone too. Reading on showed that a new roster was then left half applied. |
 | Script | A watch missed a confirmed save until the next one. | Its writer died before the notice, and the next claimant died too. See below. |
 | Script | A writer that had been idle for minutes got an unknown outcome. | See below. |
 
@@ -137,6 +138,7 @@ without a read or save the session claims. That costs a round trip only if the c
 | 100,000 schedules from seed 5,100,000 | eebd341 | Four failures: 5138902, and three with too many orders to check |
 | 100,000 schedules from seed 5,200,000 | e8af349 | No failure; 4.5 minutes on 160 cores |
 | 210,000 schedules from seed 5,300,000 | 13acbcc | One failure, 5321075 |
+| 100,000 schedules from seed 5,600,000 | 1bf348c | Three failures with one cause: 5647690, 5671251 and 5672468 |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
