@@ -1,18 +1,19 @@
 """Finding the chunks of a stored share that no longer validate."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from contextlib import suppress
 
 from tenfold.format import tree, validate
-from tenfold.format.chunks import HASH_BYTES, SEGMENT_CHUNKS
-from tenfold.format.refusal import Refusal
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
-from tenfold.server.repair.diff import difference, stored_hashes
 from tenfold.server.shares import Shares
 from tenfold.store.store import DamagedError
 
 STEP_CHUNKS = 2 * SEGMENT_CHUNKS
+_SEGMENT_LEVEL = tree.height(SEGMENT_CHUNKS)
+_REGION_CHUNKS = 32 * SEGMENT_CHUNKS
 
 
 async def rotten(shares: Shares, header: Header, share: int, first: int, count: int) -> list[Span]:
@@ -32,19 +33,33 @@ async def rotten(shares: Shares, header: Header, share: int, first: int, count: 
     return tree.merge(found)
 
 
+async def _occupied(shares: Shares, index: bytes, share: int, start: int) -> AsyncIterator[Span]:
+    """The segments that are not holes, a few at a time: listing a large file's at once would hold up every request."""
+    for region in range(start - start % _REGION_CHUNKS, MAX_CHUNKS, _REGION_CHUNKS):
+        copies = (await shares.store.load(index)).copies
+        headers = [copy.header for copy in copies if copy.share == share and copy.header.chunks > region]
+        if not headers:
+            return
+        spans = []
+        for header in headers:
+            firsts = range(region, min(region + _REGION_CHUNKS, header.chunks), SEGMENT_CHUNKS)
+            nodes = [(_SEGMENT_LEVEL, first >> _SEGMENT_LEVEL) for first in firsts]
+            with suppress(DamagedError, KeyError):
+                for first, hashed in zip(firsts, await shares.store.nodes(index, header.id, share, nodes), strict=True):
+                    if hashed != tree.EMPTY:
+                        spans.append((first, min(SEGMENT_CHUNKS, header.chunks - first)))
+        for span in tree.subtract(tree.merge(spans), [(0, start)]):
+            yield span
+        if not spans:
+            await asyncio.sleep(0)
+
+
 async def walk(shares: Shares, index: bytes, share: int, start: int = 0) -> AsyncIterator[tuple[int, int, list[Span]]]:
     """Check a share step by step, passing over holes. Yields each step's first chunk, its count and its rot.
 
     Each step reads the versions that are held by then. A copy with a rotten tree is dropped by the store itself.
     """
-    state = await shares.store.load(index)
-    occupied: list[Span] = []
-    for copy in state.copies:
-        with suppress(DamagedError, Refusal):
-            if copy.share == share:
-                ours = stored_hashes(shares, copy.header, share)
-                occupied += (await difference(copy.header, ours, None, ours)).wanted
-    for begin, length in tree.subtract(tree.merge(occupied), [(0, start)]):
+    async for begin, length in _occupied(shares, index, share, start):
         for first in range(begin, begin + length, STEP_CHUNKS):
             count, damaged = min(STEP_CHUNKS, begin + length - first), []
             for copy in (await shares.store.load(index)).copies:
