@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
-from tenfold.client.tally import Tally
+from tenfold.client.canvass import Canvass
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links, OnReply
@@ -62,14 +62,14 @@ class Contacts:
         enough: Callable[[dict[bytes, R]], bool] = lambda _: False,
     ) -> dict[bytes, R]:
         """The replies of that kind that come before the time is up, or until there are enough."""
-        tally = Tally(enough)
+        canvass = Canvass(enough)
 
         def on_reply(key: bytes, reply: Message | None) -> None:
-            tally.record(key, reply if isinstance(reply, kind) else None)
+            canvass.record(key, reply if isinstance(reply, kind) else None)
 
-        for key in tally.expect(keys):
+        for key in canvass.expect(keys):
             self.send(key, request, partial(on_reply, key))
-        return await tally.result(timeout_s)
+        return await canvass.result(timeout_s)
 
     async def ask(self, key: bytes, request: Message, kind: type[R], timeout_s: float) -> R | None:
         return (await self.ask_all([key], request, kind, timeout_s)).get(key)

@@ -5,8 +5,8 @@ import math
 from collections.abc import Callable, Iterable
 from functools import partial
 
+from tenfold.client.canvass import Canvass
 from tenfold.client.contacts import Contacts
-from tenfold.client.tally import Tally
 from tenfold.errors import TenfoldError
 from tenfold.format.refusal import Refusal
 from tenfold.protocol import quorum
@@ -55,14 +55,14 @@ class Known:
         Once there are enough answers, wait up to `patience_s` more for the `awaited` servers, or for all.
         With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
         """
-        return await _Polling(self, Tally(enough, patience_s, awaited), push=push, mend=mend).run()
+        return await _Polling(self, Canvass(enough, patience_s, awaited), push=push, mend=mend).run()
 
 
 class _Polling:
-    def __init__(self, known: Known, tally: Tally[Seen], *, push: bool, mend: bool) -> None:
+    def __init__(self, known: Known, canvass: Canvass[Seen], *, push: bool, mend: bool) -> None:
         self._known = known
         self._contacts = known.contacts
-        self._tally = tally
+        self._canvass = canvass
         self._push = push
         self._mend = mend
         self._first = known.view
@@ -71,7 +71,7 @@ class _Polling:
         self._ask(self._first.everyone)
         # Those whom the view names may all be gone, if it is old.
         self._ask(server.key for server in self._contacts.book.roster.placement.council(self._known.group))
-        return await self._tally.result(POLL_TIMEOUT_S)
+        return await self._canvass.result(POLL_TIMEOUT_S)
 
     def _request(self, push: bool) -> Poll:
         view = self._known.view
@@ -79,15 +79,15 @@ class _Polling:
 
     def _ask(self, keys: Iterable[bytes]) -> None:
         request = self._request(self._push)
-        for key in self._tally.expect(keys):
+        for key in self._canvass.expect(keys):
             self._contacts.send(key, request, partial(self._on_reply, key, self._known.view))
 
     def _on_reply(self, key: bytes, sent: View, reply: Message | None) -> None:
         """A late answer can still raise the view."""
         seen = reply if isinstance(reply, Seen) and self._take(key, sent, reply) else None
-        if self._known.view is not self._first and not self._tally.closed:
+        if self._known.view is not self._first and not self._canvass.closed:
             self._ask(self._known.view.everyone)
-        self._tally.record(key, seen)
+        self._canvass.record(key, seen)
 
     def _take(self, key: bytes, sent: View, seen: Seen) -> bool:
         self._contacts.compare(key, seen.roster, seen.addresses)

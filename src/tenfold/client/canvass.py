@@ -9,7 +9,7 @@ from tenfold.client.waiting import wait
 R = TypeVar("R")
 
 
-class Tally(Generic[R]):
+class Canvass(Generic[R]):
     """Once the replies are `enough`, it waits up to `patience_s` more for the `awaited` servers, or for all."""
 
     def __init__(
