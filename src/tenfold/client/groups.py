@@ -14,7 +14,7 @@ from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.protocol import quorum
 from tenfold.protocol.addresses import AddressBook
-from tenfold.protocol.placement import BUCKET_BITS, Group
+from tenfold.protocol.placement import Group, prefix_of
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Council, Standing, View
 
@@ -61,7 +61,7 @@ class Groups:
     def stand_ins(self, index: bytes) -> list[bytes]:
         """Other servers that may have shares: holders that are being replaced, then the rest of the council."""
         known = self._of(index)
-        council = (server.key for server in self.book.roster.placement.council(known.group))
+        council = self.book.roster.placement.councillors(known.group)
         return [key for key in dict.fromkeys((*known.view.everyone, *council)) if key not in known.view.bidders]
 
     def learn(self, index: bytes, key: bytes, standing: Standing) -> None:
@@ -104,7 +104,7 @@ class Groups:
         self._contacts.close()
 
     def _remembered(self, index: bytes) -> Known:
-        known = self._groups.get((index[0] << 8 | index[1]) >> (BUCKET_BITS - self._bits))
+        known = self._groups.get(prefix_of(index, self._bits))
         if not known:
             if not self.roster.founded:
                 raise UnavailableError("the cooperative does not have ten servers yet")

@@ -70,7 +70,7 @@ class _Polling:
     async def run(self) -> Answers:
         self._ask(self._first.everyone)
         # Those whom the view names may all be gone, if it is old.
-        self._ask(server.key for server in self._contacts.book.roster.placement.council(self._known.group))
+        self._ask(self._contacts.book.roster.placement.councillors(self._known.group))
         return await self._canvass.result(POLL_TIMEOUT_S)
 
     def _request(self, push: bool) -> Poll:

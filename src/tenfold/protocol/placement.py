@@ -30,6 +30,10 @@ def bucket_of(index: bytes) -> int:
     return int.from_bytes(index[:2])
 
 
+def prefix_of(index: bytes, bits: int) -> int:
+    return (index[0] << 8 | index[1]) >> (BUCKET_BITS - bits)
+
+
 class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
     """The storage indexes whose first `bits` bits are `prefix`."""
 
@@ -45,7 +49,7 @@ class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
 
     @classmethod
     def of(cls, index: bytes, bits: int) -> Self:
-        return cls(bits, bucket_of(index) >> (BUCKET_BITS - bits))
+        return cls(bits, prefix_of(index, bits))
 
     @property
     def lo(self) -> int:
@@ -112,6 +116,10 @@ class Placement:
             rest = [server for server in ranked if server.key not in keys]
             council = self._councils[group] = tuple(spread(preferred + rest, COUNCIL_SIZE, ZONE_COUNCILLORS))
         return council
+
+    def councillors(self, group: Group) -> tuple[bytes, ...]:
+        """The council's keys, in the same order."""
+        return tuple(server.key for server in self.council(group))
 
     def preferred(self, group: Group) -> tuple["ServerEntry", ...]:
         return self.council(group)[:TOTAL_SHARES]

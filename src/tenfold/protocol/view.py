@@ -85,7 +85,7 @@ class Council(Record, frozen=True):
 
     @classmethod
     def of(cls, roster: Roster, group: Group) -> Self:
-        return cls(roster.serial, tuple(server.key for server in roster.placement.council(group)))
+        return cls(roster.serial, roster.placement.councillors(group))
 
 
 class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
@@ -99,7 +99,7 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @classmethod
     def first(cls, roster: Roster, group: Group) -> Self:
         """The view with which the grid was founded. Every other view is above it."""
-        members = tuple(server.key for server in roster.founding.council(group.at(roster.founding.bits)[0]))
+        members = roster.founding.councillors(group.at(roster.founding.bits)[0])
         holders = tuple(Tenure(0, key) for key in members[:TOTAL_SHARES])
         return cls(tuple(Term(holder) for holder in holders), holders, (Council(0, members),))
 

@@ -74,7 +74,7 @@ async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
     if asker in (*view.servers, *view.bidders):
         return False
     incumbent = view.servers[slot]
-    order = [server.key for server in local.book.roster.placement.council(seat.group)]
+    order = local.book.roster.placement.councillors(seat.group)
     if incumbent not in order[: len(view.servers)] and (
         incumbent not in order or asker in order[: order.index(incumbent)]
     ):

@@ -24,8 +24,8 @@ OPENING_S = 5.0
 async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
     answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s)
     if patience_s or not seat.is_polled(answers):
-        council = seat.local.book.roster.placement.council(seat.group)
-        seat.missed = [key for key in (*seat.view.everyone, *(server.key for server in council)) if key not in answers]
+        council = seat.local.book.roster.placement.councillors(seat.group)
+        seat.missed = [key for key in (*seat.view.everyone, *council) if key not in answers]
     if not seat.is_polled(answers):
         raise Setback("too few of the council answered")
     seat.informed = True

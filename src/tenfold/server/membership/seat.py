@@ -129,8 +129,8 @@ class Seat(Known):
 
     @property
     def stand_ins(self) -> list[bytes]:
-        council = self.local.book.roster.placement.council(self.group)
-        return [server.key for server in council if server.key not in self.view.servers]
+        council = self.local.book.roster.placement.councillors(self.group)
+        return [key for key in council if key not in self.view.servers]
 
     def has_council(self) -> bool:
         """Whether the view names the roster's council, in the present generation, and no other."""

@@ -10,7 +10,7 @@ from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol import group_messages as asked
 from tenfold.protocol.messages import Done, Message
-from tenfold.protocol.placement import BUCKET_BITS, Group
+from tenfold.protocol.placement import Group, prefix_of
 from tenfold.protocol.roster import Roster
 from tenfold.protocol.view import NO_SLOT, Standing, View
 from tenfold.server.connection import Handler
@@ -98,9 +98,7 @@ class Membership:
 
     def seat(self, index: bytes) -> Seat:
         """The file's group, whether or not this server has a slot in it."""
-        return self._seats.get((index[0] << 8 | index[1]) >> (BUCKET_BITS - self._bits)) or self._seat(
-            Group.of(index, self._bits)
-        )
+        return self._seats.get(prefix_of(index, self._bits)) or self._seat(Group.of(index, self._bits))
 
     def seat_of(self, group: Group) -> Seat:
         """The seat where a group starts. It is for only a part of that group if the group has split."""

@@ -29,7 +29,7 @@ class Steward:
     def is_calm(self) -> bool:
         """Whether, as far as can be told without a poll, there is nothing to do."""
         seat = self._seat
-        council = [server.key for server in self._local.book.roster.placement.council(seat.group)]
+        council = self._local.book.roster.placement.councillors(seat.group)
         return (
             set(council[:TOTAL_SHARES]) == set(seat.holders)
             and seat.has_council()
