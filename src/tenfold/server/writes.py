@@ -1,8 +1,6 @@
 """The requests that change what a server holds. Every reply waits until its change is on disk."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
@@ -27,11 +25,11 @@ from tenfold.protocol.messages import (
 )
 from tenfold.protocol.state import FileState
 from tenfold.server.connection import Connection
-from tenfold.server.pool import Pool
 from tenfold.server.reads import Reads, StandingOf
 from tenfold.server.shares import Shares
 from tenfold.server.staging import Staging
 from tenfold.server.turns import Turns
+from tenfold.server.uploads import Uploads
 from tenfold.store.store import Run
 
 Admit = Callable[[FileState, Header, int, int], None]
@@ -41,36 +39,21 @@ those that its sender already has in unfinished uploads for the same owner."""
 CATCH_UP_S = 5.0
 """How long a write waits for this server to fetch what it has missed."""
 MAX_CATCHING_UP = 2048
-MAX_UPLOADS = 1024
-UPLOAD_IDLE_S = 120.0
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
 
 
-class _UploadKey(NamedTuple):
-    file: bytes
-    session: bytes
-    share: int
-    sender: bytes
-    """Any holder or reader has headers with which to disturb another's upload."""
-
-
-def _upload_key(peer: Connection, header: Header, share: int) -> _UploadKey:
-    return _UploadKey(header.index, header.session, share, peer.admission.key)
-
-
 class Writes:
     def __init__(self, shares: Shares, reads: Reads, standing: StandingOf) -> None:
         self.admit: Admit = lambda state, header, added_chunks, staged_chunks: None
+        self.uploads = Uploads(shares)
         self._shares = shares
         self._store = shares.store
         self._now = shares.peers.host.now
         self._reads = reads
         self._standing = standing
         self._turns = Turns()
-        self._uploads: dict[_UploadKey, tuple[Staging, asyncio.TimerHandle]] = {}
-        self._upload_places = Pool(MAX_UPLOADS)
         self._catching_up = 0
         self._blind_until: dict[bytes, float] = {}
 
@@ -115,15 +98,16 @@ class Writes:
             raise Refusal(Reason.TOO_LARGE, f"a part has at most {MAX_RUN_CHUNKS} chunks")
         if state.find(header.id, request.share):
             return Done()  # Its commit needs no parts, and any reader could send these.
-        upload = self._uploads.get(_upload_key(peer, header, request.share))
+        sender = peer.admission.key
+        upload = self.uploads.find(sender, header, request.share)
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
-        if not upload or upload[0].header.id != header.id:
+        if not upload or upload.header.id != header.id:
             if header.version < state.high:
                 return self._stale(state)
             self._shares.check_header(state, header)
-        staging = self._staging(peer, header, request.share)
+        staging = self.uploads.open(sender, header, request.share)
         if request.records:
-            self._admit_upload(peer, state, staging, len(request.records) // RECORD_BYTES)
+            self._admit_upload(sender, state, staging, len(request.records) // RECORD_BYTES)
             await staging.add(request.first, request.records, request.proof)
         else:
             staging.reuse(request.first, request.proof)
@@ -138,17 +122,8 @@ class Writes:
             self._shares.on_behind(notice.index, False)
         return Done()
 
-    def upload_quiet_s(self, header: Header, share: int) -> float:
-        """How long ago this version's writer last sent a part."""
-        wanted = header.index, header.session, share
-        ends = [
-            timer.when() for key, (_, timer) in self._uploads.items() if (key.file, key.session, key.share) == wanted
-        ]
-        return UPLOAD_IDLE_S - (max(ends) - asyncio.get_running_loop().time() if ends else 0.0)
-
     def close(self) -> None:
-        for key in list(self._uploads):
-            self._end_upload(key)
+        self.uploads.close()
 
     async def _store_version(
         self,
@@ -213,10 +188,11 @@ class Writes:
     async def _apply_commit(
         self, peer: Connection, request: Commit, state: FileState, header: Header, base: Header | None
     ) -> FileState:
-        staging = self._staging(peer, header, request.share)
-        self._admit_upload(peer, state, staging, 0)
+        sender = peer.admission.key
+        staging = self.uploads.open(sender, header, request.share)
+        self._admit_upload(sender, state, staging, 0)
         state = await staging.commit(base, request.holes)
-        self._end_upload(_upload_key(peer, header, request.share))
+        self.uploads.end(sender, header, request.share)
         return state
 
     async def _catch_up(self, state: FileState, header: Header, share: int, base: bytes) -> FileState:
@@ -244,36 +220,14 @@ class Writes:
         rival = accept.highest(state)
         return Refused(Reason.STALE, "this server has held a newer version", rival.raw if rival else b"")
 
-    def _staging(self, peer: Connection, header: Header, share: int) -> Staging:
-        key = _upload_key(peer, header, share)
-        if key in self._uploads:
-            staging, timer = self._uploads[key]
-            timer.cancel()
-            staging.aim(header)
-        elif self._upload_places.has_room(peer.admission.key):
-            self._upload_places.take(peer.admission.key)
-            staging = Staging(self._shares, header, share)
-        else:
-            raise Refusal(Reason.BUSY, "too many uploads are under way")
-        self._uploads[key] = staging, asyncio.get_running_loop().call_later(UPLOAD_IDLE_S, self._end_upload, key)
-        return staging
-
-    def _admit_upload(self, peer: Connection, state: FileState, staging: Staging, more_chunks: int) -> None:
+    def _admit_upload(self, sender: bytes, state: FileState, staging: Staging, more_chunks: int) -> None:
         """An upload that does not fit is dropped at once, or its parts would keep the disk full."""
-        sender, owner = peer.admission.key, owner_of(staging.header.deed).key
-        others = (upload for key, (upload, _) in self._uploads.items() if key.sender == sender)
-        staged = sum(upload.staged_chunks for upload in others if owner_of(upload.header.deed).key == owner)
+        staged = self.uploads.staged_chunks(sender, owner_of(staging.header.deed).key)
         try:
             self.admit(state, staging.header, staging.staged_chunks + more_chunks, staged if more_chunks else 0)
         except Refusal:
-            self._end_upload(_upload_key(peer, staging.header, staging.share))
+            self.uploads.end(sender, staging.header, staging.share)
             raise
-
-    def _end_upload(self, key: _UploadKey) -> None:
-        if upload := self._uploads.pop(key, None):
-            self._upload_places.take(key.sender, -1)
-            upload[1].cancel()
-            upload[0].close()
 
     def _allow_blind_claim(self, member: bytes) -> None:
         now = self._now()

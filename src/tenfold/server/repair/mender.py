@@ -104,7 +104,7 @@ class Mender:
             if not job.spare:
                 await self._place_spare(job, inquiry, header)
             return False
-        if not job.is_awaited(self._now()) and self._writes.upload_quiet_s(header, job.share) < _UPLOAD_QUIET_S:
+        if not job.is_awaited(self._now()) and self._writes.uploads.quiet_s(header, job.share) < _UPLOAD_QUIET_S:
             job.failures = 0
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         self._shares.check_header(state, header)
