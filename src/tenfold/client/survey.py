@@ -68,11 +68,8 @@ class Survey(Round):
         """The version to use, or None; `choice` then says why."""
         self._floor = floor
         header = await self._decide()
-        newest = header or self.choice.header
-        if newest and newest.sequence < self.least_sequence:
-            self.choice = Choice(Verdict.BYGONE, newest)
-            return None
-        return header
+        self.choice = reading.within_era(self.choice, self.least_sequence)
+        return None if self.choice.verdict is Verdict.BYGONE else header
 
     async def _decide(self) -> Header | None:
         if not await self.signal.until(self._ripe, LATE_S - self.elapsed_s()):

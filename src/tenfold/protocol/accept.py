@@ -1,11 +1,11 @@
 """Why a server keeps, drops or acknowledges a version, and when it grants a claim.
 
 Every statement passed in has been verified, and every share proved by `format/validate.py`. Each function returns
-the next state and leaves the old one alone.
+the next state and leaves the old one alone. Whether the owner has room is for `server/quota.py` to say.
 
 1. A share is kept only if it is newer than any ever held, or is the same again.
 2. An older version is dropped only once its writer has signed that a newer one is saved.
-3. A claim is granted only above every number already promised. Holding version n promises the next 16 to its session.
+3. A claim is granted only above every number already promised. Holding version n promises the next few to its session.
 4. A version is acknowledged only while nothing higher is known or promised.
 """
 

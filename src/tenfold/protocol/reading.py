@@ -10,6 +10,7 @@ versions that they name, newest first:
 - otherwise the file is unavailable, unless more shares of that version turn up.
 
 Seven denials outvote three liars and four outvote none, so four are settled for only when no more will come.
+A version from before the witnesses' era is never the one, however many offer it: see `eras.py`.
 
 `quorum.py` says who counts as a witness, and `format/validate.py` why the version's bytes can be trusted.
 """
@@ -128,6 +129,13 @@ def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION
     if more:
         return Choice(Verdict.WAIT)
     return Choice(Verdict.ABSENT if floor == NO_VERSION else Verdict.UNAVAILABLE)
+
+
+def within_era(choice: Choice, least_sequence: int) -> Choice:
+    """The last word on a choice, once the witnesses have shown where their era begins."""
+    if choice.header and choice.header.sequence < least_sequence:
+        return Choice(Verdict.BYGONE, choice.header)
+    return choice
 
 
 def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> bool:
