@@ -17,9 +17,8 @@ from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.net.tls import split_address
 from tenfold.protocol import messages
-from tenfold.protocol.messages import MAX_FRAME_BYTES, Hello, Look, Refused, Report, Watch
+from tenfold.protocol.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Hello, Look, Refused, Report, Watch
 from tenfold.protocol.roster import Identity
-from tenfold.server.connection import MAX_REQUESTS_PER_CONNECTION
 from tests.cluster.wire import frame, greeted, next_frame, tls_stream
 
 STRANGER = Signer(b"s" * 32)

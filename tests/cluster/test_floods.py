@@ -6,8 +6,7 @@ from pathlib import Path
 
 import tenfold
 from tenfold.client.round import LATE_S
-from tenfold.net.link import MAX_REQUESTS
-from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch
+from tenfold.protocol.messages import MAX_REQUESTS_PER_CONNECTION, MAX_RUN_CHUNKS, Fetch
 from tests.cluster.raw import raw_member
 from tests.cluster.wire import frame, greeted, next_frame
 
@@ -33,7 +32,9 @@ async def test_small_requests_for_large_replies_take_little_memory_even_if_nobod
 
 async def test_more_saves_at_once_than_a_connection_carries_all_succeed(make_grid):
     async with tenfold.connect(make_grid().home) as client:
-        files = await asyncio.gather(*(client.create(b"%d" % number) for number in range(4 * MAX_REQUESTS)))
+        files = await asyncio.gather(
+            *(client.create(b"%d" % number) for number in range(4 * MAX_REQUESTS_PER_CONNECTION))
+        )
         for number in range(0, len(files), 100):
             assert await files[number].read() == b"%d" % number
 
@@ -42,7 +43,7 @@ async def test_they_also_outlast_a_stall_of_every_server(make_grid):
     grid = make_grid()
     async with tenfold.connect(grid.home, timeout_s=60) as client:
         grid.pause(*range(10))
-        creating = asyncio.gather(*(client.create() for _ in range(2 * MAX_REQUESTS)))
+        creating = asyncio.gather(*(client.create() for _ in range(2 * MAX_REQUESTS_PER_CONNECTION)))
         await asyncio.sleep(LATE_S + 2)
         grid.resume(*range(10))
         for file in (await creating)[::100]:

@@ -14,10 +14,10 @@ from tenfold.errors import NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol import recovery
-from tenfold.protocol.messages import Report, Watch
+from tenfold.protocol.messages import WATCH_S, Report, Watch
 from tenfold.protocol.reading import READ_QUORUM, Verdict
 
-_WATCH_S = 30.0
+_WATCH_PATIENCE_S = WATCH_S + 5.0
 _DOUBT_S = 0.5
 
 
@@ -169,7 +169,7 @@ class Finder:
             if isinstance(report, Report):
                 watch.send(key, Watch(self.index, report.mark), patient=True)
         watching = len(watch.pending)
-        await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_S)
+        await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_PATIENCE_S)
         if wary:
             await watch.signal.until(lambda: watching - len(watch.pending) >= READ_QUORUM, _DOUBT_S)
 

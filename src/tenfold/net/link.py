@@ -7,13 +7,12 @@ from tenfold.format.refusal import Refusal
 from tenfold.net.channel import Channel
 from tenfold.net.host import Host
 from tenfold.protocol import messages
-from tenfold.protocol.messages import Hello, Message, Refused
+from tenfold.protocol.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
 from tenfold.protocol.roster import Identity, ServerEntry
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
 
-MAX_REQUESTS = 1024
 MAX_UNSENT_BYTES = 16 << 20
 QUIET_S = 1.0
 QUIET_REQUESTS = 32
@@ -141,7 +140,9 @@ class Link:
 
     def _congested(self, channel: Channel) -> bool:
         return (
-            len(self._waiting) >= MAX_REQUESTS or self.silent_s() > QUIET_S or channel.unsent_bytes() > MAX_UNSENT_BYTES
+            len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
+            or self.silent_s() > QUIET_S
+            or channel.unsent_bytes() > MAX_UNSENT_BYTES
         )
 
     def _dial(self, now: float) -> Channel | None:

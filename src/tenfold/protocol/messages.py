@@ -25,6 +25,9 @@ MAX_RUN_CHUNKS = 256
 MAX_NODES = 8192
 MAX_SPANS = 1 << 16
 MAX_TURN_MS = 60_000
+MAX_REQUESTS_PER_CONNECTION = 1024
+WATCH_S = 25.0
+"""The longest that a server sits on a `Watch`."""
 
 Hash = Key
 Share = Slot

@@ -15,7 +15,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.channel import Channel
 from tenfold.net.host import Host
 from tenfold.protocol import messages
-from tenfold.protocol.messages import MAX_FRAME_BYTES, Message, Refused
+from tenfold.protocol.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Message, Refused
 from tenfold.protocol.roster import Roster
 from tenfold.server.eager import Eager
 from tenfold.server.overload import Overload, is_small
@@ -30,7 +30,6 @@ Handler = Callable[["Connection", Any], Awaitable[Message]]
 MAX_CONNECTIONS = 8192
 MAX_STRANGERS = 1024
 """Connections that have not yet shown a pass. The oldest makes way for a new one."""
-MAX_REQUESTS_PER_CONNECTION = 1024
 MAX_REQUESTS = 16384
 MAX_REQUEST_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 32 << 20

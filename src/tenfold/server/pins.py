@@ -5,9 +5,9 @@ from typing import NamedTuple
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.server.pool import Pool
+from tenfold.store.files import MAX_PINS
 
 PIN_S = 30.0
-MAX_PINS = 4096
 MAX_KEPT_CHUNKS = 4 * MAX_CHUNKS
 """Of the superseded versions whose pins one reader renews."""
 _LONGEST_S = 12 * 3600.0

@@ -7,15 +7,13 @@ from tenfold.client.fetch import INLINE_CHUNKS
 from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
-from tenfold.protocol.messages import Done, Fetch, GetHashes, Hashes, Look, Pin, Pinned, Records, Report, Watch
+from tenfold.protocol.messages import WATCH_S, Done, Fetch, GetHashes, Hashes, Look, Pin, Pinned, Records, Report, Watch
 from tenfold.protocol.state import FileState
 from tenfold.protocol.view import Standing
 from tenfold.server.connection import Connection
 from tenfold.server.shares import Shares
 
 StandingOf = Callable[[bytes, int], Standing]
-
-WATCH_S = 25.0
 
 
 def _mark(state: FileState) -> int:
