@@ -144,6 +144,7 @@ def test_the_cooperative_refuses_changes_that_make_no_sense(shared_grid):
     for arguments, message in [
         (["retire", "server-3"], "fewer than 10"),
         (["retire", "nobody"], "no server named"),
+        (["recall", "server-3"], "not retired with --gone"),
         (["revoke", "nobody"], "no member named"),
         (["invite", " MEMBER "], "already a member"),
         (["admit", "Server-3", "--address", "127.0.0.1:1", "--disk", "1 TB"], "two servers would be named"),

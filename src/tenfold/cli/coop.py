@@ -52,6 +52,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
         command.add_argument("--zone", type=checked(parse_zone), help="shared by servers that may fail together")
     retire = named("retire", _retire, "have a server hand its shares over")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
+    named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
     code = named("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
 
@@ -95,6 +96,14 @@ def _retire(arguments: argparse.Namespace) -> None:
         server = cooperative.server(arguments.name)
         cooperative.change_servers([replace(server, retired=True)], [server.key] if arguments.gone else [])
     _say_signed(cooperative)
+
+
+def _recall(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.recall(arguments.name)
+        path = _write_invitation(cooperative, arguments.name)
+    _say_signed(cooperative)
+    print(f"Then set the server up from {path}, on any machine.")
 
 
 def _invite(arguments: argparse.Namespace) -> None:

@@ -102,6 +102,13 @@ class Cooperative:
             raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
         self._issue(servers=servers, revoked=tuple(dict.fromkeys([*self.roster.revoked, *revoked])))
 
+    def recall(self, name: str) -> None:
+        """Let a revoked server connect again. It stays retired, so its key signs for no later generation."""
+        server = self.server(name)
+        if server.key not in self.roster.barred:
+            raise BadInputError(f"{server.name!r} was not retired with --gone, so it can run as it is")
+        self._issue(revoked=tuple(key for key in self.roster.revoked if key != server.key))
+
     def invite(self, name: str, quota_bytes: int) -> Invitation:
         if any(member.name.casefold() == name.casefold() for member in self.members):
             raise BadInputError(f"there is already a member named {name!r}; 'tenfold coop code' shows their code again")

@@ -113,8 +113,11 @@ class Seat(Known):
     def may_found(self) -> bool:
         """Whether this is a newly set up founder whose slot has had no bid, and so has acknowledged nothing.
 
-        That holds only after a poll, because an invitation can be used twice.
+        That holds only after a poll, because an invitation can be used twice. A recalled server's poll proves nothing:
+        those that still think it revoked turn it away.
         """
+        if self.local.key in self.local.book.roster.ends:
+            return False
         unbid = self.slot != NO_SLOT and self.view.bids[self.slot] == Term(Tenure(0, self.local.key))
         return unbid and self.kept == NO_SLOT and self.local.store.get_meta(_ORIGINAL) is not None
 
