@@ -41,6 +41,14 @@ def test_each_fault_is_named(make_grid, tmp_path):
     assert "not a device folder" in problems("--home", tmp_path)
 
 
+def test_servers_that_answer_but_cannot_catch_up_are_a_problem(make_grid):
+    grid = make_grid()
+    grid.kill(*range(7))
+    grid.wipe(*range(7))
+    grid.start(*range(7))
+    assert "7 servers are catching up" in problems("--home", grid.home)
+
+
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):
     grid = make_grid()
     cap = grid.cli("put", "-", stdin=b"before").text

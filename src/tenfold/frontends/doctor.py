@@ -20,7 +20,7 @@ from tenfold.folders.text import cannot_listen
 from tenfold.folders.units import show_size
 from tenfold.net.tls import split_address
 from tenfold.protocol.addresses import AddressBook
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.roster import ServerEntry
 from tenfold.protocol.status_messages import GetStatus, Reach, Reached, Status
 
@@ -54,7 +54,9 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             book = AddressBook(device.roster, device.roster_raw)
             yield await _roster(census, book, device)
             servers = [server for server in listed_servers(book) if not server.retired]
-            yield _grid(servers, await census.statuses(servers))
+            statuses = await census.statuses(servers)
+            for finding in _grid(servers, statuses), *_witnesses(statuses):
+                yield finding
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
 
@@ -107,6 +109,15 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
     names = ", ".join(silent[:NAMED_SERVERS]) + (" and more" if len(silent) > NAMED_SERVERS else "")
     text = f"{len(silent)} of {len(servers)} servers cannot be reached: {names}"
     return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
+
+
+def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
+    """Servers that answer but cannot catch up leave files unavailable."""
+    ready = [status.ready for status in statuses if status]
+    if not all(ready):
+        text = f"{ready.count(False)} servers are catching up, and do not count until they have"
+        advice = "if that lasts, too many of their peers are away or emptied: tell the cooperative"
+        yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
 
 
 def _data_folder(server: ServerFolder) -> Finding:
