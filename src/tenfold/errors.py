@@ -23,6 +23,16 @@ class NotFoundError(UnavailableError):
     """The file was deleted, or its holders have never had it."""
 
 
+class BygoneError(UnavailableError):
+    """The file is of an earlier era of its group. Waiting does not help."""
+
+    def __init__(self, what: str = "the file", command: str = "'tenfold revive'") -> None:
+        super().__init__(
+            f"{what} is unavailable: seven of its servers lost their disks, and what is left may be old;"
+            f" {command} saves it anew"
+        )
+
+
 class OverloadedError(UnavailableError):
     """The file's servers have more work than they can do, and turned this away."""
 

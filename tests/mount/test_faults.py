@@ -95,3 +95,19 @@ def test_a_full_grid_is_no_space(tmp_path, start_mount):
             return said == "fits"
 
         wait_for(fits)
+
+
+def test_a_revived_file_can_be_locked_again(servers, start_mount):
+    """Its lease was lost with it, and no directory names that."""
+    mount = start_mount(servers.home, "home:")
+    sh("echo 1 > count; flock count true", mount.path)
+    assert not mount.stop()
+    wait_for(lambda: "4 with 10 shares" in servers.cli("status").text)
+    servers.kill(*range(7))
+    servers.wipe(*range(7))
+    servers.start(*range(7))
+    servers.cli("put", "-")
+    assert b"'tenfold revive' with no argument" in servers.cli("revive", "-r", "home:", code=3).stderr
+    servers.cli("revive")
+    servers.cli("revive", "-r", "home:")
+    assert sh("flock count cat count", start_mount(servers.home, "home:").path) == "1"

@@ -6,11 +6,11 @@ import math
 from msgspec.structs import replace
 
 from tenfold.client.edits import Edit
-from tenfold.client.finder import Finder, absent_error, bygone_error, check_exists
+from tenfold.client.finder import Finder, absent_error, check_exists
 from tenfold.client.round import LATE_S, TOO_MANY_SHED
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.survey import Survey
-from tenfold.errors import OverloadedError, RefusedError, UnavailableError
+from tenfold.errors import BygoneError, OverloadedError, RefusedError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import MAX_SEQUENCE, Claim
 from tenfold.protocol import messages
@@ -138,7 +138,7 @@ class Claims:
                 check_exists(proposal.choice.header)
             return None, claim.sequence
         if proposal.choice.verdict is Verdict.BYGONE:
-            raise bygone_error()
+            raise BygoneError
         if proposal.choice.verdict is not Verdict.ABSENT:
             raise UnavailableError("the servers that answered hold too few shares of the file's current version")
         if not edit.creates:

@@ -10,7 +10,7 @@ from tenfold.client.round import TOO_MANY_SHED, Round
 from tenfold.client.snapshot import Snapshot
 from tenfold.client.survey import NO_HINT, Hint, Survey
 from tenfold.client.waiting import Patience
-from tenfold.errors import NotFoundError, OverloadedError, UnavailableError
+from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.protocol import recovery
@@ -28,13 +28,6 @@ def check_exists(header: Header) -> None:
 
 def absent_error() -> NotFoundError:
     return NotFoundError("no server that should hold this file has it")
-
-
-def bygone_error() -> UnavailableError:
-    return UnavailableError(
-        "the file is unavailable: seven of its servers lost their disks, and what is left may be old;"
-        " 'tenfold revive' saves it anew"
-    )
 
 
 class Finder:
@@ -111,7 +104,7 @@ class Finder:
             if survey.choice.verdict is Verdict.ABSENT:
                 raise absent_error()
             if survey.choice.verdict is Verdict.BYGONE:
-                raise bygone_error()
+                raise BygoneError
             if refusal := survey.lasting_refusal():
                 raise refusal
             if patience.spent():

@@ -10,7 +10,7 @@ from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.table import Change, Table
-from tenfold.errors import BadInputError, NotFoundError
+from tenfold.errors import BadInputError, BygoneError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -31,6 +31,8 @@ class Aliases:
             entry = await self._table.get(name)
         except NotFoundError:
             entry = None
+        except BygoneError:
+            raise BygoneError("your list of aliases", "'tenfold revive' with no argument") from None
         return _cap_of(entry, name)
 
     async def all(self) -> dict[str, Cap]:

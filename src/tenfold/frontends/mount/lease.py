@@ -12,7 +12,7 @@ from tenfold.client.draft import Draft
 from tenfold.client.file import File
 from tenfold.client.grid import Grid
 from tenfold.client.snapshot import Stat
-from tenfold.errors import ConflictError, NotFoundError, TenfoldError
+from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -78,6 +78,10 @@ class Lease:
         except _Taken as taken:
             if not self._rival or self._rival[0] != taken.stat:
                 self._rival = taken.stat, self._host.now()
+            return False
+        except BygoneError:
+            # Lost disks have hidden who holds it. A token of nobody's has everyone wait a term, and take over.
+            await self._file.revive(_FORMAT + self._host.random.randbytes(16))
             return False
         if took_over:
             await self._guarded.edit(_fence)
