@@ -4,7 +4,9 @@ import contextlib
 import json
 import subprocess
 from pathlib import Path
+from types import SimpleNamespace
 
+from tenfold.server.membership import seat
 from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Store
 
@@ -32,3 +34,16 @@ async def store_of(folder, index):
         yield store
     finally:
         await store.close()
+
+
+def stored_views(store):
+    """What this release makes of each group's record."""
+    views = {group: seat._load(SimpleNamespace(store=store), group).view for group in seat.stored_groups(store)}
+    return {
+        f"{group.bits}/{group.prefix}": {
+            "stamp": view.stamp,
+            "era": view.era,
+            "generations": [*(holder.generation for holder in view.holders), view.councils[0].serial],
+        }
+        for group, view in views.items()
+    }

@@ -3,31 +3,55 @@
 A release that changes a format adds an archive. None is ever replaced. Their keys guard nothing else.
 """
 
+import asyncio
+import contextlib
 import hashlib
 import json
 import random
+import shutil
 import sys
 import tempfile
 import time
 from pathlib import Path
 
 import tenfold
-from tests.frozen.archive import EXPECTED_FILE, pack
+from tests.frozen.archive import EXPECTED_FILE, pack, store_of, stored_views
 from tests.live_grid import LiveGrid, wait_for
 
 SEGMENT_BYTES = 128 << 10
 QUIET_S = 8
 """Long enough for notices to go out, and for every store to write a checkpoint."""
+RENEWAL_S = 40
+"""Long enough for every holder to take its turn in a new generation."""
+
+
+def lose_seven_disks(servers):
+    """Leaves every group in its second era. Returns the caps of a file that was revived, and of one that was not."""
+    caps = {name: servers.cli("put", "-", stdin=name.encode()).text for name in ("revived", "bygone")}
+    for cap in caps.values():
+        servers.cli("repair", cap)
+    servers.kill(*range(7))
+    servers.wipe(*range(7))
+    servers.start(*range(7))
+    servers.cli("revive", caps["revived"])
+    return caps
 
 
 def change_the_roster(servers):
-    """Leaves an added server, a quota, a revoked member and a change of address. Returns an unused invitation."""
+    """Leaves an added server, a retired one, a quota, a revoked member and a change of address.
+
+    Returns an unused invitation.
+    """
     cooperative = "--dir", servers.folder / "cooperative"
     invitation = servers.cli("coop", "invite", "Zoë", *cooperative).text
     servers.cli("coop", "quota", "Zoë", "1 GB", *cooperative)
     servers.cli("coop", "invite", "Sam", *cooperative)
     servers.cli("coop", "revoke", "Sam", *cooperative)
     servers.add(1)
+    servers.cli("coop", "retire", "server-9", *cooperative)
+    servers.cli("publish", servers.folder / "cooperative" / "roster")
+    servers.cli("server", "leave", "--dir", servers.settings_folder(9))
+    time.sleep(RENEWAL_S)
     settings = servers.settings_folder(0) / "server.conf"
     usual, port = settings.read_text(), servers.servers[0].address.rpartition(":")[2]
     for text in (f"{usual}\naddress = localhost:{port}\n", usual):
@@ -73,13 +97,41 @@ def describe(servers, grid, place, content):
     }
 
 
+def leave_a_receipt(servers, place):
+    """A refused edit leaves a claim that is never used."""
+    servers.cli("append", place, "-", "--if-version", "0" * 64, stdin=b"x", code=4)
+
+
+def leave_a_doubt(servers, running):
+    """Interrupts a write after two servers, and restarts too few of the others to refute it. Returns the cap."""
+    with tenfold.connect_blocking(servers.home, timeout_s=2) as grid:
+        file = grid.create(b"saved")
+        time.sleep(QUIET_S)
+        servers.pause(*running[2:])
+        with contextlib.suppress(tenfold.OutcomeUnknownError):
+            file.write(0, b"never")
+        servers.kill(*running)
+    servers.start(*running[:7])
+    for index in running[:7]:
+        servers.cli("server", "status", "--wait", "--dir", servers.settings_folder(index))
+    time.sleep(2 * QUIET_S)  # Idle stores trim their logs.
+    return str(file.cap)
+
+
+async def describe_views(folder):
+    async with store_of(folder, 1) as store:
+        return stored_views(store)
+
+
 def fill(servers):
-    expected = {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
+    expected = lose_seven_disks(servers)
+    expected |= {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
     with tenfold.connect_blocking(servers.home) as grid:
         contents, expected["symlinks"] = make_files(grid)
         (deleted := grid.create(b"gone")).delete()
         expected["deleted"] = str(deleted.cap)
         servers.cli("repair", "-r", "home:")
+        leave_a_receipt(servers, "home:empty")
         time.sleep(QUIET_S)
 
         expected["killed"] = killed = servers.holders(str(grid.open("home:ledger").cap))[-1]
@@ -93,6 +145,9 @@ def fill(servers):
         assert manifest.read_bytes() == checkpoint, "the last save must be in the log alone; run this again"
         servers.kill(killed)
         files |= {place: describe(servers, grid, place, content) for place, content in contents.items()}
+    expected["doubted"] = leave_a_doubt(
+        servers, [index for index in files["home:ledger"]["holders"] if index != killed]
+    )
     return expected
 
 
@@ -101,6 +156,7 @@ def main(archive):
     with tempfile.TemporaryDirectory() as scratch:
         with LiveGrid(Path(scratch, "grid")) as servers:
             expected = fill(servers)
+        expected["views"] = asyncio.run(describe_views(shutil.copytree(servers.folder, Path(scratch, "copy"))))
         (servers.folder / EXPECTED_FILE).write_text(json.dumps(expected, indent=2))
         pack(servers.folder, archive)
 

@@ -8,11 +8,14 @@ import socket
 import pytest
 
 import tenfold
+from tenfold.folders.device import load_device
 from tenfold.format import validate
 from tenfold.format.caps import parse_cap
+from tenfold.protocol.eras import ERA_SEQUENCES
+from tenfold.protocol.roster import Roster
 from tenfold.server.membership.seat import stored_groups
-from tests.frozen.archive import ARCHIVES, store_of
-from tests.live_grid import LiveGrid
+from tests.frozen.archive import ARCHIVES, store_of, stored_views
+from tests.live_grid import LiveGrid, wait_for
 
 
 def test_the_first_release_is_kept():
@@ -56,6 +59,15 @@ def read_everything(grid, frozen):
     return contents
 
 
+def check_what_was_lost(servers, frozen):
+    assert servers.cli("get", frozen.revived).text == "revived"
+    assert json.loads(servers.cli("stat", frozen.revived, "--json").stdout)["sequence"] // ERA_SEQUENCES == 1
+    assert b"tenfold revive" in servers.cli("get", frozen.bygone, code=3).stderr
+    servers.cli("revive", frozen.bygone)
+    assert servers.cli("get", frozen.bygone).text == "bygone"
+    assert wait_for(lambda: servers.cli("get", frozen.doubted, code=None).text) == "saved"
+
+
 @contextlib.contextmanager
 def ports_taken(folder):
     """As another program may have done. A port that cannot be had is taken already."""
@@ -72,6 +84,7 @@ def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):
             servers = stack.enter_context(LiveGrid(frozen.folder))
         with tenfold.connect_blocking(servers.home) as grid:
             contents = read_everything(grid, frozen)
+            check_what_was_lost(servers, frozen)
             for place, content in contents.items():
                 grid.open(place).write(len(content) // 2, b"later")
                 contents[place] = content[: len(content) // 2] + b"later" + content[len(content) // 2 + 5 :]
@@ -95,3 +108,39 @@ async def test_the_stored_digests_are_those_of_the_stored_files(frozen):
     async with store_of(frozen.folder, 1) as store:
         states = await store.scan(0, 1 << 16)
         assert store.totals(0, 1 << 16).digest == sum(state.fingerprint() for _, state in states) > 0
+        assert store.totals(0, 1 << 16).files == sum(not state.newest().deleted for _, state in states)
+        for index, _ in states:
+            bucket = int.from_bytes(index[:2])
+            fingerprints = (state.fingerprint() for other, state in states if other[:2] == index[:2])
+            assert store.totals(bucket, bucket + 1).digest == sum(fingerprints)
+
+
+async def test_views_keep_their_eras_and_generations(frozen):
+    async with store_of(frozen.folder, 1) as store:
+        assert stored_views(store) == frozen.views
+        raw = store.get_meta(b"roster")
+    roster = Roster.verify(raw, load_device(frozen.folder / "home").keys.cooperative)
+    (generation,) = roster.ends.values()
+    present = [view for name, view in frozen.views.items() if name.startswith(f"{roster.placement.bits}/")]
+    assert present and all(view["era"] == 1 and set(view["generations"]) == {generation} for view in present)
+
+
+async def test_an_unused_claim_keeps_its_receipt(frozen):
+    file, stamps = frozen.files["home:empty"], []
+    for holder in file["holders"]:
+        async with store_of(frozen.folder, holder) as store:
+            state = await store.load(parse_cap(file["caps"][2]).index)
+        assert state.claim.sequence > state.head.sequence and state.receipt[0].hex() == file["version"]
+        stamps.append(state.receipt[1])
+    assert len(set(stamps)) == 1
+
+
+async def test_five_servers_doubt_a_write_that_two_have(frozen):
+    """The running grid refutes it only if their records of the doubt are understood."""
+    index, held, doubted = parse_cap(frozen.doubted).index, 0, 0
+    for holder in frozen.files["home:ledger"]["holders"]:
+        async with store_of(frozen.folder, holder) as store:
+            state = await store.load(index)
+            held += len(state.copies) == 2
+            doubted += bool(state.doubts and store.meta_items(b"doubt/" + index))
+    assert (held, doubted) == (2, 5)
