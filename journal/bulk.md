@@ -61,11 +61,24 @@ More parts in flight (8 or 12 instead of 4) gained nothing. Reno in place of BBR
 and is the worse choice on a lossy link. Favouring seven servers would confirm sooner, but would leave three to rebuild
 their shares, so it was not built.
 
+## Result
+
+Timed alternately, in the order run. The first upload was on a machine that had just started. In that state the
+new code sent 1 GiB at about 130 MB/s, in another run.
+
+| MB/s | `eed41dd` | `889ae07` |
+|---|---|---|
+| Upload | 87, 135, 142 | 155, 175, 179 |
+| Download | 282, 265, 286 | 524, 602, 594 |
+| Download to a file | 279, 267, 289 | 532, 506, 471 |
+| Replace, one line added | 547, 482, 560 | 459, 567, 536 |
+| Peak memory, MiB | 115 to 120 | 146 to 160 |
+
 ## Front ends
 
 One round of `bench/frontends.py` had shown fsspec at three times the API for a download, and fsspec and the mount at four
 times for a rewrite. The same code, run again twice, showed 1.0 to 1.2 times, 1.2 and 1.9. What remains is that a file
 object or a mount must take in the whole new content before it can compare any.
 
-The three of them had a read-ahead each. The one that is left deepens only while its reader has to wait, so a slow
+Streams, file objects and the mount had a read-ahead each. The one that is left deepens only while its reader has to wait, so a slow
 reader holds two windows and not sixteen.

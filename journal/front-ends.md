@@ -38,6 +38,9 @@ left a `write` at 111 ms and took a `get` from 104 to 100 (medians of 40, in tur
 101 and 95. A resident process behind a thin command would be far quicker. It was not built, because it would
 keep caps in memory and stay running after the command.
 
+On the slower benchmark machine the change is within the noise: medians of 153 to 178 ms against 152 to 213, and the slowest
+of 20 still take 206 to 252. There, importing the libraries alone takes 81 to 87 ms, and 118 to 138 at the slowest.
+
 ## Closing after an exception
 
 fsspec, pandas and text wrappers call `close` in the same way whether or not their work failed, so half a table replaced a whole one.
