@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Whole saves on a running grid whose servers have slow disks. Prints JSON. journal/store.md shows a whole run.
+"""Whole saves on a running grid whose servers have slow disks. Prints JSON. journal/server-path.md shows a run.
 
 `make` creates the files. `watch` runs beside each server, and counts its disk's operations. `save` is an open loop,
 timed from each save's scheduled start, after which a sample of the changed places is read back and checked.

@@ -164,9 +164,8 @@ showed that it delayed no part in those runs. On a busier machine the figures we
 
 ## What still falls short
 
-- A write to 2 GB costs a server 1.23–1.30 times one to 1 MB for 4 KiB, and 1.26–1.43 times for a segment, against a
-  target of 1.2. The store alone takes 72 µs against 41, and 188 against 85. The rest of the profile is flat: the longer
-  proof, and reading, hashing and writing a page, at 2 to 8 µs a step. A segment is also written twice.
+- A scattered edit still costs the checkpoint a page or two, and a segment is written twice.
+  [server-path.md](server-path.md) has the later work on that, and whole saves on a capped disk.
 - A save to a cold file costs about twice one to a warm file. It reads an index leaf and a row, and its checkpoint goes
   through four tiers of pages however small the file.
 - Scattered edits are never gathered back into order. Readahead hid that here; a real hard disk was not measured.
