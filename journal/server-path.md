@@ -45,7 +45,7 @@ Seven of ten hide one server's pause, but not a pause that all ten take at the s
 | Every log grew at the same byte: zeros written and synced | 25 times in 8,000 saves | Each store grows by its own factor |
 | Every store's tick began at the same first save, and checkpoints start on a tick | 100 ms of slices every few seconds | Each has its own period |
 | Holders allocate alike, so they collected garbage together | In 8,000 saves, 25 pauses of 1–5 ms and two of 11–15 | Own thresholds and no middle generation: the longest was 0.6 ms. Full collections are five times rarer |
-| One sync of 2 ms sent the next 200 ms of syncs to a thread, at 100 µs more each | A third of writes on a shared disk | Quiet time pays for 20 ms of stalls in advance. Not measured alone |
+| One sync of 2 ms sent the next 200 ms of syncs to a thread, at 70 to 80 µs more each | A third of writes on a shared disk | Quiet time pays for 20 ms of stalls in advance. Not measured alone |
 
 `818173e` against the same tree without the server's changes, alternately, in ms:
 
@@ -114,8 +114,8 @@ cached, the kernel first had to read it.
 
 The last row asks for four times the reads that the disk has, since even an aligned save fetches its path in the tree.
 It showed that the log's writes waited in the threads' queue behind all those reads: 4–7 disk writes a second got through.
-Reads now leave two threads free, and 39–44 do, but about as many saves fail (it was 48–56% confirmed). **Such a disk
-sustains some 25 to 40 saves a second to cold places.**
+Reads now leave two threads free, and 39–44 do, but about as many saves fail (it was 48–56% confirmed). Going by the
+reads for each save, **such a disk can sustain only 25 to 40 saves a second to cold places**; 15 is the most that was shown.
 
 ## Wrong guesses
 
