@@ -74,6 +74,9 @@ new code sent 1 GiB at about 130 MB/s, in another run.
 | Replace, one line added | 547, 482, 560 | 459, 567, 536 |
 | Peak memory, MiB | 115 to 120 | 146 to 160 |
 
+Beside an upload, another device's saves had a p99 of 15.9, 11.9 and 8.6 ms, against 9.8, 10.3 and 8.2 without
+(`saves.py --rate 50 --beside 768M`). With three servers paused in mid-upload the client's peak was 158 MiB.
+
 ## Front ends
 
 One round of `bench/frontends.py` had shown fsspec at three times the API for a download, and fsspec and the mount at four

@@ -40,6 +40,7 @@ keep caps in memory and stay running after the command.
 
 On the slower benchmark machine the change is within the noise: medians of 153 to 178 ms against 152 to 213, and the slowest
 of 20 still take 206 to 252. There, importing the libraries alone takes 81 to 87 ms, and 118 to 138 at the slowest.
+In a slow spell of that machine a `write` took 18 ms to start Python, 181 to import, 31 to connect and save, and 10 to end.
 
 ## Closing after an exception
 
