@@ -50,6 +50,23 @@ Revoked holders now count as empty disks when a server joins. They cannot count 
 whose old councillors have since been revoked would pass for current. A group that has lost most of its council
 therefore needs some of those keys to run again.
 
+## Keys that were revoked too soon
+
+The handbook said to revoke servers that are gone for good, and a revoked key could never run again. In the simulator that
+stopped a group for ever in each of these cases: four of ten gone and a power cut, seven of ten, eight of 14, and all ten holders
+of a group on 24 servers, where no holder is left to invite anyone.
+
+| Option | Why not |
+|---|---|
+| A poll may do without revoked councillors if all the others answer | With four of ten revoked it outvotes two old disks, not three |
+| `retire --gone` refuses to take too many | It runs offline, and cannot know which councils have handed over |
+| Councillors invite themselves when every holder is revoked | It cures only the last case |
+| **`coop recall` lets the key connect again, still retired** | Chosen. Every rule already treats a revoked key as an emptied disk |
+
+The others were rejected by argument. The first try let seven recalled founders take their group for new: the three survivors
+still turned them away, so their poll heard only each other. A retired server now never founds a group.
+`tests/simulation/test_lost_councils.py` has the cases.
+
 ## What I had wrong
 
 - **"Excuse at most three lost disks."** Four emptied disks and an old one still came to seven. More than three must
@@ -62,3 +79,5 @@ therefore needs some of those keys to run again.
   use that (`tests/simulation/test_false_eras.py`). Endorsers whose ten holders were all long revoked found the group bereft
   without hearing anyone. Founders that had yet to begin looked like empty disks. And a holder of a new generation could be
   signed for in the old era, which brought old versions back. Endorsers now poll first, and publish every holder's bid.
+- **"`revive -r` reaches everything."** It walks names, and a mount's lease has none, so a revived database could never be
+  locked again. The mount now revives the lease itself.
