@@ -71,6 +71,17 @@ def test_new_files_work_and_old_ones_wait_for_their_writer(servers):
     simulated(servers, range(3), converges=False, group_bits=0)(a_new_file_reopens_the_group)()
 
 
+@simulated(seeds=range(3))
+async def test_a_new_file_is_not_held_up_by_its_own_attempt_in_the_era_before(world):
+    """With four servers down at first, the creation goes on by a claim, which finds that attempt."""
+    await asyncio.sleep(20)
+    await empty(world, world.servers[:7])
+    for server in world.servers[:4]:
+        server.kill()
+    world.loop.call_later(2, world.calm)
+    await new_file(world)
+
+
 def test_a_reader_that_ignores_eras_is_caught():
     bug = edit("protocol.eras:least_sequence", "* ERA_SEQUENCES", "* 0")
     with bug(), pytest.raises(AssertionError):

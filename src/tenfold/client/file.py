@@ -121,7 +121,8 @@ class File(Reader):
                 await source.write_to(draft.write, 0)
 
             try:
-                await self._saver.save(Edit(apply, alone=True, creates=True, progress=progress))
+                # Under a new key, a version that cannot be built on is only an earlier attempt of this call.
+                await self._saver.save(Edit(apply, alone=True, creates=True, anew=new_key, progress=progress))
             except FileExistsError:
                 pass
             except TenfoldError:
