@@ -7,10 +7,13 @@ import random
 import pytest
 
 import tenfold
+from tenfold.net.link import FAR_S
 
 
+@pytest.mark.parametrize("far_s", [0, FAR_S])
 @pytest.mark.parametrize("seed", range(4))
-async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid, seed):
+async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid, seed, far_s, monkeypatch):
+    monkeypatch.setattr("tenfold.net.link.FAR_S", far_s)
     rng = random.Random(seed)
     plain = bytearray(rng.randbytes(4 << 20))
     async with tenfold.connect(shared_grid.home) as grid:

@@ -22,6 +22,7 @@ from tenfold.client.waiting import Signal
 from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.statements import Header
 from tenfold.protocol.editors import last_by
+from tenfold.protocol.reading import WRITE_QUORUM
 
 MAX_IN_FLIGHT = 4
 """Unconfirmed versions of one session. It must not pass `accept.PROMISED`."""
@@ -126,7 +127,8 @@ class EditQueue(abc.ABC):
             await self._run([edit], task)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         self._queue.append(edit)
-        edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
+        if not self._is_near():
+            edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
         try:
             return await edit.done
         except asyncio.CancelledError:
@@ -142,6 +144,12 @@ class EditQueue(abc.ABC):
     @abc.abstractmethod
     async def _save_batch(self, batch: Batch) -> None:
         """Settle each of the edits."""
+
+    def _is_near(self) -> bool:
+        """With seven holders near, the time goes on work, so edits had better share a version and its fetches."""
+        peers = self._finder.peers
+        holders = peers.groups.holders(self._finder.index).servers
+        return [peers.link(key).far for key in holders].count(False) >= WRITE_QUORUM
 
     def _is_free(self, may_follow: bool) -> bool:
         return not (self._queue or self._starting) and self._has_room(may_follow)

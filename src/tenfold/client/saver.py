@@ -224,7 +224,7 @@ class Saver(EditQueue):
             upload.send(delivery, first.progress, more=more)
             successor = upload.successor(header)
             self._lookahead.note_sent(successor)
-            if attempt.standing and attempt.base and self._may_lead(batch, delivery):
+            if attempt.standing and attempt.base and self._may_lead(batch):
                 attempt.leads = True
                 self._claims.standing = successor, sequence + 1
                 self._lead(batch, successor)
@@ -246,9 +246,8 @@ class Saver(EditQueue):
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
 
-    def _may_lead(self, batch: Batch, delivery: Delivery) -> bool:
-        """With seven holders near, the time goes on work and not on waiting, and edits had better share a version."""
-        if [self._peers.link(key).far for key in delivery.holders.servers].count(False) >= WRITE_QUORUM:
+    def _may_lead(self, batch: Batch) -> bool:
+        if self._is_near():
             return False
         small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
         return small and self._line[-1] is batch and not self._claims.contended

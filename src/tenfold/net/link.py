@@ -27,7 +27,7 @@ class Link:
     def __init__(self, host: Host, identity: Identity, server: ServerEntry) -> None:
         self.server = server
         self.round_trip_s = 0.0
-        """A running mean over prompt requests; 0 before the first."""
+        """A running mean over prompt requests, but at most twice the last; 0 before the first."""
         self.far = True
         """No reply on this connection has come within FAR_S. Unlike the mean, that does not change with the load."""
         self.backlog = 0
@@ -122,7 +122,9 @@ class Link:
         if sent_at is not None:
             self.backlog -= 1
             sample = self._heard_at - sent_at
-            self.round_trip_s += (sample - self.round_trip_s) / 8 if self.round_trip_s else sample
+            # The first sample includes connecting. A plain mean would keep that for long on a link that is seldom used.
+            mean_s = self.round_trip_s or sample
+            self.round_trip_s = min(mean_s + (sample - mean_s) / 8, 2 * sample)
             self.far = self.far and sample >= FAR_S
         on_reply(reply)
 
