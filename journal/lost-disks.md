@@ -81,3 +81,5 @@ still turned them away, so their poll heard only each other. A retired server no
   signed for in the old era, which brought old versions back. Endorsers now poll first, and publish every holder's bid.
 - **"`revive -r` reaches everything."** It walks names, and a mount's lease has none, so a revived database could never be
   locked again. The mount now revives the lease itself.
+- **"A new key has no old version."** Its own first attempt can be one, sent just before the era began. While 17 real servers
+  reopened their groups, 11 of 129 new files failed for that. With the fix, none of 170 did.
