@@ -92,6 +92,7 @@ Each has a script that fails without its fix.
 | 5321075 | Nine shares. | News came during the fetch of a version that was already there as a spare, which changes no digest. |
 | 5138902 | No append was ever saved again. | The writer kept building on an unsaved version with a rotten chunk that it never touched, and that seven servers could never fetch. |
 | 5647690 | A traceback while comparing views. | The disk's reserve was gone too. Reading on showed that a new roster was then left half applied. |
+| 5789105 | A version was called saved with six distinct shares. No answer was wrong. | A claimant counted a witness whose only copy of it was a spare of another holder's share. |
 | Script | A watch missed a confirmed save until the next one. | Its writer died before the notice, and the next claimant died too. See below. |
 | Script | A writer that had been idle for minutes got an unknown outcome. | See below. |
 
@@ -139,6 +140,7 @@ without a read or save the session claims. That costs a round trip only if the c
 | 100,000 schedules from seed 5,200,000 | e8af349 | No failure; 4.5 minutes on 160 cores |
 | 210,000 schedules from seed 5,300,000 | 13acbcc | One failure, 5321075 |
 | 100,000 schedules from seed 5,600,000 | 1bf348c | Three failures with one cause: 5647690, 5671251 and 5672468 |
+| 100,020 schedules from seed 5,700,000 | dc9f091 | One failure in 96,686, 5789105. The 3,334 from seed 5,743,342 were stopped at the time limit with none reported |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |

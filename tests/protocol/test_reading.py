@@ -20,7 +20,7 @@ def answer(server, text):
     """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness."""
     copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
     doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
-    report = Report(Standing(0, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
+    report = Report(Standing(server, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
     return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
 
 

@@ -7,7 +7,8 @@ import pytest
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.editors import ALWAYS_KEPT
-from tenfold.protocol.messages import Announce, Fetch, GetHashes, Propose, Refused, Stored, Write
+from tenfold.protocol.messages import Announce, Done, Fetch, GetHashes, Propose, Refused, Stored, Write
+from tenfold.protocol.repair_messages import Compare, Mend, Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -254,3 +255,26 @@ async def test_a_writer_that_was_long_idle_learns_its_outcome_with_three_servers
     world.hold(Stored, Refused, sources=world.holders(file)[:3])
     await file.append(b"B")
     assert await file.read() == b"_A" + b"x" * (ALWAYS_KEPT + 2) + b"B"
+
+
+@simulated()
+async def test_a_spare_copy_does_not_count_toward_calling_a_version_saved(world):
+    """Seven servers have it, but only six shares."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    world.hold(Compare)
+    keeper, base = hand.holders[0], (await hand.look(hand.holders[0])).head
+    draft = hand.sign(base, b"unsaved")
+    for server in hand.holders[1:6]:
+        await hand.send(draft, server)
+    assert isinstance(await hand.ask(keeper, Mend(base.index, 6)), Done)
+    world.hold(Supply)
+    await hand.send(draft, hand.holders[6])
+    writes = world.hold(Write)
+    world.hold(Propose, targets=hand.holders[7:])
+    saving = (await world.device().open(file.cap)).append(b"A")
+    await world.until(lambda: writes.caught)
+    assert {(header.parent, header.saved) for header in headers(writes)} == {(draft.header.id, base.version)}
+    world.calm()
+    await saving

@@ -26,6 +26,7 @@ from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Statemen
 from tenfold.protocol import accept
 from tenfold.protocol.messages import Report
 from tenfold.protocol.state import Receipt
+from tenfold.protocol.view import NO_SLOT
 
 WRITE_QUORUM = 7
 LIARS = TOTAL_SHARES - WRITE_QUORUM
@@ -48,6 +49,7 @@ class Answer(msgspec.Struct, gc=False):
     claimed: int
     receipt: Receipt | None = None
     stamp: int = 0
+    slot: int = NO_SLOT
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -62,7 +64,13 @@ class Answer(msgspec.Struct, gc=False):
         claim = verified(report.claim) if report.claim else None
         claimed = claim.sequence if isinstance(claim, Claim) else 0
         floor = max(floors, default=NO_VERSION)
-        return cls(server, counts, copies, known, floor, claimed, report.receipt, report.standing.stamp)
+        return cls(
+            server, counts, copies, known, floor, claimed, report.receipt, report.standing.stamp, report.standing.slot
+        )
+
+    def own_copies(self) -> list[Header]:
+        """Spare copies may repeat another holder's share, so they never count toward seven."""
+        return [header for header, share in self.copies if share == self.slot]
 
     def highest(self) -> int:
         return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
@@ -146,7 +154,7 @@ def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> boo
     """
     now, by_stamp = 0, Counter[int]()
     for answer in filter(lambda answer: answer.counts, answers):
-        if answer.highest() == header.sequence and answer.copies and answer.copies[-1][0] == header:
+        if answer.highest() == header.sequence and answer.own_copies()[-1:] == [header]:
             now += 1
             by_stamp[answer.stamp] += 1
         elif answer.receipt and answer.receipt[0] == header.id:
@@ -163,7 +171,7 @@ def forced_floor(answers: Sequence[Answer], base: Header) -> Version:
     piled = max(sum(len(header.raw) for header in answer.known.values()) for answer in answers)
     if 2 * piled <= accept.MAX_HEADERS_BYTES:
         return NO_VERSION
-    holdings = ({header.version for header, _ in answer.copies} for answer in answers if answer.counts)
+    holdings = ({header.version for header in answer.own_copies()} for answer in answers if answer.counts)
     held = Counter(version for versions in holdings for version in versions if version <= base.version)
     return Version(
         max((version.sequence for version, count in held.items() if count >= WRITE_QUORUM), default=0), NO_ID
