@@ -155,3 +155,11 @@ def test_the_cooperative_refuses_changes_that_make_no_sense(shared_grid):
     ]:
         assert message in coop(shared_grid, *arguments, code=2).stderr.decode()
     assert (shared_grid.folder / "cooperative" / "roster").read_bytes() == roster
+
+
+def test_a_name_that_the_locale_cannot_write_is_named_as_the_cause(tmp_path):
+    rows = "".join(f"Förge {number},127.0.0.1:{7310 + number},2 TB,\n" for number in range(10))
+    (tmp_path / "servers.csv").write_bytes(f"name,address,disk,zone\n{rows}".encode())
+    ascii_only = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
+    result = tenfold("coop", "found", "servers.csv", cwd=tmp_path, env=ascii_only, code=2)
+    assert result.stderr == b"tenfold: a name cannot be written in ascii; use a UTF-8 locale\n"

@@ -91,6 +91,8 @@ def main(argv: Sequence[str] | None = None) -> int:
         kind = BadInputError if isinstance(error, WRONG_PATH_ERRORS) else TenfoldError
         where = f"{error.filename}: " if error.filename else ""
         return _fail(f"{where}{error.strerror or error}", kind.exit_code)
+    except UnicodeEncodeError as error:
+        return _fail(f"a name cannot be written in {error.encoding}; use a UTF-8 locale", BadInputError.exit_code)
     except KeyboardInterrupt:
         return _fail("interrupted", 128 + signal.SIGINT)
     finally:
