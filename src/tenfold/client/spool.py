@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from tenfold.client.scratch import disk_file, write_all
-from tenfold.client.waiting import abandon
+from tenfold.client.waiting import abandon, ignore_failure
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
 from tenfold.net.host import Host
@@ -97,7 +97,8 @@ class Spool:
         if run not in self._read_before:
             self._read_before.add(run)
             if len(self._recent) >= _RECENT_RUNS:
-                del self._recent[next(iter(self._recent))]
+                # A server may still await it. If none does, it may fail once the spool is closed.
+                ignore_failure(self._recent.pop(next(iter(self._recent))))
             self._recent[run] = asyncio.create_task(
                 self._host.offload(lambda: dict(enumerate(chunks.all_records(self._coded(*run)))))
             )

@@ -97,8 +97,12 @@ async def together(jobs: Iterable[Awaitable[T]], limit: int) -> list[T]:
     return [results[number] for number in range(len(results))]
 
 
+def ignore_failure(task: asyncio.Future[T]) -> None:
+    task.add_done_callback(lambda task: task.cancelled() or task.exception())
+
+
 def abandon(tasks: Iterable[asyncio.Future[T]]) -> None:
     """Cancel tasks whose results nobody wants, failures included."""
     for task in tasks:
-        task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        ignore_failure(task)
         task.cancel()
