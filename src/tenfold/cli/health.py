@@ -71,6 +71,8 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
             row["shares"] = found.shares
             if found.deleted or found.shares < NEEDED_SHARES:
                 errors.setdefault(path, UnavailableError(found.summary()))
+            elif found.bygone:
+                row["error"] = found.summary()
         return row | ({"error": str(errors[path])} if path in errors else {})
 
     rows = await each(caps or [top], visit, FILES_AT_ONCE)

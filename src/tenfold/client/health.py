@@ -19,6 +19,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
 from tenfold.protocol import recovery
+from tenfold.protocol.eras import ERA_SEQUENCES
 from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.repair_messages import Hurry, Mend, Mending
@@ -50,6 +51,8 @@ class Health(msgspec.Struct, frozen=True):
     deleted: bool = False
     damaged: list[str] = []
     """Servers that said they had a share and could not prove it."""
+    bygone: bool = False
+    """The version is from before its group lost most of its disks, so the file cannot be read until it is revived."""
 
     def summary(self) -> str:
         if not self.version:
@@ -57,6 +60,8 @@ class Health(msgspec.Struct, frozen=True):
         text = f"{self.shares} of {TOTAL_SHARES} shares"
         if self.shares < NEEDED_SHARES:
             text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
+        elif self.bygone:
+            text += ": a later save may have been lost, so the file cannot be read until 'tenfold revive'"
         elif self.shares < WRITE_QUORUM:
             text += f": the file cannot be saved to until {WRITE_QUORUM} servers hold it"
         if self.damaged:
@@ -87,9 +92,9 @@ class _Inspection:
         if not self.header:
             return Health(0, servers, damaged=damaged)
         chosen = self.header
-        return Health(
-            len(recovery.placed(self.offers)), servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged
-        )
+        shares = len(recovery.placed(self.offers))
+        bygone = not chosen.deleted and chosen.sequence < groups.view(inquiry.index).era * ERA_SEQUENCES
+        return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
 
     async def choose(self, headers: list[Header]) -> None:
         """Take the first that proves three shares, or else the one with the most."""
