@@ -83,7 +83,7 @@ The shelves are gone, but the bulk of the tail is no better:
 
 A file that has lost three holders waits for the slowest of the other seven, so some rise is inherent.
 
-## 4. What is next
+## 4. Left open by those runs
 
 - **A changed view costs every device.** After the rolling restart the devices used twice the processor time, and the
   p99 stayed at 45 ms against 26 before; after the partitions it was the same. The likely cause is that each device
@@ -98,3 +98,123 @@ A file that has lost three holders waits for the slowest of the other seven, so 
 One count misled me: after the run on members' links, the census found five files with fewer than seven shares. It
 gives a server 1.5 s, and had begun on new connections with 250 ms and loss still in force. All five were read back
 whole, and the next census found 99,999 files with ten shares and one with nine.
+
+## 5. Measuring again
+
+By `b40739e` a save had a spare fetch and could follow another, handlers ran without tasks, digests were 1,024 bits wide,
+and membership had generations and eras. The machines were of the same number and size, but not the same machines. This time I
+also recorded how much of each one's time its host took: 1% at the median, and 16 to 34% for the worst.
+
+| | First figures | A | B | C |
+|---|---|---|---|---|
+| Peak, save median in ms | 5.8 to 7.8 | 7.1 | 7.5 | 6.9 |
+| Peak, save p99 | 22 to 39 | 51 | 37 | 32 |
+| Peak, servers' cores | 53 to 68 | 61 | 64 | 61 |
+| Peak, devices' cores | 13 to 14 | 14.7 | 15.0 | 14.4 |
+| 6,000 a second, p99 | 29, 37, 58 | 3,844 | | 54 |
+| Storm, keeping seven, p99 in the first 30 s | 46, 116 | | 130 | |
+| The same, after that | 82, 69 | | 75 | |
+
+Servers cost what they did. Two things had got worse on devices, and `8406e9a` changes both.
+
+### A fetch for every queued edit
+
+A's long tail came from the machine with the busiest file. Its process was at 0.89 of a core, operations started up to 0.3 s
+late, and the host took 29% of the machine. A profile at the peak was flat. Alone, that file's 270 saves a second cost
+the device 1,117 and 1,150 µs each, against 961 and 1,000 at `7446852`. An edit that queued now fetched its own chunks at
+once. On a far link that hides a round trip; on a near one it replaces a batch's few merged fetches by a task and four requests
+for each edit. So it is now done only where saves also follow one another.
+
+`bench/saves.py --sizes 2M --reads 0 --rate 270 --link 3,1000,0 --uvloop --edits 100:25,1000:25,4K:45,16K:5`, taking
+turns on three cores of a busy machine:
+
+| | Fetching ahead | Fetching together |
+|---|---|---|
+| Device's µs for a save | 802, 1,029, 806 | 798, 656, 694 |
+| p99, ms | 24, 33, 28 | 29, 25, 25 |
+
+That is a seventh less. The commit's message says 40%, from runs that had not taken turns. C had this change, and a p99 of
+54 ms, but its host took nothing from that machine. I believe that the host made most of the difference, and cannot show it.
+
+### A round trip that remembered its handshake
+
+I had put the storm's first 30 s down to stand-ins joining and rebuilding. This time the p99 was worst, about 190 ms, in the
+first 8 s, when nobody had been replaced and the servers were less busy than before. In the first 6 s, 1.9% of those saves took
+0.1 to 1 s, against 0.04% and 0.2% in the two earlier storms. Reads and new devices had no such tail.
+
+Those ask all ten. A save under a standing claim asks only four for its chunks, and another after three usual round trips.
+A link's first sample includes connecting, while every device connects at once, and the mean forgot it by an eighth with each
+request. Most links are seldom used. That had always been so, but such a link also passed for a far one and got three spares.
+Once "far" went by the quickest reply, it got one spare and the long wait.
+
+The mean is now at most twice the last sample. In the simulator, with connections made at a round trip of 200 ms that then falls
+to 2, a save whose first three fetches go unanswered took 2.1 s and now takes 34 ms. `tests/simulation/test_near_links.py` has that case.
+Going by the quickest reply here too would have had every device ask more servers just when they are overloaded; I did not build it.
+
+It has not been run on 900 servers, and small storms on 40 servers and three shared cores were too noisy to tell. Their p99 in ms, calm and then
+just after the loss, was 162 → 197, 59 → 101 and 78 → 133 without it, and 155 → 128, 123 → 73 and 168 → 165 with it.
+
+### Still unexplained
+
+- Two of the storm's 518,000 saves to files that kept seven servers took over 2 s, and up to 10. So did three to other
+  files, long after their holders had been replaced. The second storm had such saves too.
+- A's census found two files with six shares and six with seven to nine, and C's one with nine. B's sample, a minute after A,
+  found none, but it covers one file in 25. The census gives a server 1.5 s on a new connection, so it may only have been impatient.
+
+## The first figures
+
+These are from `7446852` and the commits before it.
+
+900 servers ran on 36 virtual machines (8 AMD EPYC cores, 32 GiB and one virtual disk each), and 2,000 devices on 25
+more (4 cores each). TLS, validation and fsync were on, with default settings. The network was a user-space tunnel
+with a round trip of 2 ms, which used some of those cores. Processor speed may differ by a factor of two between such
+machines. Each row is one run of 1 to 18 minutes unless it says otherwise, and the rows come from several
+commits; sections 1 to 3 say what changed between them. **The history checker reported nothing in
+any of them.**
+
+| Scenario | Target | Measured |
+|---|---|---|
+| Peak: 3,000 saves and 3,000 reads a second | save p99 ≤ 50 ms | Save median 6.0 ms, **p99 26 ms**, all confirmed; read 2.7 and 17 ms. The calm phases of the other runs gave 22 to 39 ms. The servers used 56 cores |
+| The peak on members' links | report it | Save median 123 ms, **p99 660 ms**, all confirmed; read 43 and 255 ms |
+| 6,000 saves a second | no collapse | All confirmed, p99 37 ms (29 and 58 in two runs that lack one or two devices' machines) |
+| Capacity | report it | About **28,000 saves a second, 130 for each server core**, beside 3,000 reads. At 21,000 the 23 of 25 devices' machines that reported saw no refusal, but a p99 of 2 s |
+| A surge to 42,000 saves a second | refuse quickly, recover in 10 s | 23,000 a second are saved. A refusal takes 0.36 s at the median and 12 s at p99. Refusals end within 5 s of the surge. **Missed** for the busiest files: see section 2 |
+| The storm: saves confirmed | ≥ 99% from 30 s on | **100%** from 30 s on, and 99.7% before |
+| The storm: files that keep seven servers | p99 ≤ 2× calm | 69 ms from 30 s on, which is 1.8 times that run's calm 39 ms. **Missed** in the first 30 s, with 116 ms; stand-ins join and rebuild then. That grid had just been restarted; 69 ms is 2.7 times a new grid's calm |
+| The storm: repair | weakest first; 10 shares in the end | See [below](#the-storm). In an 18-minute run all 100,000 files ended with 10 shares |
+| Rolling restart of all 900 in 72 s | right answers | All confirmed, p99 59 ms. Figures and checks cover 22 of the 25 devices' machines |
+| Partition into halves, for 19 s | right answers | 63% of saves confirmed, 89% in the next 20 s, 99.8% in the 20 s after that |
+| One-way partition of a quarter of the servers, for 19 s | right answers | 92% confirmed, 97% in the next 20 s, then all but one |
+| Power cut on every server's machine, dropping unsynced writes | nothing saved is lost | Nothing lost. Saves resume about 7 s after the restart begins, and the backlog is gone after 35 s |
+
+Members' links lose 1% of packets each way, and servers are 40 ms from each other. Bandwidth was not capped. Most
+saves take two round trips, since an edit at a random offset first needs the chunks at its edges.
+
+| Round trip | Devices | Save median, ms | Save p99, ms | Read p99, ms |
+|---|---|---|---|---|
+| 20 ms | 24% | 43 | 103 | 70 |
+| 40 ms (with the busiest files) | 24% | 86 | 598 | 133 |
+| 60 ms | 24% | 125 | 305 | 193 |
+| 100 ms | 24% | 205 | 647 | 311 |
+| 250 ms | 4% | 510 | 1,811 | 773 |
+
+### The storm
+
+At peak, 135 servers picked at random are paused, so they close nothing and answer nothing. Three minutes later 81 of
+them return: a third each with current, old and empty disks. The other 54 never do.
+
+![Save p99, saves confirmed, and files by number of shares through a storm](scale-second-storm.png)
+
+This is the five-minute run that the saves' figures come from. One of the devices' machines missed its start, so the
+load was 96% of the peak.
+
+Shares are counted on a sample of 4,000 files. A server is replaced sooner the fewer holders its group has left
+([membership.md](../docs/membership.md)), so the weakest files are repaired first. In the 18-minute run:
+
+| Files left with | Share of files | Back at 10 shares |
+|---|---|---|
+| 4 to 6 shares | 5.2% | 20 s after the loss |
+| 7 | 14.5% | 140 s |
+| 8 or 9 | 57% | 25 s after the return, or 16 minutes after the loss where a holder stayed away |
+
+Given the same victims and links of 100 Mbit/s, `bench/real_size.py` predicts 5.1% and 14.7%, and 20 s and 130 s.
