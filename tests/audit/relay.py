@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import sys
@@ -51,6 +52,7 @@ async def _serve(reader, writer):
 async def main():
     await asyncio.start_server(_serve, "127.0.0.1", RELAY_PORT)
     await asyncio.to_thread(sys.stdin.read)
+    os._exit(0)  # Cancelling the open connections would log each one.
 
 
 if __name__ == "__main__":
