@@ -125,6 +125,33 @@ def seven_revoked(grid, watch, random):
     watch.within(90, "whole", file.is_whole)
 
 
+@script(10)
+def recalled(grid, watch, random):
+    """After a power cut four of ten are revoked. Recalled on empty disks, they hand over, and nothing is lost."""
+    file = File(grid, random, 300_000)
+    four = file.holders[:4]
+    file.save()
+    wait_until(file.is_whole, "ten shares")
+    grid.kill(*grid.everyone)
+    grid.start(*grid.others(four))
+    grid.manage("add", "--servers", 4)
+    retire(grid, four, "--gone")
+    assert file.never_old(10) == 0
+    for index in four:
+        grid.wipe(index)
+        cooperative(grid, "recall", f"server-{index}")
+    publish(grid)
+    grid.start(*four)
+    watch.start()
+    watch.within(30, "a read and a save", lambda: file.reads() and file.write())
+    file.save()
+    watch.within(90, "handed over", lambda: file.is_whole() and not {*grid.holders(file.cap)} & {*four})
+    grid.kill(*four)
+    retire(grid, four, "--gone")
+    watch.start()
+    watch.within(20, "a save without them", lambda: file.reads() and file.write())
+
+
 @script(22)
 def revoked_servers(grid, watch, random):
     """Revoked holders are replaced at once. When they run again, devices with the old roster still read what is new."""
