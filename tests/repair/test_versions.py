@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.possession import proves
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.messages import Write
@@ -127,3 +128,26 @@ async def test_a_file_with_two_shares_is_reported_and_recovers_when_a_holder_ret
     returning.start()
     await restored(world, file)
     assert (await check(world, file)).shares == 10
+
+
+@pytest.mark.parametrize("left_behind", [False, True])
+@simulated()
+async def test_check_shows_no_older_copy_when_the_proof_of_the_newest_is_lost(world, left_behind):
+    file, hand, base = await start(world)
+    world.hold(Compare)
+    server, own, later = hand.holders[0], hand.sign(base, b"own"), hand.sign(base, b"later", base.sequence + 5)
+    await hand.send(own, server)
+    for other in hand.holders[1:] if left_behind else ():
+        await hand.send(later, other)
+
+    async def shown():
+        health = await check(world, file)
+        assert health.shares == (9 if left_behind else 10)
+        return [holding.sequence for holding in health.servers if holding.id == server.key.hex()]
+
+    async def loses_one(peers, key, header, share):
+        return header != own.header and await proves(peers, key, header, share)
+
+    assert await shown() == [own.header.sequence]
+    with mock.patch("tenfold.client.health.proves", loses_one):
+        assert await shown() == ([] if left_behind else [own.header.sequence])

@@ -33,7 +33,7 @@ _SLOWEST_BYTES_S = 500_000
 
 
 class Holding(msgspec.Struct, frozen=True):
-    """The newest share that one server proved it has."""
+    """One server's newest share. The server proved that one, or its share of the version that is counted."""
 
     id: str
     share: int
@@ -124,13 +124,14 @@ class _Inspection:
         return self._proofs[key, header.id, share]
 
     async def _holding(self, key: bytes) -> Holding | None:
-        copies = list(self.inquiry.answers[key].copies)
-        if self.header:
-            copies += [(self.header, share) for server, share in self.offers if server == key]
+        """Never an older copy: a proof also fails when its reply is lost, and the server would seem to go back."""
+        offered = [(self.header, share) for server, share in self.offers if self.header and server == key]
+        copies = [*self.inquiry.answers[key].copies, *offered]
         counted = {server: share for share, server in recovery.placed(self.offers).items()}.get(key)
         copies.sort(key=lambda copy: (copy[0].version, copy[1] == counted), reverse=True)
-        for header, share in copies[:TOTAL_SHARES]:
-            if await self._proves(key, header, share):
+        newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
+        for header, share in newest:
+            if await self._proves(key, header, share) or offered:
                 return Holding(key.hex(), share, header.sequence, header.id.hex())
         return None
 
