@@ -153,6 +153,8 @@ Going by the quickest reply here too would have had every device ask more server
 
 It has not been run on 900 servers, and small storms on 40 servers and three shared cores were too noisy to tell. Their p99 in ms, calm and then
 just after the loss, was 162 → 197, 59 → 101 and 78 → 133 without it, and 155 → 128, 123 → 73 and 168 → 165 with it.
+The calm figures made me fear that it asks more servers under load. On starved cores a fetch asked 4.12, 4.12 and 4.05 with it, and 4.11, 4.11
+and 4.12 without.
 
 ### Still unexplained
 
