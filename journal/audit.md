@@ -61,3 +61,52 @@ accept does not depend on them. They now go oldest first. That fix has a test of
 The script's failure has two possible causes, and both were removed. Holders that were lost together were not always
 replaced together (c516fa0). And its second half began while slots were being handed back, so it could pause a former holder:
 a save succeeded within 0.2 s. Each half now has a grid of its own, and both held with the same seed.
+
+## The third round
+
+Sessions had begun to send a version before the one ahead was confirmed, but only on links over 8 ms, so no run on
+loopback reached that code.
+
+- **Far devices** go through a relay that gives each connection its own round trip of 20 to 60 ms. nftables redirects them by
+  group id, so the cuts still apply; `netem` is not in every kernel. They start up to 60 edits to one file without waiting,
+  mostly alone, since a rival ends the following. The report counts versions that were confirmed within 8 ms of the one
+  before, which shows from outside that it happened: 450 to 1,300 in a full run.
+- **Out-of-turn** is the new rule. Two bugs planted together in the product were caught by the first run of 90 s: a retry that
+  forgets which followers its base contains, and a queue that swaps waiting edits (13 *twice*, 802 *out-of-turn*).
+- **Eleven new scripts** cover `revive` and new files after seven lost disks, revoked, retired and recalled servers, a
+  revoked member, a follower behind dead claimants, repair under edits, and repair's bytes as the kernel counts them.
+
+It found two faults.
+
+| Fault | How | Change |
+|---|---|---|
+| An edit whose data was a pipe or an empty file object was overtaken by later calls on the same open file. A `replace` with an empty file could so erase a later append | By reading the code for what the new rule's workload left out. The runs used only bytes and seekable files, and passed. Eight new tests failed | fc6c0ca: every edit waits for streams that earlier calls are still copying. Far devices now use streams too |
+| `check` showed one server 0.26 s lower than before | *Lowered*, once, on 13 machines. That check ran for 22 s across a one-way partition. The server had not lowered anything: when the proof of its newest copy failed, `check` listed the next one. The record does not show whether the reply was lost or the copy freed | 1db9877: it lists a server's newest copy or none |
+
+The second round's *lowered* had the same symptom. Freeing oldest first removed one way to it and left this one, which only
+repeating the run could show.
+
+| Run | Commit | Seed | Confirmed edits | Result |
+|---|---|---|---|---|
+| The 23 older scripts; 10 new ones | b76ab8b | 8101; 8102 | | All held |
+| 10 servers, 30 s; 240 s | b76ab8b | 8100; 8103 | 2,199; 13,112 | Held |
+| 40 servers, 240 s | 13acbcc | 8104 | 16,846 | Held |
+| 14 servers; 22 servers, 400 s | 4829c2a | 8106; 8107 | 19,300; 20,959 | Held |
+| `recalled` | after bb6c92b | 8108 | | Held |
+| 13 machines, 275 s | 8406e9a | 8110 | 24,282 | ***Lowered* once** |
+| 10 servers, 240 s | 1db9877 | 8201 | 14,846 | Held |
+| 40 servers, 240 s | 1db9877 | 8202 | 17,378 | Held |
+| All 34 scripts | 1db9877 | 8203 | | All held, none late |
+| `python -m tests.chaos 300` | 1db9877 | 8204 | 78,483 | No violation |
+| 13 machines, 275 s | 1db9877 | 8210 | 14,791 | Held. One log had a traceback, from the audit's own way of exiting when a mount was unavailable |
+
+The machines ran 20 servers on ten and 24 devices on three, 28 to 78 ms away, with 1% loss to three of the ten. Both runs had
+the same faults: five partitions (two one-way), a pause of eight servers, six old or empty disks on three servers, and six
+power cuts that dropped unsynced writes, three of them everywhere. The fault was seen once in one run, so a clean second
+run is weak evidence for its fix; the test in `repair/test_versions.py` is the stronger.
+
+In the last run of the scripts, saves resumed 7.9 s after four of a file's holders were killed on 40 servers, and 9.4 s after they
+were paused. Rebuilding a share of 32 MiB took 1.087 times the file on the wire, and a server that had missed five small
+saves fetched 101 KB, heartbeats and handshakes included.
+
+The audit cannot make a key sign something false, so lying servers and stolen keys are checked only by the other tests.

@@ -123,7 +123,7 @@ async def main(folder, home, label, random):
         outside.wait_until(lambda: mount.poll() is not None or os.path.ismount(point), "mounted")
         if mount.returncode is None:
             await Device(folder, label, ways.Mount(point), random).work(0.03)
-        sys.exit(0 if mount.returncode == 3 else "the mount failed")
+        assert mount.returncode == 3, "the mount failed, and not because the grid was unavailable"
     else:
         device = Device(folder, label, ways.Command(home, caps, random), random)
         await (device.observe() if label == "observer" else device.work(0.03))
