@@ -141,12 +141,22 @@ without a read or save the session claims. That costs a round trip only if the c
 | 210,000 schedules from seed 5,300,000 | 13acbcc | One failure, 5321075 |
 | 100,000 schedules from seed 5,600,000 | 1bf348c | Three failures with one cause: 5647690, 5671251 and 5672468 |
 | 100,020 schedules from seed 5,700,000 | dc9f091 | One failure in 96,686, 5789105. The 3,334 from seed 5,743,342 were stopped at the time limit with none reported |
+| 10,000 schedules from seed 7,000,000, and 2,000 of `tangle` from the same seed | 9343c88 | No failure |
+| 100,000 schedules from seed 6,000,000 | 8a954ca | No failure in 849,264 confirmed edits and 916,599 reads; 17 hours of CPU |
+| 10,000 schedules from seed 7,100,000 | 70ded65 | No failure |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
 | The same | 2cac99d | All 1,358 pass, in 26 minutes all told |
 
 A seed replays on the commit of its run. The first two sets of schedules were the start of a run of 100,000 that was stopped early.
+
+The run on 8a954ca went in 2,000 parts of 50 seeds, and each part reported. One was stopped twice by a limit of 90 s on a part,
+and passed without that limit. Its seed 6018066 takes 60 s alone: it has 24 servers and the product's own number of groups,
+and the servers send 342,000 polls in the five simulated seconds after the last faults.
+
+Between 8a954ca and 70ded65 the product changed only in `client/health.py`, which schedules never import.
+Seeds 6,000,000 to 6,000,499 give the same traces on both.
 
 The device that ended left no traceback. It had been stopped by the run at the moment when the shell that had started the run
 exited. An 8 s run started in the same way did the same.
@@ -158,6 +168,11 @@ some beside busy loops, and 2 did not end in 45 s. With 32, 64 or 128 all 10 pas
 
 In seed 1067665 a server refused its folder as format 129, because the manifest's checksum was seeded with the
 format, and the same bit flipped there and in the body's first byte cancelled out. The checksum now covers both.
+
+## Still failing
+
+No seed is known to fail. That does not show that none would: seven of the eight earlier runs of 100,000 or so
+found something new, and one clean run bounds the rate only at about 3 in 100,000 (95% confidence).
 
 ## Wrong guesses
 
