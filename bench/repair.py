@@ -90,7 +90,7 @@ async def save_until(file: tenfold.File, done: asyncio.Future[object], rate: flo
 
 
 async def catch_up(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
-    files = await together(client.create(Noise(options.size)) for _ in range(options.files))
+    files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
     busy = await client.create(os.urandom(1 << 20)) if options.saves else None
     await stop(grid)
     figures: dict[str, object] = {"start_bytes": (await restart(grid, client, 0))[1]}
@@ -139,13 +139,13 @@ async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Name
 
 
 async def storm(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:
-    files = await together(client.create(Noise(options.size)) for _ in range(options.files))
+    files = await together((client.create(Noise(options.size)) for _ in range(options.files)), 32)
     await asyncio.sleep(10)
     grid.signal(options.lost, signal.SIGKILL)
     started, timeline = time.monotonic(), {}
     for at_s in range(5, options.seconds, options.seconds // 10):
         await asyncio.sleep(started + at_s - time.monotonic())
-        counts = Counter(await together(shares_of(client, file) for file in files))
+        counts = Counter(await together((shares_of(client, file) for file in files), 32))
         timeline[at_s] = dict(sorted(counts.items()))
     statuses = [await status(client, server) for server in grid.servers]
     return {"files_by_shares": timeline, "fetched_bytes": sum(one.repair_bytes for one in statuses if one)}
