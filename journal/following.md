@@ -44,6 +44,8 @@ quiet machine, three runs each, with the spare fetch also in the second:
 So since `64f72cc` a session follows only where fewer than seven holders have ever answered within 8 ms. It goes by the
 quickest reply and not the mean, or an overloaded server would look far away and be sent four times the versions.
 
+On a quiet machine at `70ded65`, five saves a second had a p99 of 118, 116 and 116 ms.
+
 The other price is that an outage can leave up to four saves of a file with an unknown outcome, where it left one.
 
 ## What turned up

@@ -60,9 +60,31 @@ collide. Neither means anything for servers on machines of their own, so this is
 
 Repair, quotas, overload control and the rules against liars were all added in between.
 
-## Where the time is now
+`8a954ca` against the baseline in the same way, by `bench/targets.py near`; p50 / p99 in ms, each run in order.
 
-`bench/timeline.py`, µs from the call, in a run whose floor was 1,247:
+| | Baseline | `8a954ca` |
+|---|---|---|
+| Floor, p50 | 1.76, 1.34, 1.28 | 1.30, 1.30, 1.40 |
+| Back to back | 3.96 / 11.3, 3.98 / 9.5, 4.01 / 9.6 | 2.36 / 3.2, 2.65 / 3.7, 2.45 / 3.4 |
+| 50 a second | 6.53 / 15.6, 6.06 / 13.6, 6.80 / 16.6 | 4.07 / 8.4, 4.26 / 8.2, 4.18 / 8.0 |
+| 100 a second, and as many reads | 6.01 / 16.1, 5.91 / 21.8, 6.12 / 18.4 | 4.65 / 11.1, 3.98 / 9.9, 4.47 / 10.8 |
+
+And `4298050` against `dc9f091`, which spans the last four changes in the first table and [the server's](server-path.md).
+The host was slow during the first pair.
+
+| | `4298050` | `dc9f091` |
+|---|---|---|
+| Floor, p50 | 1.71, 1.58, 1.35 | 1.81, 1.51, 1.40 |
+| Back to back | 2.70 / 5.6, 2.91 / 5.2, 3.11 / 5.3 | 3.21 / 4.3, 2.53 / 3.5, 2.44 / 3.4 |
+| 50 a second | 6.02 / 17.1, 5.55 / 11.1, 5.35 / 9.6 | 5.26 / 11.5, 4.53 / 8.1, 4.21 / 8.5 |
+| 100 a second, and as many reads | 5.98 / 14.8, 5.36 / 13.2, 5.64 / 13.1 | 5.89 / 14.1, 4.83 / 11.0, 4.04 / 9.7 |
+
+In an open loop the device spends 2.5 ms of CPU on a save that takes 4.2, against 1.8 back to back. Profiled after a
+pause, its 14 sends are the largest item and no Python function comes near them.
+
+## Where the time goes
+
+`bench/timeline.py` before those changes, µs from the call, in a run whose floor was 1,247:
 
 | Fetches sent | Third reply | First write sent | Seventh sent | First acknowledgement | Seventh | Returned |
 |---|---|---|---|---|---|---|
