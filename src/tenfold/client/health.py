@@ -19,7 +19,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
 from tenfold.protocol import recovery
-from tenfold.protocol.eras import ERA_SEQUENCES
+from tenfold.protocol.eras import least_sequence
 from tenfold.protocol.messages import Message, Pin, Pinned, Refused, Report
 from tenfold.protocol.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.repair_messages import Hurry, Mend, Mending
@@ -93,7 +93,7 @@ class _Inspection:
             return Health(0, servers, damaged=damaged)
         chosen = self.header
         shares = len(recovery.placed(self.offers))
-        bygone = not chosen.deleted and chosen.sequence < groups.view(inquiry.index).era * ERA_SEQUENCES
+        bygone = not chosen.deleted and chosen.sequence < least_sequence(groups.view(inquiry.index))
         return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
 
     async def choose(self, headers: list[Header]) -> None:

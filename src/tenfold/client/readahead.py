@@ -4,7 +4,7 @@ import asyncio
 from typing import TYPE_CHECKING
 
 from tenfold.client.source import WINDOW_BYTES
-from tenfold.client.waiting import abandon
+from tenfold.client.waiting import abandon, ignore_failure
 
 if TYPE_CHECKING:
     from tenfold.client.snapshot import Snapshot
@@ -67,7 +67,7 @@ class ReadAhead:
         """A window that is dropped runs to its end, because another read may be waiting for it."""
         held = self._bytes_of(number)
         task = asyncio.create_task(self.snapshot.read(held.start, len(held)))
-        task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        ignore_failure(task)
         return task
 
     async def _wait(self, window: asyncio.Task[bytes]) -> bytes:

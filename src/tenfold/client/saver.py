@@ -30,7 +30,7 @@ from tenfold.errors import (
 )
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.crypto import Signer
-from tenfold.protocol.eras import ERA_SEQUENCES
+from tenfold.protocol.eras import least_sequence
 from tenfold.protocol.group_messages import Reopen
 from tenfold.protocol.messages import Write
 from tenfold.protocol.reading import WRITE_QUORUM
@@ -80,7 +80,7 @@ class Saver(EditQueue):
 
     def start_new_file(self) -> None:
         """Nobody else has a new key yet, so its first number needs no claim."""
-        self._claims.standing = None, self._peers.groups.view(self._finder.index).era * ERA_SEQUENCES + 1
+        self._claims.standing = None, least_sequence(self._peers.groups.view(self._finder.index)) + 1
 
     def expect_write(self, offset: int, length: int) -> None:
         """Let the servers work on the fetch while this device sets the save up."""

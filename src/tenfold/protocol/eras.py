@@ -30,7 +30,7 @@ def is_bereft(view: View, answers: Mapping[bytes, Seen], revoked: Container[byte
     return len(quorum.holders_among(view, answers)) < READ_QUORUM and quorum.is_roll_called(view, answers, revoked)
 
 
-def least_sequence(asked_with: View, counted: Iterable[Standing]) -> int:
+def least_sequence(asked_with: View, counted: Iterable[Standing] = ()) -> int:
     """Where the era of these witnesses begins. Their views may be too new to believe, so liars have to be outvoted."""
     eras = sorted(standing.view.era for standing in counted if standing.view)
     return max([asked_with.era, *eras[:-LIARS]]) * ERA_SEQUENCES
