@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tests.audit import network
 from tests.audit.outside import TENFOLD, each, output, tenfold, wait_until
-from tests.audit.scripting import MIB, File, append_and_die, on_a_device, script
+from tests.audit.scripting import MIB, File, append_and_die, on_a_device, on_forty, script
 
 _CLAIM_AND_DIE = """
 import os, sys, tenfold
@@ -43,7 +43,9 @@ def creates(grid, data):
     return result.returncode == 0
 
 
-def _seven_lost(grid, watch, random):
+@script(10)
+def seven_lost(grid, watch, random):
+    """All that had a save are emptied. New files work, the old version returns only by `revive`, and then it stays."""
     file = File(grid, random, 300_000)
     three, seven = file.holders[:3], file.holders[3:]
     before = file.allowed
@@ -77,16 +79,7 @@ def _seven_lost(grid, watch, random):
         watch.within(20, f"whole after {len(back)} lost disks turned up", lambda: file.reads() and file.is_whole())
 
 
-@script(10)
-def seven_lost(grid, watch, random):
-    """All that had a save are emptied. New files work, the old version returns only by `revive`, and then it stays."""
-    _seven_lost(grid, watch, random)
-
-
-@script(40)
-def seven_lost_of_forty(grid, watch, random):
-    """The same on forty servers."""
-    _seven_lost(grid, watch, random)
+seven_lost_of_forty = on_forty(seven_lost)
 
 
 @script(10)

@@ -23,6 +23,15 @@ def script(servers, cuts=False):
     return mark
 
 
+def on_forty(original):
+    @script(40, original.cuts)
+    def again(grid, watch, random):
+        """The same on forty servers."""
+        original(grid, watch, random)
+
+    return again
+
+
 class File:
     """A file, and the contents that a read may give: the saved one, and any of unknown outcome."""
 

@@ -5,7 +5,7 @@ import time
 
 from tests.audit import network
 from tests.audit.outside import each, wait_until
-from tests.audit.scripting import MIB, File, append_and_die, back_up, forget, script
+from tests.audit.scripting import MIB, File, append_and_die, back_up, forget, on_forty, script
 
 
 @script(10)
@@ -79,7 +79,9 @@ def four_with_one_acknowledger(grid, watch, random):
     watch.within(20, "readable and whole", lambda: file.reads() and file.is_whole())
 
 
-def _fourth_forgets(grid, watch, random):
+@script(10, cuts=True)
+def fourth_forgets(grid, watch, random):
+    """Three miss a save, and a fourth that acknowledged it restarts on an old or empty disk."""
     for old, stay_up in ((True, True), (False, True), (True, False), (False, False)):
         file = File(grid, random)
         three, fourth = file.holders[:3], file.holders[3]
@@ -98,19 +100,12 @@ def _fourth_forgets(grid, watch, random):
         grid.wait_until_ready()
 
 
-@script(10, cuts=True)
-def fourth_forgets(grid, watch, random):
-    """Three miss a save, and a fourth that acknowledged it restarts on an old or empty disk."""
-    _fourth_forgets(grid, watch, random)
+fourth_forgets_of_forty = on_forty(fourth_forgets)
 
 
-@script(40, cuts=True)
-def fourth_forgets_of_forty(grid, watch, random):
-    """The same on forty servers."""
-    _fourth_forgets(grid, watch, random)
-
-
-def _power_cuts(grid, watch, random):
+@script(10)
+def power_cuts(grid, watch, random):
+    """All are killed and restarted, then again with three old or empty disks."""
     files = [File(grid, random) for _ in range(3)]
     for forgetful in (0, 3):
         backups = back_up(grid, files[0].holders[:2])
@@ -125,16 +120,7 @@ def _power_cuts(grid, watch, random):
         watch.within(20, "ready", lambda: grid.are_ready(grid.everyone))
 
 
-@script(10)
-def power_cuts(grid, watch, random):
-    """All are killed and restarted, then again with three old or empty disks."""
-    _power_cuts(grid, watch, random)
-
-
-@script(40)
-def power_cuts_of_forty(grid, watch, random):
-    """The same on forty servers."""
-    _power_cuts(grid, watch, random)
+power_cuts_of_forty = on_forty(power_cuts)
 
 
 @script(10)
@@ -187,7 +173,9 @@ def six_forget(grid, watch, random):
         watch.within(20, f"whole after {old} old and {6 - old} empty", lambda: file.reads() and file.is_whole())
 
 
-def _most_acknowledgers_forget(grid, watch, random):
+@script(10, cuts=True)
+def most_acknowledgers_forget(grid, watch, random):
+    """Three miss a save, and up to six of the seven forget it, while the other witnesses stay up."""
     """A writer that dies at once sends no notice. Without one, docs/membership.md allows fewer old disks."""
     for dies, old, empty in (
         (True, 3, 0),
@@ -219,16 +207,7 @@ def _most_acknowledgers_forget(grid, watch, random):
         grid.wait_until_ready()
 
 
-@script(10, cuts=True)
-def most_acknowledgers_forget(grid, watch, random):
-    """Three miss a save, and up to six of the seven forget it, while the other witnesses stay up."""
-    _most_acknowledgers_forget(grid, watch, random)
-
-
-@script(40, cuts=True)
-def most_acknowledgers_forget_of_forty(grid, watch, random):
-    """The same on forty servers."""
-    _most_acknowledgers_forget(grid, watch, random)
+most_acknowledgers_forget_of_forty = on_forty(most_acknowledgers_forget)
 
 
 @script(10)

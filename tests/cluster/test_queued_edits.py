@@ -10,23 +10,29 @@ import tenfold
 from tenfold.net.link import FAR_S
 
 
+async def edit_in_bursts(home, rng, *, bursts, edits, spread, longest, turns):
+    """The edits of a burst lie within `spread` bytes, and start `turns()` turns of the event loop apart."""
+    plain = bytearray(rng.randbytes(4 << 20))
+    async with tenfold.connect(home) as grid:
+        file = await grid.create(bytes(plain))
+        for _ in range(bursts):
+            near, saves = rng.randrange(len(plain)), []
+            for _ in range(edits):
+                offset, data = min(len(plain), near + rng.randrange(spread)), rng.randbytes(rng.randint(1, longest))
+                plain[offset : offset + len(data)] = data
+                saves.append(asyncio.create_task(file.write(offset, data)))
+                for _ in range(turns()):
+                    await asyncio.sleep(0)
+            await asyncio.gather(*saves)
+        assert await file.read() == plain
+
+
 @pytest.mark.parametrize("far_s", [0, FAR_S])
 @pytest.mark.parametrize("seed", range(4))
 async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid, seed, far_s, monkeypatch):
     monkeypatch.setattr("tenfold.net.link.FAR_S", far_s)
     rng = random.Random(seed)
-    plain = bytearray(rng.randbytes(4 << 20))
-    async with tenfold.connect(shared_grid.home) as grid:
-        file = await grid.create(bytes(plain))
-        for _ in range(100):
-            near, saves = rng.randrange(len(plain)), []
-            for _ in range(3):
-                offset, data = min(len(plain), near + rng.randrange(6000)), rng.randbytes(rng.randint(1, 3000))
-                plain[offset : offset + len(data)] = data
-                saves.append(asyncio.create_task(file.write(offset, data)))
-                await asyncio.sleep(0)
-            await asyncio.gather(*saves)
-        assert await file.read() == plain
+    await edit_in_bursts(shared_grid.home, rng, bursts=100, edits=3, spread=6000, longest=3000, turns=lambda: 1)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -35,19 +41,9 @@ async def test_staggered_edits_whose_fetches_are_several_versions_old_agree_with
 ):
     monkeypatch.setattr("tenfold.net.link.FAR_S", 0)
     rng = random.Random(seed)
-    plain = bytearray(rng.randbytes(4 << 20))
-    async with tenfold.connect(shared_grid.home) as grid:
-        file = await grid.create(bytes(plain))
-        for _ in range(40):
-            near, saves = rng.randrange(len(plain)), []
-            for _ in range(12):
-                offset, data = min(len(plain), near + rng.randrange(40_000)), rng.randbytes(rng.randint(1, 6000))
-                plain[offset : offset + len(data)] = data
-                saves.append(asyncio.create_task(file.write(offset, data)))
-                for _ in range(rng.randrange(8)):
-                    await asyncio.sleep(0)
-            await asyncio.gather(*saves)
-        assert await file.read() == plain
+    await edit_in_bursts(
+        shared_grid.home, rng, bursts=40, edits=12, spread=40_000, longest=6000, turns=lambda: rng.randrange(8)
+    )
 
 
 class Stream(io.BytesIO):
