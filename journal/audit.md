@@ -110,3 +110,15 @@ were paused. Rebuilding a share of 32 MiB took 1.087 times the file on the wire,
 saves fetched 101 KB, heartbeats and handshakes included.
 
 The audit cannot make a key sign something false, so lying servers and stolen keys are checked only by the other tests.
+
+## Still failing
+
+`python -m tests.audit.timed seven_lost_of_forty` failed after `3f52c30`, on code that differed only in where two helpers
+are called. One run was cut off after 200 s. In the next, every read was right, but not all servers became ready.
+
+Restarted from that run's folders, 12 of the 40 servers were still catching up after 20 s. Six seconds after 600 new
+files, all were ready. A group that has lost seven disks begins its new era only when a member asks for a file in it, so
+the likely cause is that the script's 80 new files missed such a group. Which group was not checked.
+
+Either the script must reach every group, or a server that waits for this should not show as merely catching up.
+Neither is done.
