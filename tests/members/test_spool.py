@@ -1,8 +1,13 @@
 """A spool gives back what was put in, wherever a run falls among its files."""
 
+import asyncio
+import gc
 import random
 
+import pytest
+
 from tenfold.client import spool
+from tenfold.client.waiting import abandon
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.net.host import Host
@@ -25,3 +30,30 @@ async def test_runs_that_straddle_stripes_come_back_whole_to_early_and_late_serv
             assert chunks.open_records(KEY, first, three) == (plaintext, kept.leaves(slot, count))
             assert await kept.plaintext(first, slot, count) == plaintext
     kept.close()
+
+
+class SteppedHost(Host):
+    async def offload(self, function):
+        await asyncio.sleep(0)
+        return function()
+
+
+@pytest.mark.parametrize("close_at", range(4))
+@pytest.mark.parametrize("cancel_at", range(4))
+async def test_a_spool_that_closes_under_its_senders_leaves_no_traceback(tmp_path, close_at, cancel_at):
+    gc.collect()
+    reported = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: reported.append(context))
+    kept = spool.Spool(SteppedHost(), KEY, tmp_path)
+    slot = await kept.add(0, bytes(CHUNK_BYTES))
+    await kept.finish()
+    senders = [asyncio.create_task(kept.records(slot, 1, share)) for share in range(3)]
+    for turn in range(6):
+        if turn == close_at:
+            kept.close()
+        if turn == cancel_at:
+            abandon(senders)
+        await asyncio.sleep(0)
+    del kept, senders
+    gc.collect()
+    assert reported == []
