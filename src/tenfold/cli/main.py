@@ -157,9 +157,9 @@ def _version() -> str:
 def _run(arguments: argparse.Namespace) -> int:
     result = arguments.run(arguments)
     if isinstance(result, Coroutine):
-        import uvloop
+        from tenfold import interrupts
 
-        result = uvloop.run(result)
+        result = interrupts.run(result)
     return int(result or 0)
 
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
+from tenfold import interrupts
 from tenfold.client.census import Census
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.folders.device import load_device
@@ -39,7 +40,7 @@ def up(layout: Layout, count: int, disk_bytes: int) -> None:
         stopped = [folder for folder in layout.servers() if not running_pid(folder)]
         try:
             _start(layout, stopped)
-            asyncio.run(_until_ready(layout))
+            interrupts.run(_until_ready(layout))
         except BaseException:
             processes.stop(stopped)
             raise

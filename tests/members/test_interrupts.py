@@ -1,0 +1,59 @@
+"""Ctrl-C may come between any two bytecodes."""
+
+import subprocess
+import sys
+
+PROGRAM = """
+import asyncio, signal
+from tenfold import interrupts
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
+def settle(future):
+    if not future.done():
+        signal.raise_signal(signal.SIGINT)
+        future.set_result(None)
+
+async def once():
+    loop = asyncio.get_running_loop()
+    loop.call_soon(settle, future := loop.create_future())
+    try:
+        await future
+        await loop.create_future()
+    finally:
+        await asyncio.sleep(0)
+        print("cleaned up")
+
+async def twice():
+    signal.raise_signal(signal.SIGINT)
+    print("not yet")
+    signal.raise_signal(signal.SIGINT)
+    print("too late")
+
+async def never():
+    pass
+
+try:
+    interrupts.run(%s())
+except KeyboardInterrupt:
+    print("interrupted")
+assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+"""
+
+
+def run(name):
+    ended = subprocess.run([sys.executable, "-c", PROGRAM % name], capture_output=True, text=True)
+    assert (ended.returncode, ended.stderr) == (0, "")
+    return ended.stdout.splitlines()
+
+
+def test_an_interrupt_waits_until_the_running_callback_has_ended():
+    assert run("once") == ["cleaned up", "interrupted"]
+
+
+def test_a_second_interrupt_does_not_wait():
+    assert run("twice") == ["not yet", "interrupted"]
+
+
+def test_the_handler_is_put_back():
+    assert run("never") == []
