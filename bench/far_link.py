@@ -6,6 +6,8 @@ The grid and the device each get a private network namespace, so this needs root
 import contextlib
 import ctypes
 import fcntl
+import heapq
+import itertools
 import multiprocessing
 import os
 import random
@@ -13,7 +15,7 @@ import select
 import struct
 import subprocess
 import time
-from collections import deque
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -24,17 +26,20 @@ _SET_TUN, _TUN_WITHOUT_PREFIX = 0x400454CA, 0x1001
 _DEVICE, _GRID = "10.200.0.2", "127.0.0.1"
 _DOWNLINK_FACTOR = 5
 _QUEUE_S = 0.1
+_PLAIN_IPV4, _FROM_PORT, _TO_PORT = 0x45, slice(20, 22), slice(22, 24)
 
 
 class Conditions(NamedTuple):
-    round_trip_ms: float
+    round_trips_ms: tuple[float, ...]
+    """The servers get these in turn, as the device first sends to them."""
     uplink_mbit_s: float
     loss_percent: float
     """Of packets, each way."""
 
     @classmethod
     def parse(cls, text: str) -> "Conditions":
-        return cls(*map(float, text.split(",")))
+        round_trips, uplink, loss = text.split(",")
+        return cls(tuple(map(float, round_trips.split("/"))), float(uplink), float(loss))
 
 
 def _call(result: int) -> None:
@@ -55,21 +60,25 @@ def _new_namespace(*commands: str) -> tuple[int, int]:
 
 def _carry(device: int, grid: int, conditions: Conditions) -> None:
     byte_s = 8e-6 / conditions.uplink_mbit_s
-    ways = {device: (grid, byte_s, deque()), grid: (device, byte_s / _DOWNLINK_FACTOR, deque())}
+    ways = {device: (grid, byte_s, _TO_PORT), grid: (device, byte_s / _DOWNLINK_FACTOR, _FROM_PORT)}
     free_at = dict.fromkeys(ways, 0.0)
+    round_trips_ms = defaultdict(itertools.cycle(conditions.round_trips_ms).__next__)
+    under_way: list[tuple[float, int, bytes]] = []
     while True:
-        due = [queue[0][0] for _, _, queue in ways.values() if queue]
-        ready, _, _ = select.select(list(ways), [], [], max(0, min(due) - time.monotonic()) if due else None)
+        wait_s = max(0, under_way[0][0] - time.monotonic()) if under_way else None
+        ready, _, _ = select.select(list(ways), [], [], wait_s)
         now = time.monotonic()
         for source in ready:
             packet = os.read(source, 2000)
-            _, byte_s, queue = ways[source]
+            target, byte_s, port = ways[source]
+            if packet[0] != _PLAIN_IPV4:
+                continue
+            delay_s = round_trips_ms[packet[port]] / 2000
             if free_at[source] < now + _QUEUE_S and random.random() * 100 >= conditions.loss_percent:
                 free_at[source] = max(now, free_at[source]) + len(packet) * byte_s
-                queue.append((free_at[source] + conditions.round_trip_ms / 2000, packet))
-        for target, _, queue in ways.values():
-            while queue and queue[0][0] <= now:
-                os.write(target, queue.popleft()[1])
+                heapq.heappush(under_way, (free_at[source] + delay_s, target, packet))
+        while under_way and under_way[0][0] <= now:
+            os.write(*heapq.heappop(under_way)[1:])
 
 
 class FarLink:

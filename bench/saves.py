@@ -65,13 +65,14 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=float, default=2, help="seconds of the same load before it")
     add("--aligned", action="store_true", help="offsets are multiples of 4 KiB, as from a mounted file system")
     add("--read-first", action="store_true", help="the saving device has just read the place that it changes")
+    add("--after-upload", action="store_true", help="the saving device has first uploaded a file of its own")
     add("--cold", action="store_true", help="each save is made by a new device with no connections")
     add("--fault", choices=FAULTS, help="what happens to three of the ten servers a third of the way through")
     add(
         "--link",
         type=Conditions.parse,
         metavar="MS,MBIT,LOSS",
-        help="round trip, uplink, percent lost: 40,20,0",
+        help="round trip, uplink, percent lost: 40,20,0; or a round trip for each server: 20/60/100,20,1",
     )
     add("--beside", type=size, metavar="SIZE", help="another device uploads files of this size throughout")
     add("--uvloop", action="store_true", help="run the devices on uvloop")
@@ -155,6 +156,8 @@ class Run:
         os.sync()
         async with tenfold.connect(self.home) as writer, tenfold.connect(self.home) as reader:
             self.ledger = await writer.create(b"")
+            if options.after_upload:
+                await writer.create(os.urandom(2 << 20))
             for subject in self.subjects:
                 subject.writer, subject.reader = await writer.open(subject.cap), await reader.open(subject.cap)
                 await subject.writer.write(0, await subject.reader.read(0, 1))
