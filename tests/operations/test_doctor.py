@@ -44,9 +44,30 @@ def test_each_fault_is_named(make_grid, tmp_path):
 def test_servers_that_answer_but_cannot_catch_up_are_a_problem(make_grid):
     grid = make_grid()
     grid.kill(*range(7))
+    grid.wipe(*range(6))
+    grid.start(*range(6))
+    assert "6 servers are catching up" in problems("--home", grid.home)
+
+
+def test_a_grid_that_has_lost_seven_disks_comes_up_and_every_report_says_what_to_do(make_grid):
+    grid = make_grid()
+    folder = grid.settings_folder(0)
+    grid.command("down")
     grid.wipe(*range(7))
-    grid.start(*range(7))
-    assert "7 servers are catching up" in problems("--home", grid.home)
+    for report in (
+        grid.command("up").text,
+        grid.command("status").text,
+        grid.cli("status").text,
+        tenfold("server", "status", "--wait", "--dir", folder).text,
+        problems("--home", grid.home),
+        problems("--dir", folder),
+    ):
+        assert "1 group of files has lost too many disks" in report and "tenfold revive" in report
+        assert "catching up" not in report
+    for result in (grid.command("status", "--json"), grid.cli("status", "--json")):
+        assert json.loads(result.stdout)["bereft_groups"] == 1
+    grid.cli("put", "-", stdin=b"new")
+    wait_for(lambda: not problems("--home", grid.home))
 
 
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):

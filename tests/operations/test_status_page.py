@@ -63,6 +63,17 @@ def test_the_page_follows_the_grid_and_names_stay_text(make_grid, page):
         expect(page.locator("img, #servers b")).to_have_count(0)
 
 
+def test_the_page_says_what_to_do_about_lost_disks(make_grid, page):
+    grid = make_grid()
+    grid.command("down")
+    grid.wipe(*range(7))
+    grid.command("up")
+    with status_page(grid) as port:
+        page.goto(f"http://127.0.0.1:{port}/")
+        expect(page.locator("h1")).to_have_text("1 group of files has lost too many disks")
+        expect(page.locator("#advice")).to_contain_text("Put the disks back")
+
+
 def test_another_sites_name_for_this_machine_gets_nothing(shared_grid):
     with status_page(shared_grid) as port:
         for host, status in ((f"localhost:{port}", 200), (f"elsewhere.example:{port}", 421)):

@@ -9,6 +9,7 @@ import msgspec
 
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
+from tenfold.client.overview import bereft_warning, count_bereft
 from tenfold.folders.running import running_pid
 from tenfold.folders.settings import parse_disk
 from tenfold.folders.units import show_size
@@ -47,8 +48,10 @@ def _count(text: str) -> int:
 
 
 def _up(arguments: argparse.Namespace) -> None:
-    local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
+    statuses = local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
     print(f"{len(layout.servers())} servers are up. To use them: export TENFOLD_HOME={shlex.quote(str(layout.home))}")
+    if warning := bereft_warning(statuses):
+        print(warning)
 
 
 def _start(arguments: argparse.Namespace) -> None:
@@ -69,13 +72,14 @@ async def _status(arguments: argparse.Namespace) -> None:
     layout = Layout(arguments.dir)
     listing = layout.listing()
     servers: list[dict[str, Any]] = []
-    for server, status in zip(listing.servers, await local.statuses(layout), strict=False):
+    statuses = await local.statuses(layout)
+    for server, status in zip(listing.servers, statuses, strict=False):
         pid = running_pid(layout.server(server.index))
         state = "stopped" if not pid else "silent" if not status else "ready" if status.ready else "catching up"
         facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
         servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)
     if arguments.json:
-        print(json.dumps({"home": listing.home, "servers": servers}, indent=2))
+        print(json.dumps({"home": listing.home, "servers": servers, "bereft_groups": count_bereft(statuses)}, indent=2))
         return
     rows = [("INDEX", "STATE", "PID", "ADDRESS", "USED", "ID")]
     for row in servers:
@@ -84,3 +88,5 @@ async def _status(arguments: argparse.Namespace) -> None:
             (row["index"], row["state"], row["pid"] if row["running"] else "-", row["address"], used, row["id"][:16])
         )
     print_table(rows)
+    if warning := bereft_warning(statuses):
+        print(f"\n{warning}")

@@ -16,7 +16,7 @@ from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
 from tenfold.client.census import Census
-from tenfold.client.overview import state_of
+from tenfold.client.overview import bereft_warning, state_of
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.folders.running import running_pid
 from tenfold.folders.server import ServerFolder, create_server, load_server, mount_point_of
@@ -113,6 +113,8 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )
+    if warning := bereft_warning([status]):
+        print(f"\nOn this server, {warning}")
 
 
 async def _leave(arguments: argparse.Namespace) -> None:

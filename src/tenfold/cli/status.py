@@ -9,7 +9,7 @@ import msgspec
 from tenfold.cli.options import add_home, checked
 from tenfold.cli.table import print_table
 from tenfold.client.census import Census
-from tenfold.client.overview import Overview, take_overview
+from tenfold.client.overview import BEREFT_ADVICE, Overview, take_overview
 from tenfold.folders.device import load_device
 from tenfold.folders.text import parse_address
 from tenfold.folders.units import show_size
@@ -54,6 +54,8 @@ def _print(grid: Overview) -> None:
         rows.append((server.name, server.state, server.zone, server.address, disk))
     print_table(rows)
     print(f"\n{verdict(grid)[1]}.")
+    if grid.bereft_groups:
+        print(BEREFT_ADVICE)
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
 

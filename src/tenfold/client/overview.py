@@ -1,6 +1,7 @@
 """The whole grid at a glance, added up from what each server says of itself."""
 
 import contextlib
+from collections.abc import Iterable
 from typing import Self
 
 import msgspec
@@ -13,6 +14,10 @@ from tenfold.protocol.roster import ServerEntry
 from tenfold.protocol.status_messages import Status
 
 STALLED_MS = 5000
+BEREFT_ADVICE = (
+    "The files there are unavailable. Put the disks back before anyone creates or revives a file there, and nothing"
+    " is lost. If the disks are gone, each file's writer must run 'tenfold revive'."
+)
 
 
 class ServerLine(msgspec.Struct):
@@ -45,6 +50,7 @@ class Overview(msgspec.Struct):
     repairs_waiting: int
     repairs_done: int
     repair_bytes: int
+    bereft_groups: int
 
     @classmethod
     def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
@@ -60,6 +66,7 @@ class Overview(msgspec.Struct):
             repairs_waiting=sum(status.repairs_waiting for status in statuses),
             repairs_done=sum(status.repairs_done for status in statuses),
             repair_bytes=sum(status.repair_bytes for status in statuses),
+            bereft_groups=count_bereft(statuses),
         )
 
 
@@ -71,6 +78,20 @@ def state_of(status: Status | None, retired: bool = False) -> str:
     if status.leaving or retired:
         return "leaving" if status.groups else "left"
     return "up" if status.ready else "catching up"
+
+
+def count_bereft(statuses: Iterable[Status | None]) -> int:
+    return len({prefix for status in statuses if status for prefix in status.bereft_groups})
+
+
+def describe_bereft(count: int) -> str:
+    return f"{count:,} {'group of files has' if count == 1 else 'groups of files have'} lost too many disks"
+
+
+def bereft_warning(statuses: Iterable[Status | None]) -> str:
+    """What has happened and what to do, or nothing if none of these servers is in a bereft group."""
+    count = count_bereft(statuses)
+    return f"{describe_bereft(count)}. {BEREFT_ADVICE}" if count else ""
 
 
 async def take_overview(census: Census, book: AddressBook) -> Overview:

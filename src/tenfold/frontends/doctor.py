@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.client.census import Census, listed_servers
-from tenfold.client.overview import STALLED_MS
+from tenfold.client.overview import STALLED_MS, bereft_warning
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.folders.device import Device, load_device
 from tenfold.folders.keys import KEYS_FILE
@@ -113,6 +113,8 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
 
 def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
     """Servers that answer but cannot catch up leave files unavailable."""
+    if warning := bereft_warning(statuses):
+        yield _problem(warning)
     ready = [status.ready for status in statuses if status]
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
@@ -138,6 +140,8 @@ def _running(status: Status) -> Iterator[Finding]:
         yield _ok("the server runs and has caught up")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
+    if warning := bereft_warning([status]):
+        yield _problem(f"on this server, {warning}")
     if status.disk_stalled_ms >= STALLED_MS:
         yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")
     if status.damage_found:

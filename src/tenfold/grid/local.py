@@ -25,8 +25,8 @@ DYING_S = 3
 """How long `start` waits for a server that may have been killed a moment ago."""
 
 
-def up(layout: Layout, count: int, disk_bytes: int) -> None:
-    """Makes the grid, or starts all of one that exists. Returns when every server counts toward saves."""
+def up(layout: Layout, count: int, disk_bytes: int) -> list[Status]:
+    """Makes the grid, or starts all of one that exists. Returns what the servers say once each is ready."""
     if count < TOTAL_SHARES:
         raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {count}")
     layout.path.mkdir(parents=True, exist_ok=True)
@@ -40,7 +40,7 @@ def up(layout: Layout, count: int, disk_bytes: int) -> None:
         stopped = [folder for folder in layout.servers() if not running_pid(folder)]
         try:
             _start(layout, stopped)
-            interrupts.run(_until_ready(layout))
+            return interrupts.run(_until_ready(layout))
         except BaseException:
             processes.stop(stopped)
             raise
@@ -87,15 +87,17 @@ def _start(layout: Layout, folders: Sequence[Path]) -> None:
         raise TenfoldError(f"server {folder.name}: {failure}{others}")
 
 
-async def _until_ready(layout: Layout) -> None:
+async def _until_ready(layout: Layout) -> list[Status]:
     deadline = time.monotonic() + READY_TIMEOUT_S
     waiting = dict(enumerate(_entries(layout)))
+    ready: dict[int, Status] = {}
     with closing(census := _census(layout)):
         while True:
             answers = zip(waiting, await census.statuses(list(waiting.values())), strict=True)
-            waiting = {index: waiting[index] for index, status in answers if not (status and status.ready)}
+            ready |= {index: status for index, status in answers if status and status.ready}
+            waiting = {index: entry for index, entry in waiting.items() if index not in ready}
             if not waiting:
-                return
+                return list(ready.values())
             first = layout.server(min(waiting))
             if time.monotonic() > deadline or not running_pid(first):
                 raise UnavailableError(f"server {first.name} did not get ready; see {first / processes.LOG_FILE}")

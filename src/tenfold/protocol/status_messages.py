@@ -38,7 +38,7 @@ class Reached(Message):
 
 class Status(Message):
     ready: bool
-    """It has caught up, and counts toward saves and reads."""
+    """It has caught up, and counts toward saves and reads, in all but its `bereft_groups`."""
     leaving: bool
     roster: Count
     uptime_s: Count
@@ -54,6 +54,8 @@ class Status(Message):
     repair_bytes: Count
     scrubbed_bytes: Count
     damage_found: Count
+    bereft_groups: tuple[Count, ...] = ()
+    """The prefixes of its groups that have lost too many disks. Several servers name each."""
 
 
 class Usage(Message):

@@ -8,6 +8,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from tenfold.client.overview import BEREFT_ADVICE
 from tenfold.net.tls import split_address
 from tenfold.protocol.status_messages import Status
 
@@ -16,13 +17,14 @@ SCRAPE_TIMEOUT_S = 5.0
 
 def families(status: Status) -> Iterator[Metric]:
     for name, meaning, value in (
-        ("ready", "1 once the server has caught up and counts toward saves.", status.ready),
+        ("ready", "1 once the server has caught up in all but its bereft groups.", status.ready),
         ("leaving", "1 while the server hands its shares over.", status.leaving),
         ("roster_serial", "The number of the newest roster that it has.", status.roster),
         ("used_bytes", "Disk in use.", status.used_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),
         ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
         ("groups", "Groups of files that it holds a share of.", status.groups),
+        ("bereft_groups", f"Its groups that have lost too many disks. {BEREFT_ADVICE}", len(status.bereft_groups)),
         ("connections", "Devices and servers connected to it.", status.connections),
         ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
     ):

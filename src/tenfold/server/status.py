@@ -40,6 +40,7 @@ class Reporter:
             repair_bytes=repair.fetched_bytes,
             scrubbed_bytes=repair.scrubbed_bytes,
             damage_found=repair.damage_found,
+            bereft_groups=tuple(group.prefix for group in membership.bereft_groups),
         )
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:

@@ -4,7 +4,7 @@ from datetime import datetime
 
 import jinja2
 
-from tenfold.client.overview import Overview
+from tenfold.client.overview import BEREFT_ADVICE, Overview, describe_bereft
 from tenfold.folders.units import show_size
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.reading import WRITE_QUORUM
@@ -28,6 +28,7 @@ def render(overview: Overview, taken: datetime) -> str:
         taken=taken,
         tone=tone,
         headline=headline,
+        advice=BEREFT_ADVICE if overview.bereft_groups else "",
         share_tones=[_share_tone(shares) for shares in range(TOTAL_SHARES + 1)],
         servers=sorted(overview.servers, key=lambda server: server.state == "up"),
         refresh_s=REFRESH_S,
@@ -40,6 +41,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
     down = len(overview.servers) - overview.servers_up
     if not overview.servers_up:
         return "bad", "No server answers"
+    if overview.bereft_groups:
+        return "bad", describe_bereft(overview.bereft_groups)
     if lost := sum(files[:NEEDED_SHARES]):
         return "bad", f"{_count(lost, 'file')} cannot be read until servers return"
     if overview.servers_up < WRITE_QUORUM:

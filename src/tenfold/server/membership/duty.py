@@ -13,7 +13,7 @@ from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.renewal import Renewal
 from tenfold.server.membership.seat import Invitation, Seat
-from tenfold.server.membership.steward import STEWARD_S, Steward
+from tenfold.server.membership.steward import HOLDER_S, STEWARD_S, Steward
 from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
@@ -62,16 +62,19 @@ class Duty:
             await wait(seat.wake, self._local.host.random.uniform(*COUNCILLOR_S))
         while True:
             seat.wake.clear()
+            was_dormant = seat.is_dormant
             try:
                 rest_s = await self._step()
             except (Setback, DiskFullError) as setback:
                 log.debug("group %s: %s", seat.group, setback)
-                rest_s = self._backoff_s()
+                rest_s = self._backoff_s(HOLDER_S if seat.is_dormant and not seat.is_needed else RETRY_S[1])
             except StoreError:
                 return
             except Exception:
                 log.exception("a group's duty failed", extra={"group": str(seat.group)})
                 rest_s = RETRY_S[1]
+            if seat.is_dormant and not was_dormant:
+                self._changed(seat.group)
             await asyncio.sleep(_LEAST_REST_S)
             if rest_s is None:
                 await seat.wake.wait()
@@ -103,7 +106,7 @@ class Duty:
             return 0.0
         await doubts.examine(seat)
         rest_s, awaiting = await self._steward.supervise(answers)
-        if await self._renewal.attend(answers) or awaiting or doubts.has_cases(seat):
+        if await self._renewal.attend(answers) or awaiting or doubts.has_cases(seat) or seat.is_dormant:
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None
         return rest_s

@@ -29,6 +29,7 @@ async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
     if not seat.is_polled(answers):
         raise Setback("too few of the council answered")
     seat.informed = True
+    seat.count_disks(answers)
     return answers
 
 
@@ -87,6 +88,7 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
     check_highest()
     if _is_outdated(seat, slot, term.tenure):
         raise Setback("the generation has changed")
+    seat.count_disks(told)
     afresh = seat.is_bereft(told)
     needed_era = _era_after_loss(seat, slot) if afresh else 0 if held else seat.view.era
     if term.tenure.era < needed_era:
@@ -116,14 +118,14 @@ def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:
 def _era_after_loss(seat: Seat, slot: int) -> int:
     """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
     view, now = seat.view, seat.local.host.now()
-    if not seat.bereft or seat.bereft.holder != view.holders[slot]:
-        seat.bereft = Loss(view.holders[slot], view.era, now)
-    if seat.bereft.era < view.era:
+    if not seat.loss or seat.loss.holder != view.holders[slot]:
+        seat.loss = Loss(view.holders[slot], view.era, now)
+    if seat.loss.era < view.era:
         return view.era
     if not (seat.is_needed or seat.invitation):
         raise Setback("too few holders have their disks")
     # A bid for yet another era could arrive late, and take the first new files with it.
-    if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < seat.bereft.at + OPENING_S:
+    if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < seat.loss.at + OPENING_S:
         raise Setback("others are beginning an era")
     return view.era + 1
 

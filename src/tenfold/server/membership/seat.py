@@ -14,6 +14,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.protocol import eras, quorum
 from tenfold.protocol.group_messages import Poll, Seen
 from tenfold.protocol.placement import Group
+from tenfold.protocol.reading import READ_QUORUM
 from tenfold.protocol.view import NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, Store, StoreError
@@ -84,7 +85,9 @@ class Seat(Known):
         self.hurried_until = 0.0
         self.needed_until = 0.0
         """A member has just asked for a new era. Without that, lost disks can still be put back with no harm done."""
-        self.bereft: Loss | None = None
+        self.loss: Loss | None = None
+        self._bereft_in: int | None = None
+        """The era in which a poll found the group bereft, unless one has since found four disks."""
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
         self.wake = asyncio.Event()
@@ -145,6 +148,21 @@ class Seat(Known):
     def is_needed(self) -> bool:
         return self.local.host.now() < self.needed_until
 
+    @property
+    def is_dormant(self) -> bool:
+        """The group is bereft and no new era is under way, so nothing can be done until disks return or a member asks.
+
+        It decides only what the server says of itself and how long it rests.
+        """
+        return self._bereft_in == self.view.era and not (self.loss and self.loss.era < self.view.era)
+
+    def count_disks(self, answers: Answers) -> None:
+        """Holders that are merely away settle nothing, either way."""
+        if self.is_bereft(answers):
+            self._bereft_in = self.view.era
+        elif len(quorum.holders_among(self.view, answers)) >= READ_QUORUM:
+            self._bereft_in = None
+
     def may_adopt_from(self, answers: Answers) -> bool:
         return quorum.may_adopt_from(self.view, answers, self.local.book.roster.barred)
 
@@ -165,7 +183,7 @@ class Seat(Known):
         self._store(self.view, slot, self.former)
 
     def enter(self, term: Term) -> None:
-        self.term, self.bereft = term, None
+        self.term, self.loss, self._bereft_in = term, None, None
         self.restate()
 
     def close(self) -> None:

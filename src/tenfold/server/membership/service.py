@@ -32,6 +32,11 @@ class Peer(Protocol):
     def admission(self) -> Pass: ...
 
 
+def _is_waiting(seat: Seat) -> bool:
+    """Whether another holder's arrival may settle something here."""
+    return not seat.witness or seat.is_dormant or doubts.has_cases(seat)
+
+
 class Membership:
     def __init__(self, peers: Peers, store: Store, address: str, update: Update) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
@@ -61,8 +66,13 @@ class Membership:
 
     @property
     def ready(self) -> bool:
-        """Whether this server is a witness in every slot that it holds."""
-        return all(seat.witness for seat in self._held())
+        """Whether this server is a witness in every slot that it holds, wherever there is anyone to catch up from."""
+        return all(seat.witness or seat.is_dormant for seat in self._held())
+
+    @property
+    def bereft_groups(self) -> list[Group]:
+        """Those of its groups that wait for their disks, or for a member to ask for a new era."""
+        return [seat.group for seat in self._held() if seat.is_dormant]
 
     @property
     def leaving(self) -> bool:
@@ -108,7 +118,7 @@ class Membership:
         return self._heartbeat.is_absent(key)
 
     def on_change(self, callback: Callable[[Group], None]) -> None:
-        """Called when this server joins a group or loses its slot, and when a holder changes or comes back."""
+        """Called when this server joins a group, loses its slot or finds it bereft, or a holder changes or returns."""
         self._on_change.append(callback)
 
     def on_roster(self, callback: Callable[[Roster], None]) -> None:
@@ -181,7 +191,7 @@ class Membership:
         elif seat.slot != NO_SLOT and view.bids[seat.slot] != before.bids[seat.slot]:
             if view.bids[seat.slot].nonce != self._local.boot:
                 seat.wake.set()
-        elif seat.slot != NO_SLOT and view.stamp != before.stamp and (not seat.witness or doubts.has_cases(seat)):
+        elif seat.slot != NO_SLOT and view.stamp != before.stamp and _is_waiting(seat):
             seat.wake.set()
 
     def _on_beat(self, key: bytes, beat: asked.Beat, back: bool) -> None:
@@ -192,7 +202,7 @@ class Membership:
             if group.bits == self._bits and (seat := self._seat(group)).view.mark != mark:
                 self._local.spawn(seat.compare_with(key))
         for seat in self._heartbeat.shared().get(key, ()) if back else ():
-            if not seat.witness or doubts.has_cases(seat):
+            if _is_waiting(seat):
                 seat.wake.set()
             self._changed(seat.group)
 
@@ -270,7 +280,7 @@ class Membership:
         raise Refusal(Reason.STALE, "this server has another roster or view")
 
     def _reopen(self, seat: Seat) -> None:
-        if not seat.is_needed and (seat.bereft or not self.roster.barred.isdisjoint(seat.holders)):
+        if not seat.is_needed and (seat.loss or seat.is_dormant or not self.roster.barred.isdisjoint(seat.holders)):
             seat.wake.set()
         seat.needed_until = self._local.host.now() + NEEDED_S
 
