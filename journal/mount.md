@@ -72,6 +72,40 @@ On loopback the first version met its targets. A slow link showed what that hid:
 The same repeated asking had a first `dd` of 4 KiB move 133 KB, just over a segment; it then moved 102 KB. SQLite is slow on
 such a link because its journal is made, synced and removed in turn.
 
+## Unsaved changes on disk
+
+Past 1 MiB, unsaved changes lay as plaintext in a nameless file, whose blocks outlive it on the disk. So did input from a
+pipe, WebDAV uploads, fsspec's new files and copies within the grid. All now use the one `ScratchFile`.
+
+| Option | Verdict |
+|---|---|
+| Keep everything in memory | A file may have 4 GiB |
+| A stream cipher by offset | An overwrite reuses keystream, and a disk may keep both versions |
+| Seal each block as a chunk is sealed | It needs no new cipher and detects tampering. But 4,137 bytes straddle pages, so a full disk can tear a block, and `openssl speed` gives 4.7 GB/s before the hash for each key |
+| AES-256-XTS on 4 KiB blocks | Chosen: 7.5 GB/s, no state for each block, and a hole stays a hole. Whoever could tamper with the file can also read the device's keys |
+
+PyNaCl has no XTS, hence `_xts.c`, which is loaded when a file first outgrows memory. Old and new took turns on eight
+cores that also ran the ten servers. In ms, median (worst):
+
+| What | Runs | Plaintext | Encrypted |
+|---|---|---|---|
+| `tenfold stat`, for the imports | 30 | 78 (85) | 78 (101) |
+| `put -` from a pipe, 4 KiB | 30 | 87 (93) | 85 (109) |
+| The same, 8 MiB | 10 | 159 (243) | 159 (246) |
+| The same, 1 GiB | 3 | 5,202 (6,227) | 5,533 (7,218) |
+| `bench/mount.py`: a new small file | 4 | 12 (15) | 11 (12) |
+| The same: one SQLite `INSERT` | 4 | 34 (39) | 35 (37) |
+| `bench/frontends.py`: 4 KiB write, mount | 3 | 2.0 (2.2) | 2.0 (2.1) |
+| Upload of 1 MiB, mount | 3 | 28 (31) | 29 (30) |
+| Upload of 512 MiB, mount | 3 | 2,102 (2,124) | 2,146 (2,391) |
+| The same, fsspec | 3 | 1,868 (1,881) | 2,011 (2,079) |
+| The same, WebDAV | 3 | 1,894 (2,079) | 1,953 (1,961) |
+| 512 MiB written anew with 4 KiB changed, mount | 3 | 843 (858) | 918 (927) |
+| The same, fsspec | 3 | 600 (656) | 688 (693) |
+| The same, WebDAV | 3 | 671 (693) | 776 (784) |
+
+That is about 0.2 ms for each MiB, which shows most where almost nothing is sent.
+
 ## Wrong guesses
 
 - Setting a file's mode saves its directory, which moved the directory's time after rsync had set it. A time that was set is now carried over.

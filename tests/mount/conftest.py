@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from tests.members.conftest import cli, fails, grid, root, sending  # noqa: F401
+from tests.members.conftest import cli, fails, grid, root, second_device, sending  # noqa: F401
 from tests.mount.mounting import Mount, is_mounted
 
 

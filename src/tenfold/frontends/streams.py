@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from tenfold.client.blocking import File
+from tenfold.client.positioned import Positioned
 from tenfold.client.readahead import ReadAhead
 from tenfold.client.scratch import scratch_file
 from tenfold.client.snapshot import Stat
@@ -15,44 +16,7 @@ from tenfold.client.source import check_size
 from tenfold.errors import BadInputError
 
 
-class _Positioned(io.RawIOBase):
-    _position = 0
-
-    @property
-    def size(self) -> int:
-        raise NotImplementedError
-
-    def seekable(self) -> bool:
-        return True
-
-    def readable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        position = offset + (self.size if whence == io.SEEK_END else self._position if whence == io.SEEK_CUR else 0)
-        if position < 0:
-            raise ValueError("cannot seek before the start of the file")
-        self._position = position
-        return position
-
-    def readall(self) -> bytes:
-        return bytes(self._advance(self._read(None)))
-
-    def readinto(self, buffer: Any) -> int:
-        view = memoryview(buffer).cast("B")
-        data = self._advance(self._read(len(view)))
-        view[: len(data)] = data
-        return len(data)
-
-    def _advance(self, data: bytes | memoryview) -> bytes | memoryview:
-        self._position += len(data)
-        return data
-
-    def _read(self, length: int | None) -> bytes | memoryview:
-        raise NotImplementedError
-
-
-class Reader(_Positioned):
+class Reader(Positioned):
     """Reads the version that was current when it was opened, whatever is saved later."""
 
     def __init__(self, file: File, near: tuple[int, int] | None = None) -> None:
@@ -90,7 +54,7 @@ class Reader(_Positioned):
             self._snapshot.thread.loop.call_soon_threadsafe(self._ahead.close)
 
 
-class Editor(_Positioned):
+class Editor(Positioned):
     """Reads and writes the current version in place. Each write is saved before it returns."""
 
     def __init__(self, file: File, *, appending: bool = False) -> None:
@@ -160,10 +124,7 @@ class Replacement(io.BufferedIOBase):
         return self._content.seek(offset, whence)
 
     def truncate(self, size: int | None = None) -> int:
-        size = self.tell() if size is None else size
-        self._content.rollover()  # Only a real file can grow by truncation.
-        self._content.truncate(size)
-        return size
+        return self._content.truncate(self.tell() if size is None else size)
 
     def commit(self) -> None:
         super().close()

@@ -1,0 +1,41 @@
+"""The position of a raw file object, on top of anything that can be read at an offset."""
+
+import io
+from typing import Any
+
+
+class Positioned(io.RawIOBase):
+    _position = 0
+
+    @property
+    def size(self) -> int:
+        raise NotImplementedError
+
+    def seekable(self) -> bool:
+        return True
+
+    def readable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        position = offset + (self.size if whence == io.SEEK_END else self._position if whence == io.SEEK_CUR else 0)
+        if position < 0:
+            raise ValueError("cannot seek before the start of the file")
+        self._position = position
+        return position
+
+    def readall(self) -> bytes:
+        return bytes(self._advance(self._read(None)))
+
+    def readinto(self, buffer: Any) -> int:
+        view = memoryview(buffer).cast("B")
+        data = self._advance(self._read(len(view)))
+        view[: len(data)] = data
+        return len(data)
+
+    def _advance(self, data: bytes | memoryview) -> bytes | memoryview:
+        self._position += len(data)
+        return data
+
+    def _read(self, length: int | None) -> bytes | memoryview:
+        raise NotImplementedError
