@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Sequence
 from functools import cached_property, partial
 
@@ -40,7 +40,8 @@ class Shares:
         self.on_other_share: Callable[[bytes, int], None] = lambda index, share: None
         """Called before a file's first copy is stored, and before one whose share number differs from the last."""
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
-        self._superseded: dict[bytes, tuple[Header, float]] = {}
+        self._superseded: OrderedDict[bytes, tuple[Header, float]] = OrderedDict()
+        """A plain dict would find its oldest entry only by stepping over all those deleted before it."""
         self._fetched: deque[bytes] = deque(maxlen=16)
         self._preparing = False
         self.eager = Eager()
