@@ -73,6 +73,13 @@ async def test_with_two_good_records_only_that_chunk_is_lost_and_writing_it_anew
     assert grid.cli("get", built.cap).stdout == built.plaintext
 
 
+@pytest.mark.parametrize("command", ["put", "revive"])
+async def test_the_owner_saves_a_file_with_a_lost_chunk_anew(make_grid, command):
+    grid, built = await grid_with_a_rotten_chunk(make_grid, range(8))
+    grid.cli(command, *(("-", built.cap) if command == "put" else (built.cap, "-")), stdin=built.plaintext)
+    assert grid.cli("get", built.cap).stdout == built.plaintext
+
+
 @pytest.mark.parametrize("seed", range(3))
 async def test_flips_anywhere_on_three_disks_change_no_answer(make_grid, seed):
     grid, rng = make_grid(), random.Random(seed)

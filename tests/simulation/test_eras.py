@@ -11,7 +11,6 @@ from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.protocol.group_messages import Endorse, Endorsed
 from tenfold.protocol.messages import Announce, Fetch, Propose, Write
 from tenfold.protocol.repair_messages import Supply
-from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
 from tests.simulation.test_doubts import written_to
@@ -240,14 +239,3 @@ async def reopening_amid_faults(world):
 
 def test_a_group_reopens_amid_faults():
     simulated(seeds=[*range(8), 127], group_bits=0)(reopening_amid_faults)()
-
-
-@simulated(converges=False)
-async def test_a_file_whose_listed_shares_have_rotted_is_not_said_to_need_nothing(world):
-    file, holders = await stored_everywhere(world, b"v1")
-    hand = Hand(world, file)
-    head = (await hand.look(holders[0])).head
-    for share, server in enumerate(holders[:8]):
-        server.rot((await hand.ask(server, Fetch(head.index, head.id, share, 0, 1))).records[:64])
-    assert await read_from(world, file, holders) is None
-    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)

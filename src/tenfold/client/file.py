@@ -21,6 +21,7 @@ from tenfold.client.survey import NO_HINT
 from tenfold.errors import BadInputError, ConflictError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.statements import Header
 
 T = TypeVar("T")
 
@@ -134,22 +135,37 @@ class File(Reader):
         """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.
 
         That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
+        With `data` the whole file is read first, and one chunk that has rotted beyond repair is reason enough.
         """
         from tenfold.client.health import salvage
+        from tenfold.client.rot import has_lost_chunk
+
+        readable = 0
+
+        async def read_on() -> None:
+            nonlocal readable
+            async with contextlib.aclosing(self.stream(readable, 1 if data is None else None)) as parts:
+                async for part in parts:
+                    readable += len(part)
+
+        async def is_rotten(header: Header) -> bool:
+            saved = header.version == self._finder.floor
+            return await has_lost_chunk(self._peers, header, readable // CHUNK_BYTES, saved=saved)
 
         self.cap.write_cap()
         if data is not None:
             self._refuse_directory()
         with contextlib.suppress(UnavailableError):
-            await self.read(0, 1)
+            await read_on()
             return False
         with contextlib.closing(await Source.of(self._peers.host, data or b"", self._scratch)) as source:
             check_size(source.size)
 
             async def apply(draft: Draft) -> None:
-                if draft.snapshot:
+                if draft.snapshot and (data is None or not await is_rotten(draft.snapshot.header)):
                     raise FileExistsError
                 if data is not None:
+                    await draft.truncate(0)
                     return await source.write_to(draft.write, 0)
                 snapshot = await salvage(self._peers, self.cap.read_cap())
                 with self.pinned(snapshot):
@@ -160,7 +176,7 @@ class File(Reader):
             try:
                 await self._saver.save(Edit(apply, alone=True, creates=True, anew=True, progress=progress))
             except FileExistsError:
-                await self.read(0, 1)  # Its shares are listed, but they may have rotted.
+                await read_on()  # Its shares are listed, but they may be out of reach.
                 return False
         return True
 

@@ -4,7 +4,7 @@ from collections.abc import AsyncGenerator
 
 from tenfold.client.fetch import Fetcher
 from tenfold.client.floors import Floors
-from tenfold.client.gathering import FetchError
+from tenfold.client.gathering import FetchError, RottenError
 from tenfold.client.peers import Peers
 from tenfold.client.round import TOO_MANY_SHED, Round
 from tenfold.client.snapshot import Snapshot
@@ -42,6 +42,7 @@ class Finder:
         self.let_down: set[tuple[bytes, bytes]] = set()
         self._passed_over: set[tuple[bytes, bytes]] = set()
         """What the last choice of a version did not count on."""
+        self._failure: FetchError | None = None
         self._floors = floors
 
     @property
@@ -51,12 +52,12 @@ class Finder:
     def note_saved(self, version: Version) -> None:
         self._floors.raise_to(self.index, version)
 
-    def note_failure(self, snapshot: Snapshot) -> None:
+    def note_failure(self, snapshot: Snapshot, error: FetchError | None = None) -> None:
         """Do not count on the servers that failed to deliver this version when next choosing one.
 
         Nor on those that failed with the versions above it, or two that cannot be read would be chosen in turn.
         """
-        failed = snapshot.header.id
+        failed, self._failure = snapshot.header.id, error
         self.let_down |= {(key, failed) for key in snapshot.fetcher.let_down}
         self.let_down |= {(key, version) for key, version in self._passed_over if version != failed}
 
@@ -108,7 +109,8 @@ class Finder:
             if refusal := survey.lasting_refusal():
                 raise refusal
             if patience.spent():
-                raise unavailable(survey)
+                rotten = self._passed_over and isinstance(self._failure, RottenError)
+                raise RottenError() if rotten else unavailable(survey)
             if survey.shed >= TOO_MANY_SHED:
                 await self.peers.retries.wait_or_raise()
             elif not await self.peers.groups.refresh(self.index):

@@ -28,6 +28,15 @@ class GoneError(FetchError):
     """A version that this device saved has been dropped, most likely for another device's."""
 
 
+class RottenError(FetchError):
+    """Too few delivered, and some said that their copies of these chunks are damaged."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
+        )
+
+
 class ShedFetchError(FetchError, OverloadedError):
     pass
 
@@ -69,6 +78,7 @@ class Gathering(Generic[T]):
         self._inbox: deque[tuple[Source, Message | None]] = deque()
         self._signal = Signal()
         self._shed = self._disowned = self._spare = 0
+        self._rotten = False
         if suppliers.sources and not suppliers.thrifty:
             self._spare = min(needed, spares(peers.link(suppliers.sources[0][0]), count))
         self._ask(
@@ -95,6 +105,8 @@ class Gathering(Generic[T]):
                     continue
                 if overdue or len(coming.union(share for _, share in unasked)) < self._needed:
                     suppliers.let_down |= {key: None for key, _ in self._awaited if overdue}
+                    if self._rotten:
+                        raise RottenError
                     raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
             usual_s = min([LATE_S, *(peers.link(key).round_trip_s for key, _ in self._awaited)])
             if not await self._signal.until(
@@ -142,6 +154,7 @@ class Gathering(Generic[T]):
             self._shed += is_shed(reply)
             if self._shed >= TOO_MANY_SHED:
                 raise ShedFetchError
+            self._rotten |= reply.reason == Reason.DAMAGED
             self._disowned += reply.reason == Reason.NOT_HELD
             if self._suppliers.presumed and self._disowned > LIARS:
                 raise GoneError("the servers no longer hold that version")

@@ -159,7 +159,7 @@ class Reader:
             raise error
         if isinstance(error, OverloadedError):
             await self._peers.retries.wait_or_raise()
-        self._finder.note_failure(snapshot)
+        self._finder.note_failure(snapshot, error)
         await patience.pause()
 
 

@@ -11,6 +11,7 @@ from functools import partial
 
 from tenfold.client.draft import Draft
 from tenfold.client.fetch import Fetcher
+from tenfold.client.gathering import RottenError
 from tenfold.client.source import Progress, Source
 from tenfold.client.waiting import abandon
 from tenfold.format import chunks, tree
@@ -23,6 +24,15 @@ _BRIDGED_CHUNKS = 4
 
 
 async def replace(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:
+    """If the old content turns out to be rotten, none of it is kept."""
+    try:
+        await _write_differences(draft, source, read_key, progress)
+    except RottenError:
+        await draft.truncate(0)
+        await source.write_to(draft.write, 0)
+
+
+async def _write_differences(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:
     draft.reset()
     # The last chunk is compared with its padding, so the new size needs no patch.
     await draft.truncate(chunk_count(source.size) * CHUNK_BYTES)

@@ -80,7 +80,8 @@ class Upload(ABC):
         self._peers = peers
         self.draft = draft
         self._key = read_key
-        self._base = draft.snapshot
+        # A version that drops all of its base can be stored without it, also where repair cannot bring it.
+        self._base = None if draft.snapshot and draft.snapshot.size and not draft.kept_chunks else draft.snapshot
         self._chunks = chunk_count(draft.size)
         self._holes: list[Span] = []
         self._tiling: dict[Node, bytes] = {}

@@ -1,0 +1,101 @@
+"""A file that is too rotten to read can be saved anew under its cap. One that is only out of reach is left alone."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import UnavailableError
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.messages import Fetch, Records
+from tenfold.protocol.repair_messages import Supply
+from tests.simulation.by_hand import Hand
+from tests.simulation.test_eras import unrecorded
+from tests.simulation.test_membership_schedules import stored_everywhere
+from tests.simulation.world import simulated
+
+LATE_CHUNK = 290
+
+
+async def stored(world):
+    content = world.random.randbytes(300 * CHUNK_BYTES)
+    file, holders = await stored_everywhere(world, content)
+    await asyncio.sleep(10)
+    return file, holders, content
+
+
+async def rot(world, file, servers, chunk):
+    hand = Hand(world, file)
+    for server in servers:
+        head = (await hand.look(server)).head
+        reply = await hand.ask(server, Fetch(head.index, head.id, hand.holders.index(server), chunk, 1))
+        server.rot(reply.records[:64])
+
+
+@pytest.mark.parametrize("method", ["revive", "replace"])
+@pytest.mark.parametrize("chunk", [0, LATE_CHUNK])
+@pytest.mark.parametrize(("emptied", "rotten"), [(0, 8), (0, 10), (5, 3)])
+@simulated(servers=12, converges=False, group_bits=0)
+async def test_its_owner_saves_it_anew(world, method, chunk, emptied, rotten):
+    """Emptied holders can never get the rotten version, so the new one must do without it."""
+    file, holders, content = await stored(world)
+    await rot(world, file, holders[:rotten], chunk)
+    for server in holders[rotten : rotten + emptied]:
+        server.wipe()
+        server.start()
+    await asyncio.sleep(10)
+    assert "tenfold revive CAP FILE" in str(await unrecorded(world, file, "read"))
+    result = await unrecorded(world, file, method, content)
+    assert result and not isinstance(result, Exception), result
+    assert await unrecorded(world, file, "read") == content
+    await asyncio.sleep(20)
+    for server in holders:
+        copy = (await server.state(file.cap.index)).copies[-1]
+        assert copy.header.parent == min(world.headers.values(), key=lambda header: header.version).id
+        assert await server.is_intact(copy)
+
+
+@simulated(converges=False)
+async def test_without_new_content_it_is_not_said_to_need_nothing(world):
+    file, holders, _ = await stored(world)
+    await rot(world, file, holders[:8], 0)
+    assert isinstance(await unrecorded(world, file, "revive"), UnavailableError)
+
+
+@pytest.mark.parametrize(("emptied", "rotten"), [(0, 7), (4, 3)])
+@simulated(converges=False)
+async def test_it_is_left_alone_while_a_server_that_is_away_may_have_the_third_share(world, emptied, rotten):
+    file, holders, content = await stored(world)
+    no_repair = world.hold(Supply, Fetch, sources=holders)
+    await rot(world, file, holders[:rotten], LATE_CHUNK)
+    for server in holders[rotten : rotten + emptied]:
+        server.wipe()
+        server.start()
+    await asyncio.sleep(10)
+    holders[9].kill()
+    no_repair.release()
+    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
+    world.calm()
+    await asyncio.sleep(60)
+    assert await unrecorded(world, file, "read") == content
+
+
+@simulated(converges=False)
+async def test_it_is_left_alone_if_its_shares_are_rotten_in_different_places(world):
+    file, holders, content = await stored(world)
+    world.hold(Supply, Fetch, sources=holders)
+    for chunk, server in enumerate(holders):
+        await rot(world, file, [server], chunk)
+    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
+    world.calm()
+    await asyncio.sleep(60)
+    assert await unrecorded(world, file, "read") == content
+
+
+@simulated(converges=False)
+async def test_three_that_are_rotten_and_others_whose_records_do_not_arrive_prove_nothing(world):
+    file, holders, content = await stored(world)
+    await rot(world, file, holders[:3], LATE_CHUNK)
+    world.hold(Records)
+    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
+    world.calm()
+    assert await unrecorded(world, file, "read") == content
