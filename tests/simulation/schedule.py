@@ -13,6 +13,7 @@ from tests.simulation.cramped import cramp
 from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
+from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
 
 LONGEST_CALL_S = 600.0
@@ -52,6 +53,7 @@ class Schedule:
 
     async def run(self):
         world, rng = self.world, self.random
+        StormWatch(world)
         world.network.jitter_s = self.trip_s / 2
         if cramped := not self.mild and rng.random() < CRAMPED:
             cramp(world)

@@ -25,6 +25,7 @@ CAUGHT_BY = {
     "vote-without-catching-up": ("stale read", "miss_a_save"),
     "count-non-witnesses": ("stale read", "miss_a_save"),
     "trust-replaced-holders": ("stale read", "replace_holders"),
+    "never-rest": ("storm", None),
     "no-repair": ("shares are not restored", None),
 }
 

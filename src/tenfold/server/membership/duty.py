@@ -106,7 +106,9 @@ class Duty:
             return 0.0
         await doubts.examine(seat)
         rest_s, awaiting = await self._steward.supervise(answers)
-        if await self._renewal.attend(answers) or awaiting or doubts.has_cases(seat) or seat.is_dormant:
+        turn_s, renewing = await self._renewal.attend(answers)
+        rest_s = min(rest_s, turn_s)
+        if renewing or awaiting or doubts.has_cases(seat) or seat.is_dormant:
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None
         return rest_s

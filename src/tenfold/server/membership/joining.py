@@ -132,10 +132,7 @@ def _era_after_loss(seat: Seat, slot: int) -> int:
 
 async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
     request, subject = Endorse(seat.group, slot, tenure.number, True), warrants.about_holder(slot, tenure)
-    # Each of these endorsers publishes the bid again itself, so only enough to outnumber three liars are asked.
-    entitled = _entitled(seat, told)
-    endorsers = seat.local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
-    holder = replace(tenure, warrant=await _warrant(seat, request, subject, endorsers))
+    holder = replace(tenure, warrant=await _warrant(seat, request, subject, _few(seat, told)))
     await publish(seat, seat.view.with_holder(slot, holder))
 
 
@@ -148,7 +145,10 @@ async def _next_term(seat: Seat, slot: int, era: int) -> Term:
         term = Term(highest.tenure, highest.run + 1, local.boot)
     else:
         tenure = Tenure(highest.tenure.next_number(seat.generation, max(era, seat.view.era)), local.key)
-        warrant = await _warrant(seat, Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure))
+        request, subject = Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure)
+        # A witness is only renewing its tenure. It has just polled, and loses nothing by a failed try.
+        answering = (key for key in seat.view.everyone if key not in seat.missed)
+        warrant = await _warrant(seat, request, subject, _few(seat, answering) if seat.witness else ())
         term = Term(replace(tenure, warrant=warrant), 1, local.boot)
     signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))
     return replace(term, warrant=Warrant(seat.group, ((local.key, signature),)))
@@ -174,6 +174,12 @@ async def hand_over(seat: Seat) -> None:
 def _entitled(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
     roster = seat.local.book.roster
     return [key for key in keys if roster.may_endorse(key, seat.group, roster.serial)]
+
+
+def _few(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
+    """Where each endorser polls the council itself, only enough to outnumber three liars are asked."""
+    entitled = _entitled(seat, keys)
+    return seat.local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
 
 
 async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject, endorsers: Sequence[bytes] = ()) -> Warrant:

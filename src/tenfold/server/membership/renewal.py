@@ -10,6 +10,8 @@ from tenfold.server.membership.seat import Seat
 
 TURN_S = 3.0
 """How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
+PACE_S = 1.0
+"""Each slot begins this long after the one before. A turn costs 30 polls, and a retirement renews many groups."""
 
 
 class Renewal:
@@ -17,8 +19,8 @@ class Renewal:
         self._seat = seat
         self._due_since = math.inf
 
-    async def attend(self, answers: Answers) -> bool:
-        """Act on a poll. Returns whether there is more to do.
+    async def attend(self, answers: Answers) -> tuple[float, bool]:
+        """Act on a poll. Returns the longest rest before the next, and whether something may happen sooner.
 
         A holder's word does not count while it renews its tenure. So they take turns, and only in a sound group.
         """
@@ -31,9 +33,13 @@ class Renewal:
         sound = len(witnesses) >= WRITE_QUORUM and quorum.is_recorded(view, answers, seat.local.book.roster.barred)
         if not (sound and seat.witness and seat.slot in queue):
             self._due_since = math.inf
-            return bool(queue)
+            return math.inf, seat.slot in queue
         self._due_since = min(now, self._due_since)
-        if now - self._due_since >= TURN_S * queue.index(seat.slot):
-            self._due_since = math.inf
-            await (joining.join(seat, seat.slot) if queue is due else joining.hand_over(seat))
-        return True
+        waited_s = now - self._due_since
+        if queue is due and waited_s < PACE_S * seat.slot:
+            return PACE_S * seat.slot - waited_s, False
+        if waited_s < TURN_S * queue.index(seat.slot):
+            return PACE_S, False
+        self._due_since = math.inf
+        await (joining.join(seat, seat.slot) if queue is due else joining.hand_over(seat))
+        return math.inf, True

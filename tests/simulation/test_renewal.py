@@ -1,0 +1,23 @@
+"""One retirement renews every group that the server sat on, so each renewal must be cheap, and they must not rush."""
+
+import asyncio
+
+from tenfold.protocol.group_messages import Poll
+from tenfold.protocol.placement import COUNCIL_SIZE
+from tests.simulation.test_stolen_keys import view_on
+from tests.simulation.world import simulated
+
+
+@simulated(servers=24, group_bits=0, seeds=range(2))
+async def test_a_group_renews_within_15_s_and_without_a_storm_of_polls(world):
+    file = await world.device().create(b"")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    councillors = view_on(holders[0], file).councils[0].members
+    world.retire(next(server for server in world.servers if server.key in councillors and server not in holders))
+    times = []
+    world.hold(Poll, where=lambda _: times.append(world.clock()))
+    await world.add_servers(1, wait=False)
+    await world.until(lambda: all(holder.generation for holder in view_on(holders[0], file).holders), 15)
+    assert len(times) < 400 * COUNCIL_SIZE
+    assert max(sum(at <= other < at + 1 for other in times) for at in times[::COUNCIL_SIZE]) < 150 * COUNCIL_SIZE
