@@ -122,6 +122,26 @@ An idle writer's attempt under its old number can be on three silent servers, an
 minutes. No reply can show without a clock that the attempt is not an ancestor. So the attempt is not made: after 90 s
 without a read or save the session claims. That costs a round trip only if the chunks were cached.
 
+### A storm of polls
+
+Seed 6018066 sent 342,000 polls in five seconds, and the guess was a loop. Counting polls by caller showed none. One retired
+server had sat on nearly all of 32 councils, so 300 tenures were renewed within two seconds, at 55 polls of 21 servers each:
+21 by the tenure's endorsers, 14 by the holder's, 14 by holders waiting for their turn, and the rest by the joiner.
+Of seeds 0 to 1,999, the busiest schedules with one to four groups did the same.
+
+Renewals now ask seven endorsers, begin a second apart, and are waited for in silence. The same five seconds have about 140,000
+polls, much of it for slots that return to their holders. Three seconds apart was tried first, and missed the 20 s
+that `test_stolen_keys.py` allows. Resting alone changed little, since every change of holder woke the others, who then went at once.
+
+| Polls of the busiest group in 5 s, for each councillor | Before | After |
+|---|---|---|
+| Seed 6018066 | 653 | 432, with six slots handed back |
+| The worst of seeds 0 to 1,999 | 517 | 282 |
+| Their 99th percentile | 256 | 190 |
+
+`tests/simulation/storms.py` now fails such a schedule, and the old code fails it on this seed. The next busiest sender in 1,500
+schedules was a repair that a save waits for and that finds too few shares: 19 looks a second, until the write stops waiting after 5 s.
+
 ## The long runs
 
 | Run | Commit | Result |
@@ -190,6 +210,7 @@ found something new, and one clean run bounds the rate only at about 3 in 100,00
 - Liars together with faults of the other seven. Liars here lie about files, not about membership.
 - Rot that nobody reads stays until scrubbing finds it, which the 40 s of calm do not wait for.
 - A watch can still miss a save whose writer died before its notice, if a claim followed and fewer than seven holders can
-  show a receipt with one stamp. The next save ends that.
+  show a receipt with one stamp. The next save ends that. With six receipts and one holder away, a watcher sees just what it would
+  if that holder had got the claim first, and it has no key with which to settle the matter.
 - A power cut everywhere, an unsaved version and three holders that are away but not revoked can together keep that
   file unavailable until one returns. [Lost disks](lost-disks.md) says why, and what ends it.

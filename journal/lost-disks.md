@@ -67,6 +67,22 @@ The others were rejected by argument. The first try let seven recalled founders 
 still turned them away, so their poll heard only each other. A retired server now never founds a group.
 `tests/simulation/test_lost_councils.py` has the cases.
 
+## Rot beyond repair
+
+With one chunk rotten on eight servers, `revive CAP FILE` read only the first byte, or found the shares listed, and left the
+file alone. `put` failed while it fetched salts.
+
+| Option | Why not |
+|---|---|
+| Overwrite whenever the read fails | A file whose third share is on a server that is away would be lost |
+| Count servers that call a whole reply damaged | Eight that are rotten in different chunks of one megabyte look the same, and repair mends those |
+| Start the file from nothing, as after a new era | Other sessions could no longer find their edits in the header |
+| **Narrow the refusals down to one chunk, count silent servers as sound, and save a descendant** | Chosen |
+
+The others were rejected by argument. The descendant is sent without a base, because emptied holders can never fetch a rotten one.
+`put` risks nothing by sending more, so one refusal for damage in a failed fetch is enough for it. It still compares against share 0
+alone, and so can keep a chunk that is sound there and lost elsewhere. Asking three would triple every replacement's disk reads.
+
 ## What I had wrong
 
 - **"Excuse at most three lost disks."** Four emptied disks and an old one still came to seven. More than three must
