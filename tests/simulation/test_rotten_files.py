@@ -31,6 +31,13 @@ async def rot(world, file, servers, chunk):
         server.rot(reply.records[:64])
 
 
+async def assert_left_alone(world, file, content):
+    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
+    world.calm()
+    await asyncio.sleep(60)
+    assert await unrecorded(world, file, "read") == content
+
+
 @pytest.mark.parametrize("method", ["revive", "replace"])
 @pytest.mark.parametrize("chunk", [0, LATE_CHUNK])
 @pytest.mark.parametrize(("emptied", "rotten"), [(0, 8), (0, 10), (5, 3)])
@@ -73,10 +80,7 @@ async def test_it_is_left_alone_while_a_server_that_is_away_may_have_the_third_s
     await asyncio.sleep(10)
     holders[9].kill()
     no_repair.release()
-    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
-    world.calm()
-    await asyncio.sleep(60)
-    assert await unrecorded(world, file, "read") == content
+    await assert_left_alone(world, file, content)
 
 
 @simulated(converges=False)
@@ -85,10 +89,7 @@ async def test_it_is_left_alone_if_its_shares_are_rotten_in_different_places(wor
     world.hold(Supply, Fetch, sources=holders)
     for chunk, server in enumerate(holders):
         await rot(world, file, [server], chunk)
-    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
-    world.calm()
-    await asyncio.sleep(60)
-    assert await unrecorded(world, file, "read") == content
+    await assert_left_alone(world, file, content)
 
 
 @simulated(converges=False)
@@ -96,6 +97,4 @@ async def test_three_that_are_rotten_and_others_whose_records_do_not_arrive_prov
     file, holders, content = await stored(world)
     await rot(world, file, holders[:3], LATE_CHUNK)
     world.hold(Records)
-    assert isinstance(await unrecorded(world, file, "revive", b"mine"), UnavailableError)
-    world.calm()
-    assert await unrecorded(world, file, "read") == content
+    await assert_left_alone(world, file, content)
