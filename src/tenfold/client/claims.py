@@ -88,8 +88,7 @@ class Claims:
             return None
         if claimed[0] and abs(self._peers.host.wall_us() - self._finder.latest_at_us) > STANDING_US:
             return None
-        links = map(self._peers.link, self._peers.groups.holders(self._finder.index).servers)
-        return claimed if [link.down for link in links].count(False) >= WRITE_QUORUM else None
+        return claimed if [link.down for link in self._finder.links()].count(False) >= WRITE_QUORUM else None
 
     async def claim(self, edit: Edit, losses: int, work_s: float) -> tuple[Snapshot | None, int]:
         """One try for a base and the number to write above it. `work_s` is how long the last attempt took."""

@@ -18,11 +18,11 @@ from tenfold.client.lookahead import Ahead, Lookahead
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.source import WINDOW_BYTES, Progress
 from tenfold.client.survey import NO_HINT, Hint
+from tenfold.client.uplink import is_near
 from tenfold.client.waiting import Signal
 from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.statements import Header
 from tenfold.protocol.editors import last_by
-from tenfold.protocol.reading import WRITE_QUORUM
 
 MAX_IN_FLIGHT = 4
 """Unconfirmed versions of one session. It must not pass `accept.PROMISED`."""
@@ -127,7 +127,7 @@ class EditQueue(abc.ABC):
             await self._run([edit], task)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         self._queue.append(edit)
-        if not self._is_near():
+        if not is_near(self._finder.links()):  # There, edits had better share a version and its fetches.
             edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
         try:
             return await edit.done
@@ -144,12 +144,6 @@ class EditQueue(abc.ABC):
     @abc.abstractmethod
     async def _save_batch(self, batch: Batch) -> None:
         """Settle each of the edits."""
-
-    def _is_near(self) -> bool:
-        """With seven holders near, the time goes on work, so edits had better share a version and its fetches."""
-        peers = self._finder.peers
-        holders = peers.groups.holders(self._finder.index).servers
-        return [peers.link(key).far for key in holders].count(False) >= WRITE_QUORUM
 
     def _is_free(self, may_follow: bool) -> bool:
         return not (self._queue or self._starting) and self._has_room(may_follow)

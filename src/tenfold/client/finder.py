@@ -13,6 +13,7 @@ from tenfold.client.waiting import Patience
 from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.net.link import Link
 from tenfold.protocol import recovery
 from tenfold.protocol.messages import WATCH_S, Report, Watch
 from tenfold.protocol.reading import READ_QUORUM, Verdict
@@ -48,6 +49,10 @@ class Finder:
     @property
     def floor(self) -> Version:
         return self._floors.get(self.index)
+
+    def links(self) -> list[Link]:
+        """To the holders, by share number."""
+        return list(map(self.peers.link, self.peers.groups.holders(self.index).servers))
 
     def note_saved(self, version: Version) -> None:
         self._floors.raise_to(self.index, version)

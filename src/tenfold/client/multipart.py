@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from tenfold.client.draft import Draft
@@ -51,10 +51,11 @@ class MultipartUpload(Upload):
             written |= tree.cover_hashes(first, spool.leaves(slot, count))
         self._fold(change, known, written)
 
-    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
+    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
         holders, report = delivery.holders, self._reporter(progress)
         base = self._base.header.id if self._base else None
-        for share, key in enumerate(holders.servers):
+        for share in order:
+            key = holders.servers[share]
             delivery.expect(key)
             commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes)
             delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))

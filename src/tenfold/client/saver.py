@@ -21,6 +21,7 @@ from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
+from tenfold.client.uplink import is_near, sending_order
 from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
 from tenfold.errors import (
@@ -28,7 +29,7 @@ from tenfold.errors import (
     OverloadedError,
     UnavailableError,
 )
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.crypto import Signer
 from tenfold.protocol.eras import least_sequence
 from tenfold.protocol.group_messages import Reopen
@@ -61,6 +62,7 @@ class _Attempt(Struct, eq=False):
     standing: bool
     """It goes under a standing claim. No server was asked for it, so the base may be out of date."""
     started_at: float
+    near: bool
     leads: bool = False
     """Other batches may follow it before it is confirmed."""
 
@@ -184,7 +186,7 @@ class Saver(EditQueue):
         if not standing and self._line[0] is not batch:
             raise Contended
         base, sequence = standing or await self._claims.claim(batch.edits[0], save.losses, save.work_s)
-        attempt = _Attempt(base, sequence, bool(standing), self._peers.host.now())
+        attempt = _Attempt(base, sequence, bool(standing), self._peers.host.now(), is_near(self._finder.links()))
         if standing and base:
             for edit in batch.edits:
                 if edit.ahead:
@@ -221,10 +223,11 @@ class Saver(EditQueue):
             self._note_attempt(batch, attempt.base, header, results)
             self._claims.note(sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
-            upload.send(delivery, first.progress, more=more)
+            order = range(TOTAL_SHARES) if attempt.near else sending_order(self._finder.links())
+            upload.send(delivery, order, first.progress, more=more)
             successor = upload.successor(header)
             self._lookahead.note_sent(successor)
-            if attempt.standing and attempt.base and self._may_lead(batch):
+            if attempt.standing and attempt.base and not attempt.near and self._may_lead(batch):
                 attempt.leads = True
                 self._claims.standing = successor, sequence + 1
                 self._lead(batch, successor)
@@ -247,8 +250,6 @@ class Saver(EditQueue):
         self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
 
     def _may_lead(self, batch: Batch) -> bool:
-        if self._is_near():
-            return False
         small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
         return small and self._line[-1] is batch and not self._claims.contended
 

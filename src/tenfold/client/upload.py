@@ -2,6 +2,7 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from collections.abc import Iterable
 from functools import partial
 
 from tenfold.client.draft import Draft
@@ -90,8 +91,8 @@ class Upload(ABC):
     async def seal(self) -> None: ...
 
     @abstractmethod
-    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
-        """Start sending the version to all its holders."""
+    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
+        """Start sending the version to all its holders, in this order of their shares."""
 
     def successor(self, header: Header) -> Snapshot:
         """The version that has been sent. Until it is saved, the base's sources are taken to have it."""
@@ -142,10 +143,11 @@ class SmallUpload(Upload):
             written |= {(0, first + at): leaves[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}
         self._fold(change, known, written)
 
-    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
+    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
         header, holders = delivery.header, delivery.holders
         base = self._base.header.id if self._base else None
-        for share, key in enumerate(holders.servers):
+        for share in order:
+            key = holders.servers[share]
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
         sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES

@@ -1,6 +1,7 @@
 """Requests to one server. A link connects on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
+import math
 from collections.abc import Callable
 
 from tenfold.format.refusal import Refusal
@@ -28,8 +29,8 @@ class Link:
         self.server = server
         self.round_trip_s = 0.0
         """A running mean over prompt requests, but at most twice the last; 0 before the first."""
-        self.far = True
-        """No reply on this connection has come within FAR_S. Unlike the mean, that does not change with the load."""
+        self.least_s = math.inf
+        """The quickest reply on this connection. Unlike the mean, that does not change with the load."""
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
         self.down = False
@@ -46,6 +47,10 @@ class Link:
         self._redial_s = REDIAL_S[0]
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
+
+    @property
+    def far(self) -> bool:
+        return self.least_s >= FAR_S
 
     def silent_s(self) -> float:
         """How long the server has owed an answer without giving any."""
@@ -125,11 +130,12 @@ class Link:
             # The first sample includes connecting. A plain mean would keep that for long on a link that is seldom used.
             mean_s = self.round_trip_s or sample
             self.round_trip_s = min(mean_s + (sample - mean_s) / 8, 2 * sample)
-            self.far = self.far and sample >= FAR_S
+            if sample < self.least_s:
+                self.least_s = sample
         on_reply(reply)
 
     def on_close(self) -> None:
-        self._channel = None
+        self._channel, self.least_s = None, math.inf
         if self._timer:
             self._timer.cancel()
         waiting, self._waiting, self.backlog = self._waiting, {}, 0
@@ -151,7 +157,7 @@ class Link:
         if self._closed or now < self._dial_at:
             return None
         self._channel = self._host.dial(self.server, self)
-        self._heard_at, self.far = now, True
+        self._heard_at = now
         signature = self._identity.signer.sign("hello", self.server.key)
         self._channel.send(0, messages.encode(Hello(messages.PROTOCOL, self._identity.admission.raw, signature)))
         self._watch()
