@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from tenfold.net.link import Link
 from tenfold.protocol.reading import WRITE_QUORUM
 
-_AWAITED = WRITE_QUORUM
+_AWAITED = WRITE_QUORUM + 1
+"""In the slowest saves one of the nearest seven has lost a packet, so the eighth decides."""
 
 
 def is_near(links: Sequence[Link]) -> bool:

@@ -146,20 +146,10 @@ class SmallUpload(Upload):
     def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
         header, holders = delivery.header, delivery.holders
         base = self._base.header.id if self._base else None
-
-        def send(shares: list[int]) -> None:
-            for share in shares:
-                runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
-                write = Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more)
-                delivery.send(holders.servers[share], write)
-
-        shares = list(order)
-        send(shares[:7])
-        seventh = self._peers.link(holders.servers[shares[0]])
-        if seventh.far and seventh.least_s < 1:
-            asyncio.get_running_loop().call_later(seventh.least_s / 2, send, shares[7:])
-        else:
-            send(shares[7:])
+        for share in order:
+            key = holders.servers[share]
+            runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
+            delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
         sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES
         delivery.silence_s += sent_bytes / SLOWEST_UPLINK_BYTES_S
 
