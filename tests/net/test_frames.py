@@ -107,7 +107,8 @@ async def test_small_frames_are_not_paced_and_bulk_gets_the_systems_congestion_c
     channel, inbox = await dial(lambda data: [data])
     channel.send(1, bytes(5000))
     await inbox.get()
-    assert control(channel._socket) == b"reno"
+    assert control(channel._socket) == b"reno" and not channel.paced
     channel.send(2, bytes(300_000))
     with socket.socket() as plain:
         assert control(channel._socket) == control(plain)
+        assert channel.paced == control(plain).startswith(b"bbr")

@@ -141,6 +141,8 @@ class SimHost(Host):
 class End:
     """One end of a connection: a `Channel`."""
 
+    paced = False
+
     def __init__(self, host, remote, receiver, peer=None):
         self.host = host
         self.local = host.machine

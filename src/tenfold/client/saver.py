@@ -21,7 +21,7 @@ from tenfold.client.lookahead import ask_for_edges
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
-from tenfold.client.uplink import is_near, sending_order
+from tenfold.client.uplink import is_near, sending_order, unpace_one
 from tenfold.client.upload import Delivery, Upload
 from tenfold.client.waiting import Patience
 from tenfold.errors import (
@@ -246,6 +246,8 @@ class Saver(EditQueue):
         saved.fetcher.take_acknowledgers([(key, standing.slot) for key, standing in delivery.counted.items()])
         if not attempt.leads:
             self._claims.standing = saved, attempt.sequence + 1
+        if not attempt.near:
+            unpace_one(self._finder.links())
         frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
         self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
 

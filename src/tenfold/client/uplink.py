@@ -14,6 +14,13 @@ def is_near(links: Sequence[Link]) -> bool:
     return [link.far for link in links].count(False) >= WRITE_QUORUM
 
 
+def unpace_one(links: Sequence[Link]) -> None:
+    """One for each save, so that the next can do without those that are still connecting."""
+    for link in links:
+        if link.unpace():
+            return
+
+
 def sending_order(links: Sequence[Link]) -> list[int]:
     """Of those that will be waited for, the farthest comes first. The slowest and the silent come last."""
     nearest = sorted(range(len(links)), key=lambda share: max(links[share].least_s, links[share].silent_s()))

@@ -11,6 +11,9 @@ class Receiver(Protocol):
 
 
 class Channel(Protocol):
+    paced: bool
+    """Bulk has left the kernel spreading its packets over time, for good."""
+
     def send(self, number: int, body: bytes) -> None:
         """Queue a frame. Does nothing once the channel is closed."""
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from tenfold.format.refusal import Refusal
 from tenfold.net.channel import Channel
+from tenfold.net.congestion import BULK_BYTES
 from tenfold.net.host import Host
 from tenfold.protocol import messages
 from tenfold.protocol.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
@@ -21,6 +22,7 @@ QUIET_REQUESTS = 32
 DEAD_S = 30.0
 IDLE_S = 600.0
 FAR_S = 0.008
+AFTER_BULK_S = 1.0
 REDIAL_S = (0.02, 1.0)
 
 
@@ -47,6 +49,11 @@ class Link:
         self._redial_s = REDIAL_S[0]
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
+        self._bulk_at = 0.0
+        self._renewing = False
+        """The connection is replaced as soon as nothing is awaited on it."""
+        self._replaced = 0
+        """How many such connections have yet to report that they are closed."""
 
     @property
     def far(self) -> bool:
@@ -72,7 +79,10 @@ class Link:
             self.backlog += 1
         self._number = self._number % 0xFFFFFFFF + 1
         self._waiting[self._number] = on_reply, None if patient else now
-        channel.send(self._number, request if isinstance(request, bytes) else messages.encode(request))
+        body = request if isinstance(request, bytes) else messages.encode(request)
+        channel.send(self._number, body)
+        if len(body) > BULK_BYTES:
+            self._bulk_at, self._renewing = now, False
 
     async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
         """The reply, or None if the connection fails or the time runs out."""
@@ -96,6 +106,15 @@ class Link:
             self.reset()
             self._dial_at, self._redial_s = 0.0, REDIAL_S[0]
         self.server = server
+
+    def unpace(self) -> bool:
+        """Begin to replace a connection that past bulk has left paced. Whether there was one."""
+        paced = self._channel and self._channel.paced
+        if not paced or self._renewing or self._host.now() < self._bulk_at + AFTER_BULK_S:
+            return False
+        self._renewing = True
+        self._renew_if_idle()
+        return True
 
     def close(self) -> None:
         self._closed = True
@@ -133,11 +152,15 @@ class Link:
             if sample < self.least_s:
                 self.least_s = sample
         on_reply(reply)
+        if self._renewing:
+            self._renew_if_idle()
 
     def on_close(self) -> None:
-        self._channel, self.least_s = None, math.inf
-        if self._timer:
-            self._timer.cancel()
+        if self._replaced:
+            self._replaced -= 1
+            return
+        self._forget_channel()
+        self.least_s = math.inf
         waiting, self._waiting, self.backlog = self._waiting, {}, 0
         if waiting:
             self.down = True
@@ -145,6 +168,18 @@ class Link:
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for on_reply, _ in waiting.values():
             on_reply(None)
+
+    def _renew_if_idle(self) -> None:
+        if not self._waiting:
+            self.reset()
+            self._replaced += 1
+            self._forget_channel()
+            self._dial(self._host.now())
+
+    def _forget_channel(self) -> None:
+        self._channel, self._renewing = None, False
+        if self._timer:
+            self._timer.cancel()
 
     def _congested(self, channel: Channel) -> bool:
         return (

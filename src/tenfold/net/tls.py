@@ -52,6 +52,7 @@ class TlsChannel:
         self.connecting: asyncio.Task[None] | None = None
         self.usual_congestion = b""
         """The congestion control to go back to for bulk, while another is in use."""
+        self.paced = False
         self._unfinished = unfinished
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
@@ -78,7 +79,7 @@ class TlsChannel:
         stream = self._stream
         if stream and stream.ready:
             if len(body) > congestion.BULK_BYTES and self.usual_congestion and self._socket:
-                congestion.restore(self._socket, self.usual_congestion)
+                self.paced = congestion.restore(self._socket, self.usual_congestion)
                 self.usual_congestion = b""
             try:
                 if stream.send(number, body) or self._writing:
