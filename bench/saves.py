@@ -123,16 +123,16 @@ def uploading(length: int, home: str, scratch: Path | None) -> Iterator[list[flo
             uploads.result()
 
 
-def socket_bytes() -> tuple[int, int]:
-    """What this process has sent and received on the TCP connections that it still has open."""
-    sent = received = 0
+def socket_bytes() -> dict[str, tuple[int, int]]:
+    """What this process has sent and received on each TCP connection that it still has open."""
+    counts = {}
     for name in os.listdir("/proc/self/fd"):
         with contextlib.suppress(OSError):
-            if os.readlink(f"/proc/self/fd/{name}").startswith("socket:"):
+            if (inode := os.readlink(f"/proc/self/fd/{name}")).startswith("socket:"):
                 with socket.fromfd(int(name), socket.AF_INET, socket.SOCK_STREAM) as link:
-                    out, back = struct.unpack_from("QQ", link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136), 120)
-                sent, received = sent + out, received + back
-    return sent, received
+                    info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136)
+                counts[inode] = struct.unpack_from("QQ", info, 120)
+    return counts
 
 
 class Run:
@@ -165,9 +165,12 @@ class Run:
             self.waits.clear()
             if options.fault:
                 asyncio.get_running_loop().call_later(options.seconds / 3, self._inject_fault)
+            connections = socket_bytes().keys()
             before = self._usage()
             await self._load(options.seconds)
             after = self._usage()
+            if not connections <= socket_bytes().keys():  # A closed one has taken its counts with it.
+                after = {name: amount for name, amount in after.items() if not name.endswith("_bytes")}
         report: dict[str, Any] = {name: summary(waits) for name, waits in sorted(self.waits.items())}
         count = max(1, len(self.waits["start_lag"]))
         report["per_operation"] = {name: round((after[name] - before[name]) / count, 1) for name in after}
@@ -177,7 +180,7 @@ class Run:
     def _usage(self) -> dict[str, float]:
         usage = {"client_cpu_us": time.process_time() * 1e6}
         if not self.options.cold and not self.options.fault:
-            usage["sent_bytes"], usage["received_bytes"] = socket_bytes()
+            usage["sent_bytes"], usage["received_bytes"] = map(sum, zip(*socket_bytes().values(), strict=True))
         if self.grid and not self.options.fault:
             usage["server_cpu_us"] = sum(self.grid.cpu_s().values()) / 10 * 1e6
         return usage
