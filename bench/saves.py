@@ -123,7 +123,7 @@ def uploading(length: int, home: str, scratch: Path | None) -> Iterator[list[flo
             uploads.result()
 
 
-def socket_bytes() -> dict[str, tuple[int, int]]:
+def bytes_by_socket() -> dict[str, tuple[int, int]]:
     """What this process has sent and received on each TCP connection that it still has open."""
     counts = {}
     for name in os.listdir("/proc/self/fd"):
@@ -133,6 +133,11 @@ def socket_bytes() -> dict[str, tuple[int, int]]:
                     info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 136)
                 counts[inode] = struct.unpack_from("QQ", info, 120)
     return counts
+
+
+def socket_bytes() -> tuple[int, int]:
+    counts = bytes_by_socket().values()
+    return sum(sent for sent, _ in counts), sum(received for _, received in counts)
 
 
 class Run:
@@ -165,11 +170,11 @@ class Run:
             self.waits.clear()
             if options.fault:
                 asyncio.get_running_loop().call_later(options.seconds / 3, self._inject_fault)
-            connections = socket_bytes().keys()
+            connections = bytes_by_socket().keys()
             before = self._usage()
             await self._load(options.seconds)
             after = self._usage()
-            if not connections <= socket_bytes().keys():  # A closed one has taken its counts with it.
+            if not connections <= bytes_by_socket().keys():  # A closed one has taken its counts with it.
                 after = {name: amount for name, amount in after.items() if not name.endswith("_bytes")}
         report: dict[str, Any] = {name: summary(waits) for name, waits in sorted(self.waits.items())}
         count = max(1, len(self.waits["start_lag"]))
@@ -180,7 +185,7 @@ class Run:
     def _usage(self) -> dict[str, float]:
         usage = {"client_cpu_us": time.process_time() * 1e6}
         if not self.options.cold and not self.options.fault:
-            usage["sent_bytes"], usage["received_bytes"] = map(sum, zip(*socket_bytes().values(), strict=True))
+            usage["sent_bytes"], usage["received_bytes"] = socket_bytes()
         if self.grid and not self.options.fault:
             usage["server_cpu_us"] = sum(self.grid.cpu_s().values()) / 10 * 1e6
         return usage
