@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import os
 import random
 
 import pytest
@@ -57,3 +58,17 @@ async def test_a_spool_that_closes_under_its_senders_leaves_no_traceback(tmp_pat
     del kept, senders
     gc.collect()
     assert reported == []
+
+
+async def test_closing_frees_the_disk_even_if_cancelled_work_is_still_referred_to(tmp_path):
+    gc.collect()
+    before = len(os.listdir("/proc/self/fd"))
+    kept = spool.Spool(SteppedHost(), KEY, tmp_path)
+    slot = await kept.add(0, bytes(CHUNK_BYTES))
+    await kept.finish()
+    work = [asyncio.create_task(job) for job in (kept.records(slot, 1, 0), kept.plaintext(0, slot, 1))]
+    await asyncio.sleep(0)
+    abandon(work)
+    kept.close()
+    await asyncio.wait(work)
+    assert len(os.listdir("/proc/self/fd")) == before

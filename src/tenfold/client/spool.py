@@ -44,13 +44,6 @@ class _File:
         write_all(self._descriptor, offset, data)
 
 
-_Pieces = list[tuple[_File, int, int]]
-
-
-def _read(pieces: _Pieces) -> bytes:
-    return b"".join([file.read(offset, length) for file, offset, length in pieces])
-
-
 def _stripes(slot: int, count: int) -> Iterator[tuple[int, int, int]]:
     """Where consecutive slots lie, as (file, offset, length)."""
     while count:
@@ -100,30 +93,28 @@ class Spool:
 
     async def records(self, slot: int, count: int, share: int) -> bytes:
         """One share of a run. The first server to ask has all ten made, and one that comes much later only its own."""
-        run, pieces = (slot, count), self._pieces(slot, count)
+        run = slot, count
         if run not in self._read_before:
             self._read_before.add(run)
             if len(self._recent) >= _RECENT_RUNS:
                 del self._recent[next(iter(self._recent))]
             self._recent[run] = asyncio.create_task(
-                self._host.offload(lambda: dict(enumerate(chunks.all_records(_read(pieces)))))
+                self._host.offload(lambda: dict(enumerate(chunks.all_records(self._coded(*run)))))
             )
-            ignore_failure(self._recent[run])  # Those who await it get it, but they may all be cancelled.
+            ignore_failure(self._recent[run])  # It fails if the spool is closed, and then nobody may be left to hear.
         if making := self._recent.get(run):
             made = making.result() if making.done() else await asyncio.shield(making)
             if share in made:
                 return made.pop(share)
-        return await self._host.offload(lambda: chunks.records(_read(pieces), share))
+        return await self._host.offload(lambda: chunks.records(self._coded(*run), share))
 
-    def _pieces(self, slot: int, count: int) -> _Pieces:
-        """A job for a thread takes these along, so that closing the spool cannot pull them away."""
-        return [(self._files[number], offset, length) for number, offset, length in _stripes(slot, count)]
+    def _coded(self, slot: int, count: int) -> bytes:
+        files = self._files
+        return b"".join([files[number].read(offset, length) for number, offset, length in _stripes(slot, count)])
 
     async def plaintext(self, first: int, slot: int, count: int) -> bytes:
-        pieces = self._pieces(slot, count)
-
         def unseal() -> bytes:
-            coded = _read(pieces)
+            coded = self._coded(slot, count)
             sealed = b"".join(coded[at : at + SEALED_BYTES] for at in range(0, len(coded), CODED_BYTES))
             return chunks.unseal(self._key, first, sealed)
 
@@ -142,15 +133,14 @@ class Spool:
 
     async def _seal(self, first: int, slot: int, plaintext: bytes) -> None:
         salts = self._host.random.randbytes(len(plaintext) // CHUNK_BYTES * SALT_BYTES)
-        pieces = self._pieces(slot, len(plaintext) // CHUNK_BYTES)
-        leaves = await self._host.offload(partial(self._write, first, pieces, plaintext, salts))
+        leaves = await self._host.offload(partial(self._write, first, slot, plaintext, salts))
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
-    def _write(self, first: int, pieces: _Pieces, plaintext: bytes, salts: bytes) -> bytes:
+    def _write(self, first: int, slot: int, plaintext: bytes, salts: bytes) -> bytes:
         coded, leaves = chunks.code(self._key, first, plaintext, salts)
         left = memoryview(coded)
-        for file, offset, length in pieces:
-            file.write(offset, left[:length])
+        for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
+            self._files[number].write(offset, left[:length])
             left = left[length:]
         return leaves
 
