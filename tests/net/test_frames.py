@@ -49,8 +49,9 @@ async def dial(unused_tcp_port_factory):
                             await asyncio.sleep(0)
 
             async def relay(reader, writer):
-                onward_reader, onward_writer = await asyncio.open_connection("127.0.0.1", port)
-                await asyncio.gather(copy(reader, onward_writer), copy(onward_reader, writer))
+                with contextlib.suppress(asyncio.CancelledError):  # Python 3.11 logs a handler that ends cancelled.
+                    onward_reader, onward_writer = await asyncio.open_connection("127.0.0.1", port)
+                    await asyncio.gather(copy(reader, onward_writer), copy(onward_reader, writer))
 
             server = await asyncio.start_server(relay, "127.0.0.1", 0)
             stack.callback(server.close)
