@@ -29,7 +29,6 @@ MAX_IN_FLIGHT = 4
 SMALL_BYTES = 32 << 10
 """More than this takes about as long to send as to confirm, so nothing is gained by sending the next meanwhile."""
 _MAX_BATCH = 256
-_BUSY_GAP_S = 0.005
 
 Results = list[tuple[object, Exception | None]]
 
@@ -118,22 +117,17 @@ class EditQueue(abc.ABC):
         self._open = False
         """The next batch may follow the last in the line."""
         self._starting: asyncio.Task[None] | None = None
-        self._last_at = 0.0
-        self._gap_s = _BUSY_GAP_S
-        """A running mean of the time between edits."""
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         task = asyncio.current_task()
         if self._line and self._line[-1].task is task:
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._now()
-        self._gap_s += (min(edit.queued_at - self._last_at, 4 * _BUSY_GAP_S) - self._gap_s) / 16
-        self._last_at = edit.queued_at
         if self._is_free(edit.may_follow):
             await self._run([edit], task)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         self._queue.append(edit)
-        if not (self._is_busy() and is_near(self._finder.links())):
+        if not is_near(self._finder.links()):  # There, edits had better share a version and its fetches.
             edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
         try:
             return await edit.done
@@ -150,10 +144,6 @@ class EditQueue(abc.ABC):
     @abc.abstractmethod
     async def _save_batch(self, batch: Batch) -> None:
         """Settle each of the edits."""
-
-    def _is_busy(self) -> bool:
-        """Then edits near their holders had better share a version and its fetches."""
-        return self._gap_s < _BUSY_GAP_S
 
     def _is_free(self, may_follow: bool) -> bool:
         return not (self._queue or self._starting) and self._has_room(may_follow)

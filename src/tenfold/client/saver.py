@@ -227,7 +227,7 @@ class Saver(EditQueue):
             upload.send(delivery, order, first.progress, more=more)
             successor = upload.successor(header)
             self._lookahead.note_sent(successor)
-            if attempt.standing and attempt.base and not (attempt.near and self._is_busy()) and self._may_lead(batch):
+            if attempt.standing and attempt.base and not attempt.near and self._may_lead(batch):
                 attempt.leads = True
                 self._claims.standing = successor, sequence + 1
                 self._lead(batch, successor)
