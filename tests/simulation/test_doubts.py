@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.protocol.group_messages import Question
 from tenfold.protocol.messages import Announce, Fetch, Write
 from tenfold.protocol.repair_messages import Supply
 from tests.simulation.planted import edit
@@ -70,6 +71,25 @@ async def test_a_doubt_is_inherited_twice_and_the_first_doubters_forget(world):
     world.calm()
     await asyncio.sleep(90)
     assert await read_from(world, file, world.servers) == b"v1"
+
+
+@simulated(servers=16, group_bits=0)
+async def test_many_doubts_are_not_all_asked_about_at_every_change_of_the_view(world):
+    written = [await written_to(world, 2) for _ in range(16)]
+    file, holders = written[0]
+    await cut_power(world, file, holders[7:])
+    await displace(world, file, holders[7:])
+    questions = []
+    world.hold(Question, sources=[holders[2]], targets=[holders[3]], where=questions.append)
+    for _ in range(10):
+        holders[6].kill()
+        holders[6].start()
+        await asyncio.sleep(0.5)
+    assert 16 <= len(questions) <= 8 * 16
+    world.calm()
+    await asyncio.sleep(10)
+    for file, _ in written:
+        assert await read_from(world, file, world.servers) == b"v1"
 
 
 async def heirs_of_a_save(world):

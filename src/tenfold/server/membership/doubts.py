@@ -17,6 +17,8 @@ _REPAIR_S = 300.0
 _REPAIR_BYTES_S = 100_000
 _MAX_JURORS = 256
 _AT_ONCE = 32
+_REST_EACH_S = 0.05
+_LONGEST_REST_S = 5.0
 
 
 class _Case(msgspec.Struct, array_like=True):
@@ -65,10 +67,14 @@ async def testify(seat: Seat, question: Question, *, rotten: bool) -> Testimony:
     return Testimony(stamp, Past.LOST if case.blank else Past.NEVER, False, False, case.bequests)
 
 
-async def examine(seat: Seat) -> None:
-    """Drop each doubt that is refuted, and close the cases that no longer matter. Call it after a poll."""
+async def examine(seat: Seat) -> float:
+    """Drop each doubt that is refuted, and close the cases that no longer matter. Call it after a poll.
+
+    Returns the least rest before the next call. Each asks about every case, and a view may change very often.
+    """
     cases = _cases(seat)
     await together((_examine(seat, case) for case in cases), min(len(cases), _AT_ONCE))
+    return min(len(cases) * _REST_EACH_S, _LONGEST_REST_S)
 
 
 async def _examine(seat: Seat, case: _Case) -> None:

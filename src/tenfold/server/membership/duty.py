@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable
 
 from tenfold.client.waiting import wait
@@ -39,6 +40,7 @@ class Duty:
         self._changed = changed
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
+        self._examine_at = -math.inf
         self._copying: asyncio.Future[None] | None = None
         self.task = seat.local.spawn(self._run())
 
@@ -104,14 +106,23 @@ class Duty:
             return None
         if not seat.witness:
             return 0.0
-        await doubts.examine(seat)
+        examine_s = await self._examine()
         rest_s, awaiting = await self._steward.supervise(answers)
         turn_s, renewing = await self._renewal.attend(answers)
-        rest_s = min(rest_s, turn_s)
+        rest_s = min(rest_s, turn_s, examine_s)
         if renewing or awaiting or doubts.has_cases(seat) or seat.is_dormant:
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None
         return rest_s
+
+    async def _examine(self) -> float:
+        """How soon to come back, if it is too early to ask about the doubts again."""
+        now = self._local.host.now
+        if (early_s := self._examine_at - now()) > 0:
+            return early_s if doubts.has_cases(self.seat) else math.inf
+        rest_s = await doubts.examine(self.seat)
+        self._examine_at = now() + rest_s
+        return math.inf
 
     async def _rejoin(self) -> None:
         """A new run of its own tenure can displace nobody, so that needs no poll first."""
