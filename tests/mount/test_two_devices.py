@@ -1,5 +1,6 @@
 """Two mounts of one directory: each sees whole versions, and what cannot be saved fails loudly."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -167,19 +168,39 @@ def test_only_one_creates_a_name_exclusively(here, there):
     assert mine ^ theirs == set(range(30))
 
 
+def add_one(file):
+    fcntl.flock(file, fcntl.LOCK_EX)
+    os.pwrite(file.fileno(), b"%d" % (int(os.pread(file.fileno(), 9, 0)) + 1), 0)
+    fcntl.flock(file, fcntl.LOCK_UN)
+
+
 def test_a_lock_holds_between_devices_and_brings_the_file_up_to_date(here, there, root):
     stored = (root / "count").create(b"0")
 
     def count(mount):
         with open(mount / "count", "r+b", buffering=0) as file:
             for _ in range(20):
-                fcntl.flock(file, fcntl.LOCK_EX)
-                os.pwrite(file.fileno(), b"%d" % (int(os.pread(file.fileno(), 9, 0)) + 1), 0)
-                fcntl.flock(file, fcntl.LOCK_UN)
+                add_one(file)
                 subprocess.run(["sleep", "0.06"])
 
     at_once(count, here, there, here, there)
     assert stored.read() == b"80"
+
+
+def test_a_lock_holds_between_programs_that_opened_different_versions(here, root):
+    stored = (root / "count").create(b"0")
+
+    def count(file):
+        for _ in range(20):
+            add_one(file)
+
+    with contextlib.ExitStack() as stack:
+        files = []
+        for number in range(1, 5):
+            stored.write(0, b"%d" % number)
+            files.append(stack.enter_context(open(here / "count", "r+b", buffering=0)))
+        at_once(count, *files)
+    assert stored.read() == b"84"
 
 
 def connect(mount, timeout_s=200):

@@ -27,6 +27,8 @@ class OpenFile:
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
+    lock_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held from finding a range free until locking it, so that nobody changes it while the view catches up."""
     lease: Lease | None = None
     lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     timer: asyncio.TimerHandle | None = None

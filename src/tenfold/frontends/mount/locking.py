@@ -46,13 +46,16 @@ class Locking:
                 if not wait:
                     raise os_error(errno.EAGAIN)
                 await self._changed.wait()
-            # An interrupted wait must not cut a save short.
-            if await asyncio.shield(self._prepare(handle)):
-                if not shared.ranges.in_the_way(lock) and (not shared.lease or shared.lease.held):
+            async with shared.lock_turn:
+                if shared.ranges.in_the_way(lock):
+                    continue
+                # An interrupted wait must not cut a save short.
+                if await asyncio.shield(self._prepare(handle)):
+                    if shared.lease and not shared.lease.held:
+                        continue
                     shared.ranges.set(lock)
                     self._note_change(handle)
                     return
-                continue
             waited_s = self._nodes.now() - started_at
             abandoned = shared.lease and shared.lease.seems_abandoned
             if not wait and waited_s > _BRIEF_WAIT_S + TERM_S * bool(abandoned):
