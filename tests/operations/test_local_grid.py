@@ -123,9 +123,12 @@ def test_a_server_on_an_empty_disk_says_so_in_its_log(make_grid):
     assert [event["level"] for event in events if "data folder is empty" in event["event"]] == ["warning"]
 
 
-def test_a_running_server_starts_afresh_if_its_files_vanish_and_stops_if_their_folder_does(make_grid):
+@pytest.mark.parametrize("checkpointed", [False, True])
+def test_a_running_server_starts_afresh_if_its_files_vanish_and_stops_if_their_folder_does(make_grid, checkpointed):
     grid = make_grid()
     cap = grid.cli("put", "-", stdin=b"first").text
+    if checkpointed:  # Then it has every file open that it needs, so no write fails.
+        wait_for(lambda: all(len(list(server.dir.glob("pack-*"))) >= 2 for server in grid.servers[:3]))
     emptied, removed = grid.servers[:2]
     grid.pause(0, 1, 2)
     for path in emptied.dir.iterdir():

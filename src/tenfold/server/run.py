@@ -23,7 +23,7 @@ from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.store.disk import FolderDisk
-from tenfold.store.errors import ForgottenError
+from tenfold.store.errors import ForgottenError, StoreError
 from tenfold.store.store import Store
 
 log = logging.getLogger(__name__)
@@ -60,6 +60,7 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
     async with AsyncExitStack() as stack:
         store = Store.open(FolderDisk(settings.data), folder.disk_bytes)
         stack.push_async_callback(store.close)
+        opened = _identity_of(settings.data)
         server = Server(
             Host(),
             folder.identity,
@@ -92,7 +93,19 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
         await asyncio.wait((failure, stopped), return_when=asyncio.FIRST_COMPLETED)
         stopped.cancel()
         if not failure.cancel():
+            if isinstance(failure.result(), ForgottenError) and _identity_of(settings.data) != opened:
+                # Its disk may be gone, and reopening would fill the one underneath.
+                raise StoreError(f"the data folder {settings.data} has been removed or replaced")
             raise failure.result()
+
+
+def _identity_of(folder: Path) -> tuple[int, int] | None:
+    """No other folder can get the same while the store has this one open."""
+    try:
+        found = folder.stat()
+    except OSError:
+        return None
+    return found.st_dev, found.st_ino
 
 
 def _keep_roster(folder: ServerFolder, server: Server) -> None:
