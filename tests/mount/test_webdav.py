@@ -15,6 +15,7 @@ from xml.etree import ElementTree
 
 import pytest
 
+from tenfold.frontends.webdav.serve import read_password
 from tests.live_grid import TENFOLD
 from tests.mount.mounting import sh, traffic
 
@@ -73,6 +74,11 @@ def start_dav(unused_tcp_port_factory):
 @pytest.fixture
 def dav(start_dav, shared_grid, root):
     return start_dav(shared_grid.home, root.cap())
+
+
+def test_a_new_password_is_never_taken_for_an_option(tmp_path):
+    passwords = {read_password(tmp_path / str(number), make=True) for number in range(100)}
+    assert len(passwords) == 100 and all(map(str.isalnum, passwords))
 
 
 def test_litmus(dav, tmp_path):

@@ -32,7 +32,8 @@ def read_password(path: Path, *, make: bool) -> str:
     if make:
         with locked(path.parent):
             if not path.exists():
-                write_private(path, f"{secrets.token_urlsafe(18)}\n".encode())
+                # A password that began with "-" would be an option on a client's command line.
+                write_private(path, f"{secrets.token_hex(18)}\n".encode())
     password = read_text(path).strip()
     if len(password.splitlines()) != 1:
         raise BadInputError(f"{path} must hold the password, on one line")
