@@ -60,6 +60,7 @@ def parse_options() -> argparse.Namespace:
     add("--read-size", type=size, default="4K", help="bytes in a read")
     add("--reads", type=float, default=0.5, help="share of operations that are reads")
     add("--appends", type=float, default=0.0, help="share of saves that append to a ledger")
+    add("--second-writer", type=float, default=0.0, metavar="SHARE", help="share of saves that the reader makes")
     add("--rate", type=float, default=100, help="operations a second; 0 runs them back to back")
     add("--seconds", type=float, default=20, help="length of the timed run")
     add("--warm-up", type=float, default=2, help="seconds of the same load before it")
@@ -242,7 +243,7 @@ class Run:
             due += time.monotonic() - write.began
         with contextlib.suppress(tenfold.TenfoldError):
             async with contextlib.AsyncExitStack() as stack:
-                file = subject.writer
+                file = subject.reader if self.rng.random() < self.options.second_writer else subject.writer
                 if self.options.cold:
                     file = await (await stack.enter_async_context(tenfold.connect(self.home))).open(subject.cap)
                 await file.write(write.offset, data)
