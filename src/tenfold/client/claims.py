@@ -24,6 +24,7 @@ _LEAST_TURN_S = 0.1
 _BURST_S = 0.012
 """Handing the turn over costs as much as a save, so a session that edits without pause keeps it this long."""
 _PAUSE_S = 0.002
+_LEAST_RISK = 1 / 32
 
 
 class Contended(Exception):
@@ -71,6 +72,8 @@ class Claims:
         """Stands in for the round trip until the links have measured one, which claims alone never do."""
         self._holding: tuple[bytes, ...] = ()
         self._granted_at = self._saved_at = -math.inf
+        self._rival_at = -math.inf
+        """When this session last found that another had saved since it did."""
         self.contended = False
         """Another session was waiting when the last save was confirmed."""
         self._pause: asyncio.TimerHandle | None = None
@@ -79,6 +82,11 @@ class Claims:
         """A number that has been used or promised."""
         self._highest = max(self._highest, sequence)
         self._ahead_us = max(self._ahead_us, sequence - self._clock_us())
+
+    def expects_rival(self) -> bool:
+        """Whether another session may well have saved during this one's pause, going by how long ago one last did."""
+        now = self._peers.host.now()
+        return now - self._saved_at > _LEAST_RISK * (now - self._rival_at)
 
     def take_standing(self) -> tuple[Snapshot | None, int] | None:
         """The standing claim, once, unless a write under it is already known to be futile."""
@@ -129,6 +137,8 @@ class Claims:
             self.note(passed)
             raise Contended
         if header:
+            if header.session != self._session and self._saved_at > -math.inf:
+                self._rival_at = self._granted_at
             settled = proposal.is_settled(header)
             finder.note_saved(header.version if settled else forced_floor(list(proposal.answers.values()), header))
             return await finder.snapshot_of(proposal, header), claim.sequence

@@ -27,6 +27,14 @@ def ask_for_edges(base: Snapshot, offset: int, length: int) -> None:
         base.fetcher.ask_ahead(first, count)
 
 
+def must_fetch(base: Snapshot | None, hint: Hint) -> bool:
+    """Whether an edit touches chunks of the base that this device does not have."""
+    first, count = hint
+    if not base or first is None:
+        return False
+    return not all(at in base.cache for at in range(first, min(first + count, base.header.chunks)))
+
+
 class Ahead(Struct, eq=False):
     """One waiting edit's fetch, from the newest version at the time. What later ones do not change still holds."""
 
@@ -45,7 +53,7 @@ class Lookahead:
         first, count = hint
         if not newest or first is None or not 0 < count <= min(_MAX_CHUNKS, newest.header.chunks - first):
             return None
-        if len(self._under_way) >= _MAX_FETCHES or all(at in newest.cache for at in range(first, first + count)):
+        if len(self._under_way) >= _MAX_FETCHES or not must_fetch(newest, hint):
             return None
         older = newest.twin()
         ahead = Ahead(older, asyncio.create_task(_fetch(older, first, count)), newest.header.id)

@@ -17,7 +17,7 @@ from tenfold.client.draft import Draft
 from tenfold.client.edits import SMALL_BYTES, Batch, EditQueue, Results, apply_all
 from tenfold.client.finder import Finder
 from tenfold.client.gathering import FetchError, GoneError
-from tenfold.client.lookahead import ask_for_edges
+from tenfold.client.lookahead import ask_for_edges, must_fetch
 from tenfold.client.multipart import upload_of
 from tenfold.client.snapshot import Snapshot, Stat
 from tenfold.client.spool import Spool
@@ -86,7 +86,8 @@ class Saver(EditQueue):
 
     def expect_write(self, offset: int, length: int) -> None:
         """Let the servers work on the fetch while this device sets the save up."""
-        if self._claims.standing and (base := self._claims.standing[0]) and self._is_free(may_follow=True):
+        base = self._claims.standing[0] if self._claims.standing else None
+        if base and self._is_free(may_follow=True) and (self._line or not self._claims.expects_rival()):
             ask_for_edges(base, offset, length)
 
     async def abandon_new_file(self) -> None:
@@ -183,8 +184,11 @@ class Saver(EditQueue):
     async def _begin(self, save: _Save) -> _Attempt:
         batch = save.batch
         standing = self._claims.take_standing()
-        if not standing and self._line[0] is not batch:
-            raise Contended
+        if self._line[0] is not batch:
+            if not standing:
+                raise Contended
+        elif standing and self._claims.expects_rival() and must_fetch(standing[0], batch.edits[0].hint):
+            standing = None  # A claim brings the chunks in the same round trip, and from the right version.
         base, sequence = standing or await self._claims.claim(batch.edits[0], save.losses, save.work_s)
         attempt = _Attempt(base, sequence, bool(standing), self._peers.host.now(), is_near(self._finder.links()))
         if standing and base:
