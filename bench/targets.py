@@ -33,6 +33,9 @@ GROUPS = {
         "far-cold": f"{FAR} 40,20,0 --rate 0 --cold",
         "far-open": f"{FAR} 40,20,0 --rate 5",
         "far-loss": f"{FAR} 40,20,1 --rate 5",
+        "far-uneven": f"{FAR} 38/22/57/100/29/44/51/100/33/26,20,0.3 --rate 5",
+        "far-after-upload": f"{FAR} 40,20,1 --rate 5 --after-upload",
+        "far-two-writers": f"{FAR} 40,20,0 --rate 5 --second-writer 0.5",
     },
     "core": {
         f"core-{edit}-{size}": f"one_server.py --size {size} --edit {edit}"

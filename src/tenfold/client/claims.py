@@ -84,9 +84,10 @@ class Claims:
         self._ahead_us = max(self._ahead_us, sequence - self._clock_us())
 
     def expects_rival(self) -> bool:
-        """Whether another session may well have saved during this one's pause, going by how long ago one last did."""
+        """Whether another session may well get in before a fetch and a write, going by how long ago one last did."""
         now = self._peers.host.now()
-        return now - self._saved_at > _LEAST_RISK * (now - self._rival_at)
+        exposed_s = now - self._saved_at + 2 * self._round_trip_s
+        return not self._holding and exposed_s > _LEAST_RISK * (now - self._rival_at)
 
     def take_standing(self) -> tuple[Snapshot | None, int] | None:
         """The standing claim, once, unless a write under it is already known to be futile."""

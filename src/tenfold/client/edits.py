@@ -6,6 +6,7 @@ A small write may *follow* a version that has been sent but not yet confirmed. E
 import abc
 import asyncio
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import Awaitable, Callable
 
@@ -128,7 +129,7 @@ class EditQueue(abc.ABC):
             return edit.done.result()
         self._queue.append(edit)
         if not is_near(self._finder.links()):  # There, edits had better share a version and its fetches.
-            edit.ahead = self._lookahead.start(self._tip or self._finder.latest, edit.hint)
+            edit.ahead = self._lookahead.start(self._lookahead.sent or self._finder.latest, edit.hint)
         try:
             return await edit.done
         except asyncio.CancelledError:
@@ -151,6 +152,13 @@ class EditQueue(abc.ABC):
     def _has_room(self, may_follow: bool) -> bool:
         return not self._line or (self._open and may_follow and len(self._line) < MAX_IN_FLIGHT)
 
+    def _look_ahead_from(self, base: Snapshot) -> None:
+        """What waiting edits have fetched from another version is of no use."""
+        for edit in itertools.islice(self._queue, _MAX_BATCH):
+            if not (edit.done.done() or (edit.ahead and edit.ahead.version == base.header.id)):
+                self._lookahead.drop(edit.ahead)
+                edit.ahead = self._lookahead.start(base, edit.hint)
+
     def _note_attempt(self, batch: Batch, base: Snapshot | None, header: Header, results: Results) -> None:
         """The new version contains this batch, and every other in the line that its base does."""
         if base and len(self._line) > 1:
@@ -172,8 +180,11 @@ class EditQueue(abc.ABC):
         self._tip = sent
         asyncio.get_running_loop().call_soon(open_line)
 
+    def _close_line(self) -> None:
+        self._tip, self._open, self._lookahead.sent = None, False, None
+
     def _strand_followers(self, batch: Batch) -> None:
-        self._tip, self._open = None, False
+        self._close_line()
         for follower in self._followers(batch):
             follower.stranded = True
             follower.moved.check()
@@ -209,7 +220,7 @@ class EditQueue(abc.ABC):
             if self._line:
                 self._line[0].moved.check()
             else:
-                self._tip, self._open = None, False
+                self._close_line()
             self._advance()
 
     def _next_batch(self) -> list[Edit]:

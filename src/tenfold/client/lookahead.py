@@ -47,6 +47,8 @@ class Ahead(Struct, eq=False):
 
 class Lookahead:
     def __init__(self) -> None:
+        self.sent: Snapshot | None = None
+        """The newest version on its way. A fetch travels behind it, so its holders will have it."""
         self._under_way: dict[Ahead, None] = {}
 
     def start(self, newest: Snapshot | None, hint: Hint) -> Ahead | None:
@@ -61,6 +63,7 @@ class Lookahead:
         return ahead
 
     def note_sent(self, sent: Snapshot) -> None:
+        self.sent = sent if sent.changes else None
         for ahead in self._under_way:
             if sent.changes and ahead.version == sent.header.parent:
                 ahead.version = sent.header.id

@@ -183,19 +183,25 @@ class Saver(EditQueue):
 
     async def _begin(self, save: _Save) -> _Attempt:
         batch = save.batch
-        standing = self._claims.take_standing()
-        if self._line[0] is not batch:
-            if not standing:
-                raise Contended
-        elif standing and self._claims.expects_rival() and must_fetch(standing[0], batch.edits[0].hint):
-            standing = None  # A claim brings the chunks in the same round trip, and from the right version.
-        base, sequence = standing or await self._claims.claim(batch.edits[0], save.losses, save.work_s)
-        attempt = _Attempt(base, sequence, bool(standing), self._peers.host.now(), is_near(self._finder.links()))
-        if standing and base:
+        if standing := self._claims.take_standing():
+            base, sequence = standing
+            attempt = _Attempt(base, sequence, True, self._peers.host.now(), is_near(self._finder.links()))
             for edit in batch.edits:
-                if edit.ahead:
+                if base and edit.ahead:
                     await self._lookahead.hand_over(edit.ahead, base)
-        return attempt
+            # A claim brings chunks in the same round trip as a fetch, and from the right version.
+            if not (self._prefers_claim(batch) and any(must_fetch(base, edit.hint) for edit in batch.edits)):
+                return attempt
+        elif self._line[0] is not batch:
+            raise Contended
+        base, sequence = await self._claims.claim(batch.edits[0], save.losses, save.work_s)
+        near = is_near(self._finder.links())
+        if base and not near:
+            self._look_ahead_from(base)
+        return _Attempt(base, sequence, False, self._peers.host.now(), near)
+
+    def _prefers_claim(self, batch: Batch) -> bool:
+        return self._line[0] is batch and self._claims.expects_rival()
 
     def _may_end_unsaved(self, batch: Batch, attempt: _Attempt) -> bool:
         """Every edit has failed. Whether that can be reported without saving a version."""
