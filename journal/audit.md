@@ -111,14 +111,26 @@ saves fetched 101 KB, heartbeats and handshakes included.
 
 The audit cannot make a key sign something false, so lying servers and stolen keys are checked only by the other tests.
 
-## Still failing
+## Servers that never became ready
 
-`python -m tests.audit.timed seven_lost_of_forty` failed after `3f52c30`, on code that differed only in where two helpers
-are called. One run was cut off after 200 s. In the next, every read was right, but not all servers became ready.
+`seven_lost_of_forty` failed in some runs after `3f52c30`: every read was right, but not all servers became ready. Of four
+more runs on d12f138, with the wait cut to 25 s, two failed. Polling all 64 groups then showed five bereft ones in each. The script's 80
+new files had reopened three, and the servers that were not ready were exactly the waiting holders of the other two.
 
-Restarted from that run's folders, 12 of the 40 servers were still catching up after 20 s. Six seconds after 600 new
-files, all were ready. A group that has lost seven disks begins its new era only when a member asks for a file in it, so
-the likely cause is that the script's 80 new files missed such a group. Which group was not checked.
+A new era still begins only on demand, since until then the disks can be put back. But a holder with nobody to catch up from
+now counts as ready, and names the group, so that every report can say what is wrong. It had also published its bid again every five seconds for
+ever, and held members' requests for a second after each start. The script is unchanged.
 
-Either the script must reach every group, or a server that waits for this should not show as merely catching up.
-Neither is done.
+Two guesses were wrong. One was that the script might have to reach every group: `grid up` could not return on such a grid
+either. The other was that it is enough to look at holders that are catching up. When seven are revoked, the three that are left stay
+witnesses, so they had shown nothing at all.
+
+| Scripts | Commit | Seeds | Result |
+|---|---|---|---|
+| `seven_lost_of_forty`, before the fix | d12f138 | 1 to 4 | 2 and 3 failed |
+| `seven_lost_of_forty` | 37baeab | 9101 to 9106, 2, 3 | All held |
+| `seven_lost`, `seven_put_back`, `seven_revoked`, `recalled`, `revoked_servers`, `retiring` | 37baeab | 9107 | All held |
+| `seven_lost_of_forty` | e32465c | 9201 to 9206 | All held |
+| `seven_lost`, `seven_put_back`, `seven_revoked`, `recalled` | e32465c | 9207 | All held |
+
+A seed does not fix the files' keys, so it does not fix which groups they reach.

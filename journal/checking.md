@@ -142,6 +142,9 @@ that `test_stolen_keys.py` allows. Resting alone changed little, since every cha
 `tests/simulation/storms.py` now fails such a schedule, and the old code fails it on this seed. The next busiest sender in 1,500
 schedules was a repair that a save waits for and that finds too few shares: 19 looks a second, until the write stops waiting after 5 s.
 
+The check then found a second storm, in seed 9008155. A server with 16 doubts asked about all of them at every step of its duty, and a
+changing view brings ten steps a second. It now rests 50 ms for each doubt, and at most 5 s, before it asks again.
+
 ## The long runs
 
 | Run | Commit | Result |
@@ -164,6 +167,9 @@ schedules was a repair that a save waits for and that finds too few shares: 19 l
 | 10,000 schedules from seed 7,000,000, and 2,000 of `tangle` from the same seed | 9343c88 | No failure |
 | 100,000 schedules from seed 6,000,000 | 8a954ca | No failure in 849,264 confirmed edits and 916,599 reads; 17 hours of CPU |
 | 10,000 schedules from seed 7,100,000 | 70ded65 | No failure |
+| 3,000 schedules from seed 8,000,000 | 2e14145, before a rebase | No failure |
+| 10,000 schedules from seed 9,000,000 | e2fb2df | One failure, the storm in 9008155 |
+| 5,000 schedules each from seeds 9,000,000 and 9,100,000, and 300 of `tangle` from 0 | e32465c | No failure |
 | Chaos, 10 servers, 600 s | 56a653a | Every answer right in 164,253 confirmed edits and 98,960 reads, under 565 faults. One device ended by itself |
 | Chaos, 10 servers, 420 s | 56a653a | No violation in 136,373 confirmed edits and 82,547 reads, under 408 faults |
 | The test suite in ten parts, each on a machine of two cores | e9bec42 | 5 failures and 38 errors, from the two causes below |
@@ -173,7 +179,7 @@ A seed replays on the commit of its run. The first two sets of schedules were th
 
 The run on 8a954ca went in 2,000 parts of 50 seeds, and each part reported. One was stopped twice by a limit of 90 s on a part,
 and passed without that limit. Its seed 6018066 takes 60 s alone: it has 24 servers and the product's own number of groups,
-and the servers send 342,000 polls in the five simulated seconds after the last faults.
+and the servers sent [342,000 polls](#a-storm-of-polls) in the five simulated seconds after the last faults.
 
 Between 8a954ca and 70ded65 the product changed only in `client/health.py`, which schedules never import.
 Seeds 6,000,000 to 6,000,499 give the same traces on both.
