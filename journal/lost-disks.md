@@ -80,8 +80,9 @@ file alone. `put` failed while it fetched salts.
 | **Narrow the refusals down to one chunk, count silent servers as sound, and save a descendant** | Chosen |
 
 The others were rejected by argument. The descendant is sent without a base, because emptied holders can never fetch a rotten one.
-`put` risks nothing by sending more, so one refusal for damage in a failed fetch is enough for it. It still compares against share 0
-alone, and so can keep a chunk that is sound there and lost elsewhere. Asking three would triple every replacement's disk reads.
+`put` risks nothing by sending more, so one refusal for damage in a failed fetch is enough for it. It used to compare against share 0
+alone, and so could confirm a file with a chunk that was sound there and lost elsewhere. It now asks three, which triples a
+replacement's disk reads.
 
 ## What I had wrong
 

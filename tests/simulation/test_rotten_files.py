@@ -62,6 +62,14 @@ async def test_its_owner_saves_it_anew(world, method, chunk, emptied, rotten):
 
 
 @simulated(converges=False)
+async def test_replacing_it_by_the_same_content_does_not_trust_the_two_sound_shares(world):
+    file, holders, content = await stored(world)
+    await rot(world, file, [server for server in holders if server.standing(file).slot > 1], LATE_CHUNK)
+    await unrecorded(world, file, "replace", content)
+    assert await unrecorded(world, file, "read") == content
+
+
+@simulated(converges=False)
 async def test_without_new_content_it_is_not_said_to_need_nothing(world):
     file, holders, _ = await stored(world)
     await rot(world, file, holders[:8], 0)

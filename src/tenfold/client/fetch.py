@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from tenfold.client.gathering import Gathering
 from tenfold.client.peers import Peers
-from tenfold.client.round import LATE_S
 from tenfold.client.suppliers import Suppliers
 from tenfold.client.waiting import together
 from tenfold.format import tree, validate
@@ -92,19 +91,15 @@ class Fetcher(Suppliers):
         return Gathering(self, request, check, NEEDED_SHARES, count)
 
     async def salts(self, first: int, count: int) -> bytes:
-        """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed."""
+        """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed.
+
+        Share 0 has them as they are, but only three servers that validate theirs show that a chunk is worth keeping.
+        """
 
         async def check(share: int, reply: Message) -> bytes:
             return records_in(reply, count * SALT_BYTES).records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count, salts=True)
-        for key, share in self.sources:
-            link = self.peers.link(key)
-            if share == 0 and key not in self.let_down and not link.down:  # Share 0 has the salts as they are.
-                reply = await link.ask(request(share=0), LATE_S)
-                if isinstance(reply, Records) and len(reply.records) == count * SALT_BYTES:
-                    return reply.records
-                self.let_down[key] = None
         return decode_salts(*await Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS).result())
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
