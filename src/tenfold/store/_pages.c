@@ -22,7 +22,8 @@ typedef struct {
 
 static PyTypeObject page_type;
 
-#define EACH_SLOT(slot, mask) for (uint32_t left = (mask), slot; left && (slot = __builtin_ctz(left), 1); left &= left - 1)
+#define EACH_SLOT(slot, mask) \
+    for (uint32_t left = (mask), slot; left && (slot = __builtin_ctz(left), 1); left &= left - 1)
 
 /* Takes over `item`, which may be NULL after an error. */
 static int append(PyObject *list, PyObject *item) {
