@@ -5,10 +5,14 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
-from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.messages import Fetch, Records
+from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.protocol import messages
+from tenfold.protocol.messages import Fetch, Pin, Pinned, Records, Refused
 from tenfold.protocol.repair_messages import Supply
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import SimDevice
+from tests.simulation.taps import kind_of
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
 from tests.simulation.world import simulated
@@ -29,6 +33,24 @@ async def rot(world, file, servers, chunk):
         head = (await hand.look(server)).head
         reply = await hand.ask(server, Fetch(head.index, head.id, hand.holders.index(server), chunk, 1))
         server.rot(reply.records[:64])
+
+
+class Alarmist:
+    """Has a server tell devices that it holds all ten shares, and that each is damaged."""
+
+    def __init__(self, server):
+        self._server = server
+        server.network.taps.append(self)
+
+    def stop(self):
+        self._server.network.taps.remove(self)
+
+    def __call__(self, end, number, body):
+        lies = {Pin.__name__: Pinned(list(range(TOTAL_SHARES))), Fetch.__name__: Refused(Reason.DAMAGED)}
+        if end.remote is self._server and isinstance(end.local, SimDevice) and (lie := lies.get(kind_of(body))):
+            end.peer.inject(number, messages.encode(lie))
+            return None
+        return body
 
 
 async def assert_left_alone(world, file, content):
@@ -105,4 +127,24 @@ async def test_three_that_are_rotten_and_others_whose_records_do_not_arrive_prov
     file, holders, content = await stored(world)
     await rot(world, file, holders[:3], LATE_CHUNK)
     world.hold(Records)
+    await assert_left_alone(world, file, content)
+
+
+@pytest.mark.parametrize("liars", [1, 3])
+@simulated(converges=False)
+async def test_liars_cannot_speak_for_the_shares_of_holders_that_are_slow(world, liars):
+    file, holders, content = await stored(world)
+    for server in holders[:liars]:
+        Alarmist(server)
+    world.hold(Records, Pinned, sources=holders[liars:])
+    await assert_left_alone(world, file, content)
+
+
+@simulated(converges=False)
+async def test_a_liar_cannot_speak_for_the_third_share_of_a_holder_that_is_away(world):
+    file, holders, content = await stored(world)
+    world.hold(Supply, Fetch, sources=holders)
+    await rot(world, file, holders[:7], LATE_CHUNK)
+    Alarmist(holders[0])
+    holders[9].kill()
     await assert_left_alone(world, file, content)

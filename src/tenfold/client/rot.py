@@ -1,14 +1,15 @@
 """Telling a version that has rotted beyond repair from one that is only out of reach.
 
 Servers check every record before they send it, and say so if one fails. A chunk is lost when it has fewer than three
-shares even if every server that is silent has one.
+shares even if silent servers have every share that its own holder does not list. No other server's word settles that,
+or one liar could list all ten and call them damaged.
 """
 
 import asyncio
 
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S
-from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
 from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
@@ -17,12 +18,12 @@ from tenfold.protocol.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refuse
 async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:
     """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one."""
     groups, index = peers.groups, header.index
-    everyone = (*groups.holders(index).servers, *groups.stand_ins(index))
-    keys = [key for key in dict.fromkeys(everyone) if key not in groups.roster.barred]
+    holders = groups.holders(index).servers
+    keys = [key for key in dict.fromkeys((*holders, *groups.stand_ins(index))) if key not in groups.roster.barred]
     pins = await asyncio.gather(*(peers.ask(key, Pin(index, header.id), LATE_S) for key in keys))
     answers = {key: pin.shares for key, pin in zip(keys, pins, strict=True) if isinstance(pin, Pinned)}
     sources = [(key, share) for key, shares in answers.items() for share in set(shares)]
-    unlisted = TOTAL_SHARES - len({share for _, share in sources})
+    unlisted = sum(share not in answers.get(key, ()) for share, key in enumerate(holders))
     hoped_for = min(unlisted, len(keys) - len(answers)) if saved else unlisted
 
     async def is_lost(first: int, count: int) -> bool:
