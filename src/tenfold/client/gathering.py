@@ -18,6 +18,7 @@ from tenfold.protocol.reading import LIARS, Source
 T = TypeVar("T")
 
 _FEW_CHUNKS = 10
+_ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
 
 
 class FetchError(UnavailableError):
@@ -31,10 +32,8 @@ class GoneError(FetchError):
 class RottenError(FetchError):
     """Too few delivered, and some said that their copies of these chunks are damaged."""
 
-    def __init__(self) -> None:
-        super().__init__(
-            "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
-        )
+    def __init__(self, message: str = _ROTTEN) -> None:
+        super().__init__(message)
 
 
 class ShedFetchError(FetchError, OverloadedError):

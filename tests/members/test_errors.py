@@ -1,0 +1,14 @@
+"""A pool of processes hands errors back by pickle, and hangs on one that cannot be rebuilt."""
+
+import pickle
+
+import pytest
+
+from tenfold.client.gathering import RottenError, ShedFetchError
+from tenfold.errors import OverloadedError
+
+
+@pytest.mark.parametrize("kind", [OverloadedError, RottenError, ShedFetchError])
+def test_an_error_with_a_message_of_its_own_can_be_pickled(kind):
+    copy = pickle.loads(pickle.dumps(kind()))
+    assert type(copy) is kind and str(copy) == str(kind())
