@@ -8,10 +8,10 @@ from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.protocol import messages
-from tenfold.protocol.messages import Fetch, Pin, Pinned, Records, Refused
+from tenfold.protocol.messages import Fetch, Pin, Pinned, Propose, Records, Refused
 from tenfold.protocol.repair_messages import Supply
 from tests.simulation.by_hand import Hand
-from tests.simulation.machines import SimDevice
+from tests.simulation.machines import SimDevice, outcome
 from tests.simulation.taps import kind_of
 from tests.simulation.test_eras import unrecorded
 from tests.simulation.test_membership_schedules import stored_everywhere
@@ -147,4 +147,29 @@ async def test_a_liar_cannot_speak_for_the_third_share_of_a_holder_that_is_away(
     await rot(world, file, holders[:7], LATE_CHUNK)
     Alarmist(holders[0])
     holders[9].kill()
+    await assert_left_alone(world, file, content)
+
+
+@simulated(converges=False)
+async def test_a_read_that_fails_meanwhile_does_not_hide_the_file_from_the_claim(world):
+    """A read leaves word not to count on the servers that failed it, and shares that with the open file's saves."""
+    file, holders, content = await stored(world)
+    world.hold(Supply, Fetch, sources=holders)
+    for chunk, server in enumerate(holders):
+        await rot(world, file, [server], chunk)
+    device, claims = world.device(), world.hold(Propose)
+
+    async def revive_beside_a_read():
+        opened = device.grid.file(file.cap)
+        reviving = asyncio.create_task(opened.revive(b"mine"))
+        while not claims.caught:
+            await asyncio.sleep(0.1)
+        claims.lift()
+        reading = asyncio.create_task(opened.read())
+        while not opened._finder.let_down:
+            await asyncio.sleep(0.001)
+        reading.cancel()
+        return await reviving
+
+    assert isinstance(await outcome(device.run(revive_beside_a_read())), UnavailableError)
     await assert_left_alone(world, file, content)

@@ -143,7 +143,9 @@ class Claims:
             settled = proposal.is_settled(header)
             finder.note_saved(header.version if settled else forced_floor(list(proposal.answers.values()), header))
             return await finder.snapshot_of(proposal, header), claim.sequence
-        if edit.anew and proposal.shed < TOO_MANY_SHED:
+        # That a read could not fetch a version is no reason to give it up. Only this session's own attempts may go.
+        hidden = any(other.session != self._session for other in proposal.passed_over)
+        if edit.anew and not hidden and proposal.shed < TOO_MANY_SHED:
             if proposal.choice.header:
                 check_exists(proposal.choice.header)
             return None, claim.sequence

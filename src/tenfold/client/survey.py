@@ -31,6 +31,8 @@ class Survey(Round):
         self.answers: dict[bytes, Answer] = {}
         self.choice = Choice(Verdict.WAIT)
         self.unconfirmed = False
+        self.passed_over: list[Header] = []
+        """The versions of which some copy was offered and left out, because of `let_down`."""
         self._let_down = let_down
         self._floor = NO_VERSION
         self._too_new: set[bytes] = set()
@@ -61,6 +63,7 @@ class Survey(Round):
                 self._too_new.add(key)
             return False
         if self._let_down:
+            self.passed_over += [header for header, _ in answer.copies if (key, header.id) in self._let_down]
             answer.copies = [copy for copy in answer.copies if (key, copy[0].id) not in self._let_down]
         return reply.granted or not self.writing
 
