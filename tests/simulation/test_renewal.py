@@ -4,6 +4,7 @@ import asyncio
 
 from tenfold.protocol.group_messages import Poll
 from tenfold.protocol.placement import COUNCIL_SIZE
+from tenfold.protocol.reading import WRITE_QUORUM
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 
@@ -21,3 +22,22 @@ async def test_a_group_renews_within_15_s_and_without_a_storm_of_polls(world):
     await world.until(lambda: all(holder.generation for holder in view_on(holders[0], file).holders), 15)
     assert len(times) < 400 * COUNCIL_SIZE
     assert max(sum(at <= other < at + 1 for other in times) for at in times[::COUNCIL_SIZE]) < 150 * COUNCIL_SIZE
+
+
+@simulated(servers=24, group_bits=0, seeds=range(4))
+async def test_slow_turns_leave_seven_witnesses(world):
+    """With a silent holder and long links a turn outlasts the pace, so the later slots must still wait for theirs."""
+    file = await world.device().create(b"")
+    await asyncio.sleep(5)
+    silent, *holders = world.holders(file)
+    for server in world.servers:
+        server.latency_s = 0.04
+    silent.kill(power=True)
+    councillors = view_on(holders[0], file).councils[0].members
+    world.retire(next(s for s in world.servers if s.key in councillors and s not in (silent, *holders)))
+    await world.add_servers(1, wait=False)
+    deadline_s = world.clock() + 25
+    while not all(holder.generation for holder in view_on(holders[0], file).holders[1:]):
+        assert sum(server.standing(file).witness for server in holders) >= WRITE_QUORUM
+        assert world.clock() < deadline_s
+        await asyncio.sleep(0.02)

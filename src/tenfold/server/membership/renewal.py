@@ -35,9 +35,10 @@ class Renewal:
             self._due_since = math.inf
             return math.inf, seat.slot in queue
         self._due_since = min(now, self._due_since)
-        waited_s = now - self._due_since
-        if queue is due and waited_s < PACE_S * seat.slot:
-            return PACE_S * seat.slot - waited_s, False
+        # The pace must not use up the wait for those ahead, or slow turns would overlap and leave too few witnesses.
+        waited_s = now - self._due_since - (PACE_S * seat.slot if queue is due else 0.0)
+        if waited_s < 0:
+            return -waited_s, False
         if waited_s < TURN_S * queue.index(seat.slot):
             return PACE_S, False
         self._due_since = math.inf
