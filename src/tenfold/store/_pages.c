@@ -1,29 +1,10 @@
-/* A page in memory, and the loops that a checkpoint runs for every page that it writes. See pages.py and the stub. */
+/* The loops over a page's 32 slots, which a checkpoint runs for every page that it writes. See pages.py. */
 
 #include "../format/_hash.h"
 
-#include <structmember.h>
-
-enum { SLOT_BITS = 5, SLOTS = 1 << SLOT_BITS, HEIGHT = 20, RECORD = 1475, TREE = 2 * SLOTS * HASH };
+enum { SLOT_BITS = 5, SLOTS = 1 << SLOT_BITS, HEIGHT = 20, RECORD = 1475 };
 typedef unsigned long long Place;
-
-typedef struct {
-    PyObject_HEAD
-    int size;
-    char open;          /* An editor owns it. */
-    char upper;         /* An editor has gone through it to a page below. */
-    uint32_t in_memory; /* A bit for each slot that has something in `below`. */
-    PyObject *tree;     /* While it is open, that of the page that it was copied from. May be NULL. */
-    Place places[SLOTS];
-    u8 hashes[SLOTS][HASH];
-    PyObject *below[SLOTS]; /* A page, or a run's records. Those are not cut up, to spare copies. */
-    int starts[SLOTS];      /* Where in them the slot's record lies. */
-} Page;
-
-static PyTypeObject page_type;
-
-#define EACH_SLOT(slot, mask) \
-    for (uint32_t left = (mask), slot; left && (slot = __builtin_ctz(left), 1); left &= left - 1)
+typedef Place Places[SLOTS];
 
 /* Takes over `item`, which may be NULL after an error. */
 static int append(PyObject *list, PyObject *item) {
@@ -32,262 +13,113 @@ static int append(PyObject *list, PyObject *item) {
     return good;
 }
 
-static int check_slots(int at, int count) {
-    if (at >= 0 && count >= 0 && count <= SLOTS - at) return 1;
-    return PyErr_Format(PyExc_ValueError, "a page has %d slots", SLOTS), 0;
+static int copy_exactly(void *out, Py_ssize_t length, PyObject *source) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(source, &view, PyBUF_SIMPLE) < 0) return 0;
+    int good = view.len == length;
+    if (good)
+        memcpy(out, view.buf, length);
+    else
+        PyErr_Format(PyExc_ValueError, "a page has %d slots", SLOTS);
+    PyBuffer_Release(&view);
+    return good;
 }
 
-static int check_edit(const Page *page, int at, int count) {
-    if (page->open) return check_slots(at, count);
-    return PyErr_Format(PyExc_ValueError, "the page is not open"), 0;
-}
-
-static Page *as_page(PyObject *object) {
-    if (object && Py_IS_TYPE(object, &page_type)) return (Page *)object;
-    return PyErr_Occurred() ? NULL : (Page *)PyErr_Format(PyExc_TypeError, "a page is missing");
-}
-
-static PyObject *below(const Page *page, int slot, PyTypeObject *type) {
-    return page->in_memory >> slot & 1 && Py_IS_TYPE(page->below[slot], type) ? page->below[slot] : NULL;
-}
-
-/* Takes over `object`, which may be NULL. */
-static void point(Page *page, int slot, Place place, PyObject *object) {
-    if (page->in_memory >> slot & 1) Py_DECREF(page->below[slot]);
-    page->in_memory = (page->in_memory & ~(1u << slot)) | (uint32_t)(object != NULL) << slot;
-    page->places[slot] = place;
-    if (object) page->below[slot] = object;
-}
-
-/* ---- Making and reading ---- */
-
-static Page *allocate(void) {
-    Page *page = PyObject_New(Page, &page_type);
-    if (page) page->size = page->open = page->upper = page->in_memory = 0, page->tree = NULL;
-    return page;
-}
-
-static PyObject *page_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
-    const u8 *raw;
-    Py_ssize_t length;
-    int size;
-    if (!PyArg_ParseTuple(args, "y#i", &raw, &length, &size)) return NULL;
-    Py_ssize_t used = length / (HASH + sizeof(Place));
-    Page *page = check_slots(0, used > SLOTS ? -1 : (int)used) ? allocate() : NULL;
-    if (!page) return NULL;
-    page->size = size;
-    memcpy(memset(page->hashes, 0, sizeof page->hashes), raw, used * HASH);
-    memcpy(memset(page->places, 0, sizeof page->places), raw + used * HASH, used * sizeof(Place));
-    return (PyObject *)page;
-}
-
-static void page_free(Page *page) {
-    EACH_SLOT(slot, page->in_memory) Py_DECREF(page->below[slot]);
-    Py_XDECREF(page->tree);
-    PyObject_Free(page);
-}
-
-static PyObject *page_places(Page *page, void *unused) {
-    PyObject *places = PyList_New(0);
-    for (int slot = 0; places && slot < SLOTS; slot++)
-        if (!append(places, PyLong_FromUnsignedLongLong(page->places[slot]))) Py_CLEAR(places);
-    return places;
-}
-
-static PyObject *page_child(Page *page, PyObject *args) {
-    int at;
-    if (!PyArg_ParseTuple(args, "i", &at) || !check_slots(at, 1)) return NULL;
-    PyObject *child = below(page, at, &page_type);
-    return child ? Py_NewRef(child) : PyLong_FromUnsignedLongLong(page->places[at]);
-}
-
-static PyObject *page_hash(Page *page, PyObject *args) {
-    int at;
-    if (!PyArg_ParseTuple(args, "i", &at) || !check_slots(at, 1)) return NULL;
-    return PyBytes_FromStringAndSize((const char *)page->hashes[at], HASH);
-}
-
-static PyObject *page_record(Page *page, PyObject *args) {
-    static const char hole[RECORD];
-    int at;
-    if (!PyArg_ParseTuple(args, "i", &at) || !check_slots(at, 1)) return NULL;
-    PyObject *run = below(page, at, &PyBytes_Type);
-    return PyBytes_FromStringAndSize(run ? PyBytes_AS_STRING(run) + page->starts[at] : hole, RECORD);
-}
-
-/* The tree over a page's hashes: 1 is the top, and 2n and 2n + 1 are under n. Only changed paths are hashed. */
-static int hash_page(Page *page, u8 *top, int keep) {
-    u8 nodes[2 * SLOTS][HASH];
-    const u8 *old = page->tree ? (const u8 *)PyBytes_AS_STRING(page->tree) : NULL;
-    memcpy(nodes[SLOTS], page->hashes, sizeof page->hashes);
+/* The tree over a page's hashes. 1 is the top, and 2n and 2n + 1 are under n. */
+static PyObject *tree(PyObject *module, PyObject *args) {
+    PyObject *hashes;
+    const u8 *old;
+    Py_ssize_t old_length;
+    u8 nodes[2 * SLOTS * HASH];
+    if (!PyArg_ParseTuple(args, "Oy#", &hashes, &old, &old_length)) return NULL;
+    if (!copy_exactly(nodes + SLOTS * HASH, SLOTS * HASH, hashes)) return NULL;
     for (int n = SLOTS - 1; n > 0; n--) {
-        const u8 *pair = (const u8 *)nodes + 2 * n * HASH;
-        if (old && memcmp(pair, old + 2 * n * HASH, 2 * HASH) == 0)
-            memcpy(nodes[n], old + n * HASH, HASH);
+        const u8 *pair = nodes + 2 * n * HASH;
+        if (old_length == sizeof nodes && memcmp(pair, old + 2 * n * HASH, 2 * HASH) == 0)
+            memcpy(nodes + n * HASH, old + n * HASH, HASH);
         else
-            parent(nodes[n], pair);
+            parent(nodes + n * HASH, pair);
     }
-    memset(nodes[0], 0, HASH);
-    memcpy(top, nodes[1], HASH);
-    Py_XSETREF(page->tree, keep ? PyBytes_FromStringAndSize((const char *)nodes, TREE) : NULL);
-    return !keep || page->tree;
+    memset(nodes, 0, HASH);
+    return PyBytes_FromStringAndSize((const char *)nodes, sizeof nodes);
 }
 
-/* ---- Editing ---- */
+/* ---- Records that are still in memory: by slot, a run's records and the offset at which slot 0 would lie ---- */
 
-static PyObject *page_opened(Page *page, PyObject *unused) {
-    Page *copy = allocate();
-    if (!copy) return NULL;
-    copy->open = 1, copy->in_memory = page->in_memory, copy->tree = Py_XNewRef(page->tree);
-    memcpy(copy->places, page->places, sizeof page->places);
-    memcpy(copy->hashes, page->hashes, sizeof page->hashes);
-    EACH_SLOT(slot, page->in_memory) {
-        copy->below[slot] = Py_NewRef(page->below[slot]);
-        copy->starts[slot] = page->starts[slot];
-    }
-    return (PyObject *)copy;
+/* Borrows the writable hashes or places of a page. */
+static int borrow(Py_buffer *view, PyObject *source, Py_ssize_t length) {
+    if (PyObject_GetBuffer(source, view, PyBUF_WRITABLE) < 0) return 0;
+    if (view->len == length) return 1;
+    return PyBuffer_Release(view), PyErr_Format(PyExc_ValueError, "a page has %d slots", SLOTS), 0;
 }
 
-static PyObject *page_open(Page *page, PyObject *args) {
-    static Page nothing;
-    int key;
-    PyObject *cache;
-    if (!PyArg_ParseTuple(args, "iO!", &key, &PyDict_Type, &cache) || !check_edit(page, 0, 0)) return NULL;
-    for (int shift = key > 0 ? 31 - __builtin_clz(key) : -1; shift >= 0; shift -= SLOT_BITS) {
-        int at = key >> shift & (SLOTS - 1);
-        Page *child = (Page *)below(page, at, &page_type);
-        if (!child && page->places[at]) {
-            PyObject *place = PyLong_FromUnsignedLongLong(page->places[at]);
-            PyObject *cached = place ? PyDict_GetItem(cache, place) : NULL;
-            if (!cached) return place;
-            Py_DECREF(place);
-            if (!(child = as_page(cached))) return NULL;
-        }
-        if (!child || !child->open) {
-            if (!(child = (Page *)page_opened(child ? child : &nothing, NULL))) return NULL;
-            point(page, at, 0, (PyObject *)child);
-        }
-        page->upper = 1, page = child;
-    }
-    return Py_NewRef(page);
-}
+static PyObject *slot_numbers[SLOTS];
 
-static PyObject *page_set(Page *page, PyObject *args) {
-    int at;
-    const u8 *top;
-    Py_ssize_t length;
-    PyObject *child;
-    if (!PyArg_ParseTuple(args, "iy#O", &at, &top, &length, &child) || !check_edit(page, at, 1)) return NULL;
-    if (length != HASH) return PyErr_Format(PyExc_ValueError, "a hash has %d bytes", HASH);
-    int in_memory = Py_IS_TYPE(child, &page_type);
-    Place place = in_memory ? 0 : PyLong_AsUnsignedLongLong(child);
-    if (PyErr_Occurred()) return NULL;
-    memcpy(page->hashes[at], top, HASH);
-    point(page, at, place, in_memory ? Py_NewRef(child) : NULL);
-    Py_RETURN_NONE;
-}
-
-static PyObject *page_set_records(Page *page, PyObject *args) {
-    PyObject *run;
+static PyObject *set_records(PyObject *module, PyObject *args) {
+    PyObject *hashes, *places, *records, *data;
     const u8 *leaves;
-    Py_ssize_t length;
-    int at, count, skip;
-    if (!PyArg_ParseTuple(args, "iiO!y#i", &at, &count, &PyBytes_Type, &run, &leaves, &length, &skip)) return NULL;
-    if (!check_edit(page, at, count)) return NULL;
-    Py_ssize_t chunks = length / HASH;
-    if (skip < 0 || skip > chunks - count || PyBytes_GET_SIZE(run) != chunks * RECORD || chunks > INT_MAX / RECORD)
-        return PyErr_Format(PyExc_ValueError, "those chunks are not in the run");
-    for (int slot = at; slot < at + count; slot++, skip++) {
-        memcpy(page->hashes[slot], leaves + skip * HASH, HASH);
-        point(page, slot, 0, is_zero(page->hashes[slot], HASH) ? NULL : Py_NewRef(run));
-        page->starts[slot] = skip * RECORD;
+    Py_ssize_t length, skip;
+    int at, count;
+    Py_buffer hash_view, place_view;
+    if (!PyArg_ParseTuple(args, "OOO!iiSy#n", &hashes, &places, &PyDict_Type, &records, &at, &count, &data, &leaves,
+                          &length, &skip))
+        return NULL;
+    if (at < 0 || count < 0 || count > SLOTS - at || skip < 0 || skip > length / HASH - count)
+        return PyErr_Format(PyExc_ValueError, "those chunks are not in both the page and the run");
+    if (!borrow(&hash_view, hashes, SLOTS * HASH)) return NULL;
+    if (!borrow(&place_view, places, sizeof(Places))) return PyBuffer_Release(&hash_view), NULL;
+    leaves += skip * HASH;
+    memcpy((u8 *)hash_view.buf + at * HASH, leaves, count * HASH);
+    memset((Place *)place_view.buf + at, 0, count * sizeof(Place));
+    PyBuffer_Release(&hash_view), PyBuffer_Release(&place_view);
+    PyObject *source = Py_BuildValue("On", data, (skip - at) * RECORD);
+    for (int i = 0; source && i < count; i++) {
+        PyObject *slot = slot_numbers[at + i];
+        if (PyDict_SetItem(records, slot, source) < 0 ||
+            (is_zero(leaves + i * HASH, HASH) && PyDict_DelItem(records, slot) < 0))
+            Py_CLEAR(source);
     }
+    if (!source) return NULL;
+    Py_DECREF(source);
     Py_RETURN_NONE;
 }
 
-/* ---- Closing what was edited, and laying it out for a pack ---- */
-
-typedef struct {
+static PyObject *lay_out(PyObject *module, PyObject *args) {
+    PyObject *records, *places, *data = NULL, *from = NULL;
     Place place;
-    PyObject *frame, *cache, *pieces;
-    int pages_left;
-} Output;
-
-static int emit(Output *out, PyObject *piece) {
-    if (piece) out->place += PyBytes_GET_SIZE(piece);
-    return append(out->pieces, piece);
-}
-
-static PyObject *joined_records(const Page *page) {
-    PyObject *run = page->below[__builtin_ctz(page->in_memory)];
-    int length = 0, whole = 1;
-    EACH_SLOT(slot, page->in_memory) {
-        if (!below(page, slot, &PyBytes_Type)) return PyErr_Format(PyExc_ValueError, "a page below is not on disk");
-        whole &= page->below[slot] == run && page->starts[slot] == length;
-        length += RECORD;
+    Py_buffer view;
+    if (!PyArg_ParseTuple(args, "O!OK", &PyDict_Type, &records, &places, &place)) return NULL;
+    if (!borrow(&view, places, sizeof(Places))) return NULL;
+    const char *found[SLOTS];
+    Py_ssize_t start = 0, count = 0, stretch = 0; /* How many of them follow each other in the last run. */
+    for (int slot = 0; slot < SLOTS; slot++) {
+        PyObject *source = PyDict_GetItem(records, slot_numbers[slot]);
+        if (!source) continue;
+        if (source != from && !PyArg_ParseTuple(source, "Sn", &data, &start)) return PyBuffer_Release(&view), NULL;
+        if (start < -slot * RECORD || start > PyBytes_GET_SIZE(data) - (slot + 1) * RECORD)
+            return PyBuffer_Release(&view), PyErr_Format(PyExc_ValueError, "a record lies outside its run");
+        stretch = source == from ? stretch + 1 : 1, from = source;
+        ((Place *)view.buf)[slot] = place + count * RECORD;
+        found[count++] = PyBytes_AS_STRING(data) + start + slot * RECORD;
     }
-    if (whole && length == PyBytes_GET_SIZE(run)) return Py_NewRef(run);
-    PyObject *joined = PyBytes_FromStringAndSize(NULL, length);
-    char *to = joined ? PyBytes_AS_STRING(joined) : NULL;
-    EACH_SLOT(slot, joined ? page->in_memory : 0) {
-        memcpy(to, PyBytes_AS_STRING(page->below[slot]) + page->starts[slot], RECORD);
-        to += RECORD;
-    }
+    PyBuffer_Release(&view);
+    if (count && stretch == count && count * RECORD == PyBytes_GET_SIZE(data)) return Py_NewRef(data);
+    PyObject *joined = PyBytes_FromStringAndSize(NULL, count * RECORD);
+    for (int i = 0; joined && i < count; i++) memcpy(PyBytes_AS_STRING(joined) + i * RECORD, found[i], RECORD);
     return joined;
 }
 
-/* Any records that a page holds, and then the page, without the slots after the last used one. 0 on failure. */
-static Place lay_out(Page *page, Output *out) {
-    Place place = out->place;
-    if (page->in_memory && !emit(out, joined_records(page))) return 0;
-    EACH_SLOT(slot, page->in_memory) point(page, slot, place, NULL), place += RECORD;
-    u8 raw[sizeof page->hashes + sizeof page->places];
-    Py_ssize_t used = SLOTS;
-    while (used && !page->places[used - 1]) used--;
-    memcpy(raw, page->hashes, used * HASH);
-    memcpy(raw + used * HASH, page->places, used * sizeof(Place));
-    PyObject *boxed = PyLong_FromUnsignedLongLong(place);
-    Py_ssize_t length = used * (HASH + sizeof(Place));
-    PyObject *blob = boxed ? PyObject_CallFunction(out->frame, "Oy#", boxed, raw, length) : NULL;
-    if (blob && !PyBytes_Check(blob)) Py_SETREF(blob, PyErr_Format(PyExc_TypeError, "a blob is bytes"));
-    int good = emit(out, blob) && PyObject_SetItem(out->cache, boxed, (PyObject *)page) == 0;
-    Py_XDECREF(boxed);
-    page->size = (int)(out->place - place);
-    out->pages_left--;
-    return good ? place : 0;
-}
-
-/* From the bottom up. Without `out`, the pages stay in memory. */
-static int close_below(Page *page, Output *out) {
-    EACH_SLOT(slot, page->in_memory) {
-        Page *child = (Page *)below(page, slot, &page_type);
-        if (!child || !child->open) continue;
-        if (child->upper && !close_below(child, out)) return 0;
-        if (out && !out->pages_left) break;
-        /* There are too many segments on disk to keep their trees. */
-        if (!hash_page(child, page->hashes[slot], !out || child->upper)) return 0;
-        child->open = 0;
-        if (is_zero(page->hashes[slot], HASH)) {
-            point(page, slot, 0, NULL);
-        } else if (out) {
-            Place place = lay_out(child, out);
-            if (!place) return 0;
-            point(page, slot, place, NULL);
-        }
-    }
-    return 1;
-}
-
-static PyObject *page_close_below(Page *page, PyObject *unused) {
-    return check_edit(page, 0, 0) && close_below(page, NULL) ? Py_NewRef(Py_None) : NULL;
-}
-
-static PyObject *page_lay_out_below(Page *page, PyObject *args) {
-    Output out;
-    if (!PyArg_ParseTuple(args, "KOOi", &out.place, &out.frame, &out.cache, &out.pages_left)) return NULL;
-    out.pieces = check_edit(page, 0, 0) ? PyList_New(0) : NULL;
-    if (out.pieces && !close_below(page, &out)) Py_CLEAR(out.pieces);
-    return out.pieces;
+/* A page as it is stored, without the slots after the last used one. */
+static PyObject *encode(PyObject *module, PyObject *args) {
+    PyObject *hashes, *page_places;
+    u8 raw[SLOTS * HASH + sizeof(Places)];
+    Places places;
+    int used = SLOTS;
+    if (!PyArg_ParseTuple(args, "OO", &hashes, &page_places)) return NULL;
+    if (!copy_exactly(raw, SLOTS * HASH, hashes) || !copy_exactly(places, sizeof places, page_places)) return NULL;
+    while (used && !places[used - 1]) used--;
+    memcpy(raw + used * HASH, places, used * sizeof(Place));
+    return PyBytes_FromStringAndSize((const char *)raw, used * (HASH + sizeof(Place)));
 }
 
 /* ---- Finding nodes of the file's tree in pages ---- */
@@ -318,23 +150,24 @@ static PyObject *keys_of(PyObject *module, PyObject *args) {
     return keys;
 }
 
-static PyObject *pick_one(PyObject *node, PyObject *pages) {
+static PyObject *pick_one(PyObject *node, PyObject *trees) {
     long key;
     int number;
-    u8 top[HASH];
     PyObject *boxed = locate(node, &key, &number) ? PyLong_FromLong(key) : NULL;
-    Page *page = boxed ? as_page(PyDict_GetItem(pages, boxed)) : NULL;
-    Py_XDECREF(boxed);
-    if (!page || ((page->open || !page->tree) && !hash_page(page, top, 1))) return NULL;
-    return PyBytes_FromStringAndSize(PyBytes_AS_STRING(page->tree) + number * HASH, HASH);
+    if (!boxed) return NULL;
+    PyObject *tree = PyDict_GetItem(trees, boxed);
+    Py_DECREF(boxed);
+    if (!tree || !PyBytes_Check(tree) || PyBytes_GET_SIZE(tree) != 2 * SLOTS * HASH)
+        return PyErr_Format(PyExc_ValueError, "no tree is given for page %ld", key);
+    return PyBytes_FromStringAndSize(PyBytes_AS_STRING(tree) + number * HASH, HASH);
 }
 
 static PyObject *pick(PyObject *module, PyObject *args) {
-    PyObject *nodes, *pages;
-    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &nodes, &PyDict_Type, &pages)) return NULL;
+    PyObject *nodes, *trees;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyList_Type, &nodes, &PyDict_Type, &trees)) return NULL;
     PyObject *hashes = PyList_New(0);
     for (Py_ssize_t i = 0; hashes && i < PyList_GET_SIZE(nodes); i++)
-        if (!append(hashes, pick_one(PyList_GET_ITEM(nodes, i), pages))) Py_CLEAR(hashes);
+        if (!append(hashes, pick_one(PyList_GET_ITEM(nodes, i), trees))) Py_CLEAR(hashes);
     return hashes;
 }
 
@@ -343,18 +176,17 @@ static PyObject *pick(PyObject *module, PyObject *args) {
 typedef enum { GONE, KEPT, COME, FATES } Fate;
 
 typedef struct {
-    const Place **pages;
+    Places *pages;
     Py_ssize_t before, count; /* The first `before` of the pages are the old ones. */
 } Sides;
 
 static int read_sides(Sides *sides, PyObject *before, PyObject *after) {
     sides->before = PyList_GET_SIZE(before);
     sides->count = sides->before + PyList_GET_SIZE(after);
-    if (!(sides->pages = PyMem_New(const Place *, sides->count))) return PyErr_NoMemory(), 0;
+    if (!(sides->pages = PyMem_New(Places, sides->count))) return PyErr_NoMemory(), 0;
     for (Py_ssize_t i = 0; i < sides->count; i++) {
-        Page *page = as_page(i < sides->before ? PyList_GetItem(before, i) : PyList_GetItem(after, i - sides->before));
-        if (!page) return PyMem_Free(sides->pages), 0;
-        sides->pages[i] = page->places;
+        PyObject *page = i < sides->before ? PyList_GetItem(before, i) : PyList_GetItem(after, i - sides->before);
+        if (!page || !copy_exactly(sides->pages[i], sizeof(Places), page)) return PyMem_Free(sides->pages), 0;
     }
     return 1;
 }
@@ -432,25 +264,11 @@ static PyObject *changed_records(PyObject *module, PyObject *args) {
     return rows;
 }
 
-#define METHOD(name, flags) {#name, (PyCFunction)page_##name, flags, NULL}
-static PyMethodDef page_methods[] = {
-    METHOD(child, METH_VARARGS),       METHOD(hash, METH_VARARGS),       METHOD(record, METH_VARARGS),
-    METHOD(opened, METH_NOARGS),       METHOD(open, METH_VARARGS),       METHOD(set, METH_VARARGS),
-    METHOD(set_records, METH_VARARGS), METHOD(close_below, METH_NOARGS), METHOD(lay_out_below, METH_VARARGS),
-    {NULL},
-};
-static PyGetSetDef page_properties[] = {{"places", (getter)page_places}, {NULL}};
-static PyMemberDef page_members[] = {{"size", T_INT, offsetof(Page, size), READONLY, NULL}, {NULL}};
-static PyTypeObject page_type = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "tenfold.store._pages.Page",
-    .tp_basicsize = sizeof(Page),
-    .tp_new = page_new,
-    .tp_dealloc = (destructor)page_free,
-    .tp_methods = page_methods,
-    .tp_getset = page_properties,
-    .tp_members = page_members,
-};
 static PyMethodDef methods[] = {
+    {"tree", tree, METH_VARARGS, NULL},
+    {"set_records", set_records, METH_VARARGS, NULL},
+    {"lay_out", lay_out, METH_VARARGS, NULL},
+    {"encode", encode, METH_VARARGS, NULL},
     {"keys_of", keys_of, METH_VARARGS, NULL},
     {"pick", pick, METH_VARARGS, NULL},
     {"changed_slots", changed_slots, METH_VARARGS, NULL},
@@ -460,7 +278,7 @@ static PyMethodDef methods[] = {
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_pages", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__pages(void) {
-    PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddType(module, &page_type) < 0) Py_CLEAR(module);
-    return module;
+    for (int slot = 0; slot < SLOTS; slot++)
+        if (!(slot_numbers[slot] = PyLong_FromLong(slot))) return NULL;
+    return PyModule_Create(&definition);
 }

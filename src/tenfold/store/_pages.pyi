@@ -1,50 +1,35 @@
-from collections.abc import Callable
-from typing import Self, final
+from array import array
 
-# 32 slots. Each has a hash, and a place, or else a page or a record that is only in memory, or else nothing.
-@final
-class Page:
-    # From its stored form, and the bytes that it takes in its pack.
-    def __new__(cls, raw: bytes, size: int, /) -> Self: ...
-    @property
-    def size(self) -> int: ...
-    def hash(self, at: int, /) -> bytes: ...
-    def child(self, at: int, /) -> int | Page: ...
+# `old` is empty, or any page's tree. Nodes whose children are the same in that one are not hashed again.
+def tree(hashes: bytes | bytearray, old: bytes, /) -> bytes: ...
+def encode(hashes: bytes | bytearray, places: array[int], /) -> bytes: ...
 
-    # Zero for a hole, and for whatever is in memory.
-    @property
-    def places(self) -> list[int]: ...
+# Puts `count` chunks of a run, after its first `skip`, in a page's slots from `at`.
+def set_records(
+    hashes: bytes | bytearray,
+    places: array[int],
+    records: dict[int, tuple[bytes, int]],
+    at: int,
+    count: int,
+    run_records: bytes,
+    run_leaves: bytes,
+    skip: int,
+    /,
+) -> None: ...
 
-    # Of a slot that has no place.
-    def record(self, at: int, /) -> bytes: ...
+# The records in order, for appending at `place`. Sets their slots' places.
+def lay_out(records: dict[int, tuple[bytes, int]], places: array[int], place: int, /) -> bytes: ...
 
-    # A private copy. The methods after this one are for such open pages only.
-    def opened(self) -> Page: ...
-
-    # Opens the pages on the way down to a key. Returns the last, or the place of one that must first be in `cache`.
-    def open(self, key: int, cache: dict[int, Page], /) -> Page | int: ...
-    def set(self, at: int, hash: bytes, child: int | Page, /) -> None: ...
-
-    # Puts `count` chunks of a run, after its first `skip`, in the slots from `at`.
-    def set_records(self, at: int, count: int, records: bytes, leaves: bytes, skip: int, /) -> None: ...
-
-    # Ends the editing of the pages under it, and hashes them. Those with nothing in them become holes.
-    def close_below(self) -> None: ...
-
-    # The same for at most `limit` pages, which get places from `place` on and go in `cache`. Returns what to append
-    # there: each page as `frame(its place, its stored form)`, after its records. Nothing means that all are done.
-    def lay_out_below(
-        self, place: int, frame: Callable[[int, bytes], bytes], cache: dict[int, Page], limit: int, /
-    ) -> list[bytes]: ...
-
-# The keys of the pages that have these nodes, and then the nodes' hashes, given those pages.
+# The keys of the pages that have these nodes, and then the nodes' hashes, given those pages' trees.
 def keys_of(nodes: list[tuple[int, int]], /) -> dict[int, None]: ...
-def pick(nodes: list[tuple[int, int]], pages: dict[int, Page], /) -> list[bytes]: ...
+def pick(nodes: list[tuple[int, int]], trees: dict[int, bytes], /) -> list[bytes]: ...
 
 # For each slot whose places differ between the two lists of pages: its key, and the places gone, kept and come.
 def changed_slots(
-    before: list[Page], after: list[Page], key: int, /
+    before: list[array[int]], after: list[array[int]], key: int, /
 ) -> list[tuple[int, list[int], list[int], list[int]]]: ...
 
 # Packs, each with how many places in it have come, or minus how many have gone. A pack may be listed again.
-def changed_records(before: list[Page], after: list[Page], offset_bits: int, /) -> list[tuple[int, int]]: ...
+def changed_records(
+    before: list[array[int]], after: list[array[int]], offset_bits: int, /
+) -> list[tuple[int, int]]: ...

@@ -1,9 +1,11 @@
 """Applies deltas to a tree of pages, copying only the pages that they touch."""
 
+from array import array
 from collections.abc import Iterator
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
 from tenfold.format.tree import EMPTY, cover
+from tenfold.store import _pages
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.packs import Pack
 from tenfold.store.pages import NOTHING, ROOT_KEY, SLOT_BITS, SLOTS, Page, Pages, Root
@@ -18,8 +20,20 @@ def _by_segment(first: int, count: int) -> Iterator[tuple[int, int]]:
         first += count
 
 
+def _set(page: Page, at: int, hashes: bytes | bytearray, places: "array[int]") -> None:
+    assert isinstance(page.hashes, bytearray)
+    stop = at + len(places)
+    page.hashes[at * HASH_BYTES : stop * HASH_BYTES] = hashes
+    page.places[at:stop] = places
+    for memory in page.children, page.records:
+        if memory:
+            for slot in range(at, stop):
+                memory.pop(slot, None)
+
+
 def _set_records(page: Page, run: Run, first: int, count: int) -> None:
-    page.set_records(first % SLOTS, count, run.records, run.leaves, first - run.first)
+    at, skip = first % SLOTS, first - run.first
+    _pages.set_records(page.hashes, page.places, page.records, at, count, run.records, run.leaves, skip)
 
 
 def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
@@ -29,7 +43,7 @@ def append_extent(pages: Pages, pack: Pack, run: Run) -> Extent:
     for first, count in _by_segment(run.first, chunks):
         page = NOTHING.opened()
         _set_records(page, run, first, count)
-        segments.append(pages.append(pack, page))
+        segments.append((page.close(), pages.append(pack, page) if page.records else 0))
     return Extent(run.first, chunks, segments, frozenset([pack.number]))
 
 
@@ -38,34 +52,40 @@ class Editor:
         self._pages = pages
         self._chunks = chunks
         self._top = NOTHING.opened()
-        self._top.set(ROOT_KEY, EMPTY, root)
+        if isinstance(root, int):
+            self._top.places[ROOT_KEY] = root
+        else:
+            self._top.children[ROOT_KEY] = root
         self.packs: set[int] = set()
         """Packs that the result refers to, besides those of the tree that it started from."""
 
     async def _open(self, key: int) -> Page:
         """The page under a key, as a private copy."""
-        while isinstance(page := self._top.open(key, self._pages.cache), int):
-            await self._pages.load(page)
+        page = self._top
+        for shift in range(key.bit_length() - 1, -1, -SLOT_BITS):
+            at = (key >> shift) % SLOTS
+            child = page.children.get(at)
+            if not child or not child.open:
+                child = page.children[at] = (child or await self._pages.load(page.places[at])).opened()
+            page = child
         return page
 
     async def _clear(self, first: int, count: int) -> None:
         for level, index in cover(first, count):
             width = 1 << level % SLOT_BITS
             key = (MAX_CHUNKS >> level | index) * width
-            page = await self._open(key >> SLOT_BITS)
-            for at in range(key % SLOTS, key % SLOTS + width):
-                page.set(at, EMPTY, 0)
+            _set(await self._open(key >> SLOT_BITS), key % SLOTS, EMPTY * width, NOTHING.places[:width])
 
     async def _graft(self, extent: Extent) -> None:
         self.packs |= extent.packs
         for (first, count), (top, place) in zip(_by_segment(extent.first, extent.count), extent.segments, strict=True):
             key = (MAX_CHUNKS + first) >> SLOT_BITS
             if count == SLOTS:
-                (await self._open(key >> SLOT_BITS)).set(key % SLOTS, top, place)
+                _set(await self._open(key >> SLOT_BITS), key % SLOTS, top, array("Q", [place]))
             else:
-                staged, page = await self._pages.load(place), await self._open(key)
-                for at in range(first % SLOTS, first % SLOTS + count):
-                    page.set(at, staged.hash(at), staged.child(at))
+                staged, at = await self._pages.load(place), first % SLOTS
+                hashes = staged.hashes[at * HASH_BYTES : (at + count) * HASH_BYTES]
+                _set(await self._open(key), at, hashes, staged.places[at : at + count])
 
     async def apply(self, delta: Delta) -> None:
         if delta.chunks < self._chunks:
@@ -82,11 +102,24 @@ class Editor:
 
     async def finish(self, *, to_disk: bool) -> Root:
         """Hash the changed pages, and return the root: a place, if they are also to be appended to packs."""
-        packs = self._pages.packs
-        if to_disk:
-            while self._pages.append_below(pack := packs.current(), self._top):
-                self.packs.add(pack.number)
-                await packs.pace()
-        else:
-            self._top.close_below()
+        await self._close_children(self._top, to_disk)
         return self._top.child(ROOT_KEY)
+
+    async def _close_children(self, page: Page, to_disk: bool) -> None:
+        assert isinstance(page.hashes, bytearray)
+        pages, packs = self._pages, self._pages.packs
+        for at, child in sorted(page.children.items()):
+            if not child.open:
+                continue
+            if child.children:
+                await self._close_children(child, to_disk)
+            top = page.hashes[at * HASH_BYTES : (at + 1) * HASH_BYTES] = child.close()
+            page.places[at] = 0
+            if top == EMPTY:
+                del page.children[at]
+            elif to_disk:
+                pack = packs.current()
+                self.packs.add(pack.number)
+                page.places[at] = pages.append(pack, child)
+                del page.children[at]
+                await packs.pace()

@@ -78,11 +78,6 @@ def _checksum(place: int, payload: bytes) -> int:
     return zlib.crc32(payload, (place ^ place >> 32) & 0xFFFFFFFF)
 
 
-def blob(place: int, payload: bytes) -> bytes:
-    """The payload with its length and checksum, for storing at that place."""
-    return _BLOB.pack(len(payload), _checksum(place, payload)) + payload
-
-
 class Packs:
     def __init__(self, volume: Volume, rows: Iterable[PackRow], filling: list[int], next_number: int) -> None:
         self._volume = volume
@@ -117,19 +112,19 @@ class Packs:
     def seal(self, pack: Pack) -> None:
         self.filling = [None if other is pack else other for other in self.filling]
 
-    def append(self, pack: Pack, *pieces: bytes) -> int:
-        place, start = pack.end, pack.size
-        pack.tail += pieces
-        for piece in pieces:
-            pack.size += len(piece)
-            pack.ends.append(pack.size)
-        self.size += pack.size - start
-        self.buffered_bytes += pack.size - start
+    def append(self, pack: Pack, data: bytes) -> int:
+        place, length = pack.end, len(data)
+        pack.size += length
+        pack.tail.append(data)
+        pack.ends.append(pack.size)
+        self.size += length
+        self.buffered_bytes += length
         self._unflushed[pack] = None
         return place
 
     def append_blob(self, pack: Pack, payload: bytes) -> int:
-        return self.append(pack, blob(pack.end, payload))
+        """Append bytes that carry their own length and checksum."""
+        return self.append(pack, _BLOB.pack(len(payload), _checksum(pack.end, payload)) + payload)
 
     def count(self, place: int, live_bytes: int) -> None:
         self.all[place >> OFFSET_BITS].live += live_bytes

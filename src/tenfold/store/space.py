@@ -4,13 +4,14 @@ Trees share pages and records only under the same key. So comparing the places u
 tells exactly what came into use and what went out of it, and subtrees where nothing differs need no reading.
 """
 
+from array import array
 from collections import defaultdict
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.store import _pages
 from tenfold.store.errors import DamagedError
 from tenfold.store.packs import OFFSET_BITS
-from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, Pages
+from tenfold.store.pages import FIRST_SEGMENT_KEY, ROOT_KEY, SLOT_BITS, Page, Pages
 
 
 class Change:
@@ -25,23 +26,22 @@ class Change:
 
     async def measure(self, old: set[int], new: set[int]) -> None:
         """Takes the places of the roots."""
-        pages, cached, sizes, keys = self._pages, self._pages.cache.get, self.bytes, self.keys
+        pages, sizes, keys = self._pages, self.bytes, self.keys
         left = [(ROOT_KEY, sorted(old - new), sorted(old & new), sorted(new - old))] if old != new else []
         while left:
             key, gone, kept, come = left.pop()
             before, after = [], []
             for place in gone:
-                page = cached(place) or await pages.load(place)
-                pages.cache.pop(place)  # Or dead pages would crowd out the upper ones.
-                before.append(page)
+                page = pages.cached(place) or await pages.load(place)
+                before.append(page.places)
                 sizes[place >> OFFSET_BITS] -= page.size
             for place in kept:
-                page = cached(place) or await pages.load(place)
-                before.append(page)
-                after.append(page)
+                page = pages.cached(place) or await pages.load(place)
+                before.append(page.places)
+                after.append(page.places)
             for place in come:
-                page = cached(place) or await pages.load(place)
-                after.append(page)
+                page = pages.cached(place) or await pages.load(place)
+                after.append(page.places)
                 sizes[place >> OFFSET_BITS] += page.size
                 keys[place >> OFFSET_BITS].add(key)
             if key < FIRST_SEGMENT_KEY:
@@ -66,7 +66,7 @@ class Mover:
     async def move(self, place: int, key: int = ROOT_KEY) -> int:
         if place not in self._moved:
             page = await self._pages.load(place)
-            slots = page.places
+            slots = page.places[:]
             if key >= FIRST_SEGMENT_KEY:
                 await self._move_records(slots)
             else:
@@ -75,14 +75,11 @@ class Mover:
                         slots[at] = await self.move(slot, key << SLOT_BITS | at)
             self._moved[place] = place
             if slots != page.places or place >> OFFSET_BITS in self._packs.victims:
-                moved = page.opened()
-                for at, slot in enumerate(slots):
-                    moved.set(at, page.hash(at), slot)
-                _, self._moved[place] = self._pages.append(self._packs.current(), moved)
+                self._moved[place] = self._pages.append(self._packs.current(), Page(page.hashes, slots))
             await self._packs.pace()
         return self._moved[place]
 
-    async def _move_records(self, slots: list[int]) -> None:
+    async def _move_records(self, slots: "array[int]") -> None:
         victims = self._packs.victims
         spans: list[list[int]] = []
         for slot in slots:
@@ -100,4 +97,4 @@ class Mover:
             place = self._packs.append(self._packs.current(), records)
             offsets = range(0, length, RECORD_BYTES)
             self._moved.update((start + offset, place + offset) for offset in offsets)
-        slots[:] = map(self._moved.get, slots, slots)
+        slots[:] = array("Q", map(self._moved.get, slots, slots))
