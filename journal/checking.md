@@ -139,6 +139,9 @@ that `test_stolen_keys.py` allows. Resting alone changed little, since every cha
 | The worst of seeds 0 to 1,999 | 517 | 282 |
 | Their 99th percentile | 256 | 190 |
 
+The first form of the pacing counted a slot's rest as its wait for the holders ahead, so on long links three renewed at once. With
+one more holder silent, 7 of 42 seeds had a save of over a second. None has since `a9e4691`, and renewal there takes 16 s in place of 13.5.
+
 `tests/simulation/storms.py` now fails such a schedule, and the old code fails it on this seed. The next busiest sender in 1,500
 schedules was a repair that a save waits for and that finds too few shares: 19 looks a second, until the write stops waiting after 5 s.
 
@@ -151,6 +154,7 @@ changing view brings ten steps a second. It now rests 50 ms for each doubt, and 
 |---|---|---|
 | 40,000 schedules from seed 10,000 | ef15ab4 | One failure: the rotten third share above |
 | 40,000 schedules from seed 100,000 | 5ec2481 | No failure; 20 minutes on 16 processes of an overloaded machine |
+| 20,000 schedules from seed 11,000,000 | b4e9c8f | No failure |
 | Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
 | Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
 | 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read, 1014427, 1067665, 1068315 and 1068731; 4 minutes on 256 cores |

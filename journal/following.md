@@ -46,6 +46,10 @@ quickest reply and not the mean, or an overloaded server would look far away and
 
 On a quiet machine at `70ded65`, five saves a second had a p99 of 118, 116 and 116 ms.
 
+Following on near links only while edits are infrequent (`8a77394`, removed in `6920218`) gained nothing either. In four
+alternate runs the p99 at 50 saves a second was 8.5, 8.3, 8.1 and 7.6 ms without it, and 8.7, 7.6, 6.5 and 7.4 with it. Beside reads
+it was 10.8, 11.7, 8.7 and 8.9 against 8.0, 9.9, 10.0 and 11.8, and the reads' p99 rose from 4.7–5.7 to 5.2–7.5.
+
 The other price is that an outage can leave up to four saves of a file with an unknown outcome, where it left one.
 
 ## What turned up

@@ -39,6 +39,7 @@ Generations take nothing back, so views still only rise and merge in any order. 
 server that was fooled while it was cut off is overruled by the first true view. A generation is the high bits of a tenure's
 number, so renewal is the join that a contested holder already made. It costs ten joins for each group of the server that left.
 With 14 servers on two cores, a group had renewed 3.5 s after a revocation, and the slowest of 669 saves meanwhile took 0.33 s.
+Renewal has since been [paced](checking.md#a-storm-of-polls), and takes 10 to 20 s.
 
 Three things were not obvious. A checker must refuse generations above its own roster, or old keys could sign for the far future
 at someone who has not heard. And outranking does not help a device that reaches only four replaced holders: old keys could

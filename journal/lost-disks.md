@@ -82,7 +82,12 @@ file alone. `put` failed while it fetched salts.
 The others were rejected by argument. The descendant is sent without a base, because emptied holders can never fetch a rotten one.
 `put` risks nothing by sending more, so one refusal for damage in a failed fetch is enough for it. It used to compare against share 0
 alone, and so could confirm a file with a chunk that was sound there and lost elsewhere. It now asks three, which triples a
-replacement's disk reads.
+replacement's disk reads. In two runs each at 512 MiB the servers' CPU rose from 1.4 to 3.1 s, and the speed did not fall (548 and
+633 MB/s before, 648 and 693 after). A holder that has just been paused is now more often among those asked, and costs 3 s.
+
+A second reader found two ways in which `revive` replaced a file that it should have left alone. One liar could call all ten shares
+damaged, so only a share's own holder now counts (`3d4c98a`). And a read that failed meanwhile could hide the current version from
+the claim, which then began the file anew (`fb36703`).
 
 ## What I had wrong
 

@@ -30,6 +30,36 @@ argument. It also makes a cold save two round trips in place of three, since a f
 Bursts stayed. They buy 30% more appends with twice the p99, and only for sessions that edit again within 2 ms; a device
 on a real link never bursts. On the quiet machine a lone appender takes about 2 ms, so no turn length reaches 500 there.
 
+## Two far writers
+
+One file in twenty has two writers, and they had been timed only on loopback. At 40 ms a save took 200 ms whenever the other
+device had saved last: a fetch, a write in vain, a claim and a write. A claim brings the edit's chunks with it, so a session that
+expects a rival now claims in place of fetching (`42df431`). Edits that waited behind the claim still fetched from their own last
+version, and again when their turn came, which gave the rival time to overtake them (`ceaac86`).
+
+`bench/saves.py --link 40,20,0 --second-writer S`, one run each on a busy machine; p50 / p99 in ms.
+
+| Saves a second, and the second writer's part | Before | Claiming | And fetching ahead from the claimed version |
+|---|---|---|---|
+| 1, half | 182 / 247 | 97 / 200 | 97 / 200 |
+| 2, a tenth | 96 / 255 | 97 / 199 | 97 / 197 |
+| 5, half | 197 / 459 | 97 / 365 | 97 / 299 |
+| 20, half | 654 / 1,927 | 657 / 1,588 | 311 / 688 |
+
+`d12f138` against `b4e9c8f`, in the runs that [uplink.md](uplink.md#together) describes:
+
+| | Before | After |
+|---|---|---|
+| 2, half | 145 / 293, 201 / 355, 200 / 206 | 104 / 192, 102 / 154 |
+| 5, half | 202 / 439, 203 / 518, 202 / 505 | 104 / 291, 103 / 368 |
+| 20, half | 796 / 2,271, 676 / 1,817, 707 / 1,791 | 341 / 851, 327 / 813 |
+| 5, a fiftieth | 98 / 142, 99 / 250, 99 / 236 | 102 / 173, 100 / 295 |
+| Loopback, 100, half | 9.8 / 27, 9.4 / 26, 8.8 / 28 | 8.8 / 27, 7.8 / 26 |
+| Eight appenders, appends a second | 386, 400, 468 | 402, 364 |
+
+A save sends 42 to 46 KB where it sent 58 to 64. A rare rival is not expected, so that row gains nothing. Two things keep the tail
+long: a claim carries only the first waiting edit's chunks, and no version may follow a claimed one before that is confirmed.
+
 ## What went wrong
 
 - **The floor lagged by one version per rival.** A writer knew only its own last save to be saved, so servers kept eight

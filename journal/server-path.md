@@ -80,6 +80,7 @@ and 13% to the kernel. On 2 GB the checkpoint adds about 20 µs to read, copy, h
 |---|---|
 | Another Ed25519 library | libsodium 42 µs, ed25519-zebra 34, OpenSSL (`cryptography`) 68. The 8 µs would change which signatures are valid |
 | `O_DIRECT` with `O_DSYNC` for the log | 263 µs a write and sync, against 262. The log was already written ahead. Growing it in pieces of 64 KiB took 271 to 262 |
+| A page as one native object, hashed and laid out a few at a time (`b3347c1`, removed in `2ccece9`) | Two servers shared a core, on 2 GiB. µs for 4 KiB: 167, 168, 169, 184 without, and 159, 172, 166, 177 with. For a segment: 428, 430, 399 and 428, 435, 399. That did not pay for 180 more lines of C |
 | Keeping segments where the log put them | Not built. Each new log would have to be written ahead with zeros, which is the second write again |
 | Logging while the signature is checked | Not built. A forged write would reach the disk |
 

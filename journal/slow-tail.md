@@ -60,4 +60,4 @@ to clear BBR. It has to be chosen before connecting. One run each, at 20 Mbit/s:
 | 1 MiB at 100 ms and 1% loss, p50 | 1,905 | 2,929 |
 
 So a connection starts with Reno, which any user may choose, and returns to the system's choice with its first large
-frame (`net/congestion.py`). After that its small saves are paced again, until it is next dialled.
+frame (`net/congestion.py`). That paces it for good, so [later small saves replace it](uplink.md#small-saves-after-an-upload).
