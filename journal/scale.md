@@ -151,7 +151,7 @@ The mean is now at most twice the last sample. In the simulator, with connection
 to 2, a save whose first three fetches go unanswered took 2.1 s and now takes 34 ms. `tests/simulation/test_near_links.py` has that case.
 Going by the quickest reply here too would have had every device ask more servers just when they are overloaded; I did not build it.
 
-It has not been run on 900 servers, and small storms on 40 servers and three shared cores were too noisy to tell. Their p99 in ms, calm and then
+Section 6 has it on 900 servers. Small storms on 40 servers and three shared cores were too noisy to tell. Their p99 in ms, calm and then
 just after the loss, was 162 → 197, 59 → 101 and 78 → 133 without it, and 155 → 128, 123 → 73 and 168 → 165 with it.
 The calm figures made me fear that it asks more servers under load. On starved cores a fetch asked 4.12, 4.12 and 4.05 with it, and 4.11, 4.11
 and 4.12 without.
@@ -162,6 +162,66 @@ and 4.12 without.
   files, long after their holders had been replaced. The second storm had such saves too.
 - A's census found two files with six shares and six with seven to nine, and C's one with nine. B's sample, a minute after A,
   found none, but it covers one file in 25. The census gives a server 1.5 s on a new connection, so it may only have been impatient.
+
+## 6. The storm at `2ccece9`
+
+One run on a new grid, on machines of the same number and size. `double` was not repeated.
+
+| | B | `2ccece9` |
+|---|---|---|
+| Peak, save median and p99 in ms | 7.5, 37 | 4.8, 21 |
+| Peak, servers' and devices' cores | 64, 15.0 | 51, 10.5 |
+| Storm, keeping seven, p99 in the first 30 s | 130 (3.5 times calm) | 28 (1.3 times) |
+| The same, after that | 75 (2.0 times) | 27 (1.3 times) |
+| The slowest such save | 10 s | 0.38 s |
+| Saves confirmed in the first 30 s | 99.94% | 99.90% |
+
+The tail just after the loss is gone: 36 ms in the first 5 s, where B had about 190 in its first 8 s. That fits the round trip that remembered
+its handshake. But no machine lost as much as 0.1% of its time to its host, the grid was new where B's was not, and the victims
+were others, so one run cannot divide the gain. Each devices' machine had a calm p99 of 16 to 27 ms, the worst being the
+one with the busiest file.
+
+The worst moment for files that keep seven is now the return: 51 ms in its first 5 s and 40 in the next, and 29 over the whole
+minute. Three servers refused new work for 1 to 2 s just then, and no operation failed. One more did while the files were being made.
+
+Still unexplained:
+
+- Seven saves took over a second although begun 21 to 59 s after the loss, when the sample had no file below seven shares. The
+  slowest took 10 s. All were to files that had lost four or more holders. B had such saves too.
+- From 140 s after the loss, each sample found up to eight of its 4,000 files with seven shares, and some samples none. The
+  census after the load found none in 100,000, so the sample probably catches saves on their way.
+
+## The second figures
+
+Section 5 discusses these. The machines were as for the first figures, and a few lost up to a third of their time to their
+hosts. The history checker reported nothing in any run, and each read all 100,000 files back.
+
+The runs are of commit `b40739e`, in this order:
+
+| Run | Scenario | Grid |
+|---|---|---|
+| A | `double` | New |
+| B | `storm` | As A left it |
+| C | `double` | New, and queued edits fetch together, as they do since `8406e9a` |
+
+| Scenario | Target | Measured |
+|---|---|---|
+| Peak: 3,000 saves and 3,000 reads a second | save p99 ≤ 50 ms | C: save median 6.9 ms, **p99 32 ms**; read 3.1 and 19 ms. B: p99 37 ms. A **missed**, with 51 ms. All confirmed. The servers used 61 to 64 cores |
+| 6,000 saves a second | no collapse | All confirmed, at the rate offered. C: p99 54 ms. A: **p99 3.8 s** |
+| The storm: saves confirmed | ≥ 99% from 30 s on | **100%** from 30 s on, and 99.94% before |
+| The storm: files that keep seven servers | p99 ≤ 2× calm | 75 ms from 30 s on, which is 2.0 times the calm 37 ms, so at the limit. **Missed** in the first 30 s, with 130 ms |
+
+The tail depends much on one machine, whose devices have the busiest file. In A it lost 29% of its time to its host at
+6,000 saves a second, and its saves fell 5 s behind before they caught up. The other 24 machines' p99 was 37 and 59 ms
+in A, 28 and 39 ms in C, and 50 ms in the storm from 30 s on.
+
+Repair in B's storm, on a sample of 4,000 files:
+
+| Files left with | Share of files | Repaired |
+|---|---|---|
+| 5 or 6 shares | 3.7% | 20 s after the loss. Until their holders are replaced, a read waits 3 to 6 s, and a save up to 13 s and may fail |
+| 7 | 12.7% | 99% of them 140 s after the loss |
+| 8 or 9 | 64% | Within 30 s of a holder's return. One that stays away is replaced after 15 minutes, which is after the run's end |
 
 ## The first figures
 
