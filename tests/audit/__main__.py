@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.audit import checker, network, outside, recording, turns
 from tests.audit.faults import Faults
-from tests.audit.record import Log, load
+from tests.audit.record import FAR_WAYS, Log, load
 
 
 def run(options):
@@ -60,7 +60,9 @@ def prepare(options):
 def record(options):
     """Runs this machine's devices, and kills and pauses them. Faults on servers come from outside."""
     deadline = time.monotonic() + options.seconds
-    recording.record(options.folder, options.home, options.devices, options.seed, lambda: time.monotonic() > deadline)
+    recording.record(
+        options.folder, options.home, options.devices, options.seed, lambda: time.monotonic() > deadline, options.ways
+    )
 
 
 def note(options):
@@ -108,6 +110,10 @@ def main():
             command.add_argument("--seconds", type=float, default=120)
             command.add_argument("--devices", type=int, default=8, help="at least 5")
             command.add_argument("--seed", type=int, default=0)
+        if function is record:
+            command.add_argument(
+                "--ways", nargs="+", choices=sorted({*recording.WAYS, *FAR_WAYS}), default=recording.WAYS
+            )
         if function in (prepare, record, finish):
             command.add_argument("--home", type=Path, required=True, help="a member's device folder; only copied")
         if function is note:

@@ -11,7 +11,7 @@ CORRUPT = "corrupt"
 RECORD_BYTES = 100
 CELLS, CELL_BYTES, STRIDE_BYTES = 16, 5000, 70_001
 _NAME_BYTES = 48
-_GAP = hashlib.shake_128(b"gap").digest(STRIDE_BYTES - CELL_BYTES)
+GAP = hashlib.shake_128(b"gap").digest(STRIDE_BYTES - CELL_BYTES)
 
 
 def _encode(name, size):
@@ -37,7 +37,7 @@ def page(name):
 
 
 def first(kind):
-    return {"ledger": b"", "sheet": (cell(FIRST) + _GAP) * CELLS, "page": page(FIRST)}[kind]
+    return {"ledger": b"", "sheet": (cell(FIRST) + GAP) * CELLS, "page": page(FIRST)}[kind]
 
 
 def names_in(kind, data):
@@ -48,4 +48,4 @@ def names_in(kind, data):
     if kind == "cell":
         return [_decode(data, cell)]
     starts = range(0, max(len(data), CELLS * STRIDE_BYTES), STRIDE_BYTES)
-    return [_decode(data[at : at + STRIDE_BYTES], lambda name: cell(name) + _GAP) for at in starts]
+    return [_decode(data[at : at + STRIDE_BYTES], lambda name: cell(name) + GAP) for at in starts]

@@ -15,6 +15,8 @@ from tests.audit.record import Log, files_of, kind_of
 ROOT = "root"
 QUIET = ("ledger-3", "ledger-4", "ledger-5", "sheet-2", "sheet-3")
 """Other devices seldom change these, so that a far one mostly edits alone."""
+SHARED = ("ledger-0", "sheet-0", "sheet-1", "page-0")
+"""All sharers keep these open."""
 TASKS = 4
 LIFE_S = 3600
 
@@ -62,6 +64,18 @@ class Device:
                     tasks.create_task(self.do("write", file, self.random.choice(cells), patience_s))
                     await asyncio.sleep(self.random.expovariate(1 / gap_s))
             await self.do("read", file)
+
+    async def share(self, file):
+        """Short runs of edits, with pauses in which a rival may or may not save."""
+        while True:
+            async with asyncio.TaskGroup() as tasks:
+                for _ in range(1 if kind_of(file) == "page" else self.random.choice([1, 1, 2, 8])):
+                    cell = self.random.randrange(contents.CELLS) if kind_of(file) == "sheet" else None
+                    tasks.create_task(self.do("write", file, cell))
+                    await asyncio.sleep(self.random.choice([0, 0.02, 0.15]))
+            if self.random.random() < 0.3:
+                await self.do("read", file)
+            await asyncio.sleep(self.random.expovariate(1 / (5 if kind_of(file) == "page" else 0.7)))
 
     async def watch(self, grid, file, cap):
         while True:
@@ -117,6 +131,12 @@ async def main(folder, home, label, random):
         async with tenfold.connect(home) as grid:
             files = {file: await grid.open(caps[file]) for file in QUIET}
             await Device(folder, label, ways.OpenFiles(grid, caps, random, files), random).volleys()
+    elif label == "sharer":
+        async with tenfold.connect(home) as grid:
+            files = {file: await grid.open(caps[file]) for file in SHARED}
+            await asyncio.gather(
+                *map(Device(folder, label, ways.Bulky(grid, caps, random, files), random).share, SHARED)
+            )
     elif label == "mount":
         (point := home.with_name("mount")).mkdir()
         mount = subprocess.Popen([outside.TENFOLD, "mount", caps[ROOT], point, "--home", home])

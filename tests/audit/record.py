@@ -10,6 +10,7 @@ import time
 from dataclasses import dataclass, field
 
 FILES = "files.json"
+FAR_WAYS = ("far", "sharer")
 
 
 @dataclass

@@ -16,7 +16,7 @@ from random import Random
 
 from tests.audit import contents, network, outside, ways
 from tests.audit.device import QUIET, ROOT, Device
-from tests.audit.record import FILES, Log, files_of, kind_of
+from tests.audit.record import FAR_WAYS, FILES, Log, files_of, kind_of
 
 NAMES = ("ledger-0", "ledger-1", "ledger-2", "sheet-0", "sheet-1", "page-0", "folder-0", *QUIET)
 WAYS = ("api", "mount", "command", "observer", "far", "api", "api", "far", "mount", "api")
@@ -40,12 +40,12 @@ def prepare(folder, home):
     (folder / FILES).write_text(json.dumps(caps))
 
 
-def record(folder, home, count, seed, is_over):
+def record(folder, home, count, seed, is_over, mix=WAYS):
     """Runs devices, and kills and pauses them, until `is_over()`."""
     random, log = Random(f"devices {seed}"), Log(folder, "devices")
     with tempfile.TemporaryDirectory(prefix="tenfold-audit-") as scratch:
         processes = [
-            _Process(folder, home, Path(scratch), way) for way in itertools.islice(itertools.cycle(WAYS), count)
+            _Process(folder, home, Path(scratch), way) for way in itertools.islice(itertools.cycle(mix), count)
         ]
         try:
             while not is_over():
@@ -125,7 +125,7 @@ class _Process:
             home = shutil.copytree(self.home, self.own / "home")
             command = [sys.executable, "-m", "tests.audit.device", self.folder, home, self.way, str(seed)]
             with (self.folder / f"{self.way}.log").open("ab") as errors:
-                group = network.FAR_GROUP if self.way == "far" and os.geteuid() == 0 else None
+                group = network.FAR_GROUP if self.way in FAR_WAYS and os.geteuid() == 0 else None
                 self.child = subprocess.Popen(command, stdout=errors, stderr=errors, process_group=0, group=group)
         elif time.monotonic() > self.wakes_at:
             self._signal(signal.SIGCONT)

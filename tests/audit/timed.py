@@ -15,9 +15,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from tests.audit import network, outside, recoveries, scripts
+from tests.audit import devices, network, outside, recoveries, rotting, scripts
 
-SCRIPTS = {name: each for name, each in (vars(scripts) | vars(recoveries)).items() if hasattr(each, "servers")}
+SCRIPTS = {
+    name: each
+    for module in (scripts, recoveries, rotting, devices)
+    for name, each in vars(module).items()
+    if hasattr(each, "servers")
+}
 
 
 class Stopwatch:

@@ -4,12 +4,14 @@ import bisect
 import itertools
 from collections import defaultdict
 
+from tests.audit.record import FAR_WAYS
+
 _FAR_S = 0.008
 
 
 def _by(key, writes):
     groups = defaultdict(list)
-    for write in sorted((write for write in writes if write.way == "far"), key=lambda write: write.turn):
+    for write in sorted((write for write in writes if write.way in FAR_WAYS), key=lambda write: write.turn):
         groups[key(write)].append(write)
     return groups
 
@@ -27,7 +29,7 @@ def in_ledger(reads, writes):
     places = {
         write.name: (write.process, write.turn, bisect.bisect_left(saves[write.process], write.turn, key=_turn))
         for write in writes.values()
-        if write.way == "far"
+        if write.way in FAR_WAYS
     }
     for read in reads if places else ():
         last, confirmed = defaultdict(int), defaultdict(int)

@@ -76,6 +76,23 @@ class OpenFiles(Api):
         return stamp(await (file.append(given) if cell is None else file.write(cell * contents.STRIDE_BYTES, given)))
 
 
+class Bulky(OpenFiles):
+    """Now and then a cell is saved together with all the megabyte between the cells, which is written as it was."""
+
+    async def write(self, target, name, cell):
+        async def with_the_gaps(draft):
+            await draft.write(cell * contents.STRIDE_BYTES, contents.cell(name))
+            for number in range(contents.CELLS):
+                await draft.write(number * contents.STRIDE_BYTES + contents.CELL_BYTES, contents.GAP)
+
+        if kind_of(target) == "page":
+            return stamp(await self.files[target].replace(contents.page(name)))
+        if cell is None or self.random.random() > 0.03:
+            return await super().write(target, name, cell)
+        await self.files[target].edit(with_the_gaps)
+        return {"note": "bulk"}
+
+
 def ending_of(error):
     """The record's fields for an exception."""
     if isinstance(error, EndingError):
