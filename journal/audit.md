@@ -134,3 +134,47 @@ witnesses, so they had shown nothing at all.
 | `seven_lost`, `seven_put_back`, `seven_revoked`, `recalled` | e32465c | 9207 | All held |
 
 A seed does not fix the files' keys, so it does not fix which groups they reach.
+
+## The fourth round
+
+Every run is of the product at 2ccece9. None gave a wrong answer or lost an edit.
+
+| Run | Seed | Confirmed edits | Result |
+|---|---|---|---|
+| The 34 older scripts | 10101 | | All held, none late |
+| 10 servers, 240 s | 10102 | 17,003 | Held |
+| 40 servers, 240 s | 10103 | 19,176 | Held |
+| `python -m tests.chaos 300` | 10104 | 105,021 | No violation |
+| 13 new scripts, as first written | 10105 | | 9 held. **4 failed** by a mistake of their own, below |
+| Those four, and `revive_amid_faults` rewritten | 10106 | | All held |
+| `locks_in_turn` rewritten | 10109 | | Held |
+| The 13 new scripts as they now are | 10110 | 4,963 by sharers | All held, none late |
+| 13 machines, 290 s, clocks taken to agree within 50 ms | 10210 to 10212; sharers 10310 to 10312 | 36,780 | Held. No traceback or cap in any log |
+
+The machines ran 20 servers on ten and 30 devices on three, 28 to 78 ms away, with 1% loss to three of the ten. They had five
+partitions (two one-way), a pause of eight servers, four old and two empty disks on three servers, and six power cuts that
+dropped unsynced writes, three of them everywhere. The servers had no added delay among themselves.
+
+The new scripts cover rot, bereft groups, a deleted data folder, locks, scratch files, and *sharers*: far devices that keep
+the same four files open, and save a megabyte now and then among their small edits. Six of the 30 devices were sharers.
+A copy of the product that counted its steps replaced 404 connections and claimed early 478 times in one `far_sharers`, so
+the script reaches that code. Both runs on such a copy held (seeds 10108 and 10109).
+
+The four that failed paused the servers and then waited for them to move a share into a pack, so they never got to flip
+a bit. They now wait first, and assert what they did before. Two others passed and were made stricter: no `revive` in the first
+`revive_amid_faults` had found the file unavailable, and the first `locks_in_turn` missed a planted bug.
+
+| Planted in a copy of the product | Caught by |
+|---|---|
+| `revive` hopes for no share from a silent server | `out_of_reach` |
+| `put` gives up on rotten content | `rotten_put` |
+| Scratch files in plaintext | `no_plaintext` |
+| 9c1e022 undone: locks out of turn | `locks_in_turn`, once its programs kept the file open |
+| fb36703 undone: a failed read hides the version from `revive` | **Not** by `revive_amid_faults`, in one run, which had the first bug too. Only `simulation/test_rotten_files.py` guards it |
+
+One message misleads. `revive CAP` without `FILE` reads only the first byte, so for a file that is rotten further on it exits
+with 0 and says "it can be read, and was left as it is", while `get` exits with 3. It changes nothing.
+
+Not shown from outside: that a group renews within 20 s, or that a bereft one is quiet; the round trips that early claims
+and new connections save; scratch files of WebDAV, fsspec and `cp`; a lock whose mount dies; rot on several machines; and
+each row of [the promises](../docs/promises.md) whose last column is empty, lying servers among them.
