@@ -91,10 +91,11 @@ async def test_replacing_it_by_the_same_content_does_not_trust_the_two_sound_sha
     assert await unrecorded(world, file, "read") == content
 
 
+@pytest.mark.parametrize("chunk", [0, LATE_CHUNK])
 @simulated(converges=False)
-async def test_without_new_content_it_is_not_said_to_need_nothing(world):
+async def test_without_new_content_it_is_not_said_to_need_nothing(world, chunk):
     file, holders, _ = await stored(world)
-    await rot(world, file, holders[:8], 0)
+    await rot(world, file, holders[:8], chunk)
     assert isinstance(await unrecorded(world, file, "revive"), UnavailableError)
 
 

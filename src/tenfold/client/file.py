@@ -135,7 +135,7 @@ class File(Reader):
         """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.
 
         That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
-        With `data` the whole file is read first, and one chunk that has rotted beyond repair is reason enough.
+        The whole file is read first. With `data`, one chunk that has rotted beyond repair is reason enough.
         """
         from tenfold.client.health import salvage
         from tenfold.client.rot import has_lost_chunk
@@ -144,7 +144,7 @@ class File(Reader):
 
         async def read_on() -> None:
             nonlocal readable
-            async with contextlib.aclosing(self.stream(readable, 1 if data is None else None)) as parts:
+            async with contextlib.aclosing(self.stream(readable)) as parts:
                 async for part in parts:
                     readable += len(part)
 
