@@ -103,9 +103,11 @@ class SimServer(Machine):
         header, found = copy.header, set()
         for chunk in range(header.chunks):
             where, nodes = (header.index, header.id, copy.share), tree.around([(chunk, 1)], header.chunks)
+            await self.world.until(lambda: self.server)  # One that finds its own records rotten starts again.
+            store = self.server.store
             try:
-                record = await self.run(self.server.store.read(*where, chunk, 1))
-                proof = b"".join(await self.run(self.server.store.nodes(*where, nodes)))
+                record = await self.run(store.read(*where, chunk, 1))
+                proof = b"".join(await self.run(store.nodes(*where, nodes)))
                 validate.check_records(header, copy.share, chunk, record, proof)
             except (KeyError, Refusal, DamagedError, StoreError):
                 found.add(chunk)
