@@ -1,6 +1,7 @@
 """The servers that can supply one version: finding them, ranking them, and asking them to keep it."""
 
-from collections.abc import Container, Sequence
+import asyncio
+from collections.abc import Callable, Container, Sequence
 
 from tenfold.client.peers import Peers
 from tenfold.client.round import LATE_S, Round
@@ -35,6 +36,8 @@ class Suppliers:
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
         self._ranked_until = 0.0
         self._pinned_at = -PIN_EVERY_S
+        self._searching: asyncio.Lock | None = None
+        self._vain_searches = 0
 
     @property
     def recoverable(self) -> bool:
@@ -68,6 +71,15 @@ class Suppliers:
         def enough() -> bool:
             return distinct_shares(source for source in self.sources if source not in beyond) >= NEEDED_SHARES
 
+        # Many fetches fail together when a version goes, and one search answers them all.
+        self._searching = self._searching or asyncio.Lock()
+        behind, vain = self._searching.locked(), self._vain_searches
+        async with self._searching:
+            if not (behind and (enough() or self._vain_searches > vain)):
+                await self._search(enough, hurry=hurry)
+                self._vain_searches += not (hurry or enough())
+
+    async def _search(self, enough: Callable[[], bool], *, hurry: bool) -> None:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
         await holders.signal.until(
             lambda: enough() or not holders.expects_more() or (hurry and len(holders.replies) >= WRITE_QUORUM), LATE_S
