@@ -83,6 +83,8 @@ BUGS = {
     "vote-without-catching-up": swap("server.membership.adopting.Adoption.run", agree),
     "count-non-witnesses": edit("client.round.Round.receive", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
-    "never-rest": edit("server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "(rest_s *"),
+    "never-rest": edit(
+        "server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "self._onlooker = False; (rest_s *"
+    ),
     "no-repair": swap("server.repair.mender.Mender.mend", agree),
 }

@@ -25,6 +25,9 @@ RETRY_S = (0.1, 5.0)
 COUNCILLOR_S = (0.5, 2.0)
 _LEAST_REST_S = 0.02
 """However often peers wake it."""
+_ONLOOKER_S = 1.0
+_ONLOOKER_BURST = 2
+"""A witness that only follows what others do polls this many times at once, and then once in `_ONLOOKER_S`."""
 STRAGGLERS_S = 1.0
 CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
@@ -40,7 +43,8 @@ class Duty:
         self._changed = changed
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
-        self._examine_at = -math.inf
+        self._examine_at = self._look_at = -math.inf
+        self._onlooker = False
         self._copying: asyncio.Future[None] | None = None
         self.task = seat.local.spawn(self._run())
 
@@ -64,7 +68,7 @@ class Duty:
             await wait(seat.wake, self._local.host.random.uniform(*COUNCILLOR_S))
         while True:
             seat.wake.clear()
-            was_dormant = seat.is_dormant
+            was_dormant, self._onlooker = seat.is_dormant, False
             try:
                 rest_s = await self._step()
             except (Setback, DiskFullError) as setback:
@@ -82,6 +86,15 @@ class Duty:
                 await seat.wake.wait()
             else:
                 await wait(seat.wake, rest_s * self._local.host.random.uniform(1.0, 1.25))
+            await self._hold_back()
+
+    async def _hold_back(self) -> None:
+        """Every slot that moves wakes all ten holders, and each would poll the whole council for it."""
+        seat, now = self.seat, self._local.host.now
+        while self._onlooker and seat.witness and seat.hurried_until <= now() and (left_s := self._look_at - now()) > 0:
+            seat.wake.clear()
+            await wait(seat.wake, max(left_s, _LEAST_REST_S))
+        self._look_at = max(min(self._look_at, now()), now() - (_ONLOOKER_BURST - 1) * _ONLOOKER_S) + _ONLOOKER_S
 
     def _backoff_s(self, longest_s: float = RETRY_S[1]) -> float:
         """Half as long as nothing has changed. Counting tries would let a burst of wake-ups use up the short rests."""
@@ -110,6 +123,7 @@ class Duty:
         rest_s, awaiting = await self._steward.supervise(answers)
         turn_s, renewing = await self._renewal.attend(answers)
         rest_s = min(rest_s, turn_s, examine_s)
+        self._onlooker = not (renewing or awaiting)
         if renewing or awaiting or doubts.has_cases(seat) or seat.is_dormant:
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None

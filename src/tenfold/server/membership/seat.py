@@ -1,6 +1,7 @@
 """What a server knows of one group, and its own place in it."""
 
 import asyncio
+import math
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
@@ -80,6 +81,8 @@ class Seat(Known):
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
         self.opened_at = local.host.now()
+        self.moved_at = -math.inf
+        """When a slot last changed hands."""
         self.informed = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
@@ -176,6 +179,8 @@ class Seat(Known):
         replaced = [key for key in before.servers if key not in view.servers]
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
         self._store(view, self.kept, former[:MAX_FORMER])
+        if replaced:
+            self.moved_at = self.local.host.now()
         self.restate()
         self._on_rise(self, before)
 

@@ -4,7 +4,7 @@ from tenfold.client.polls import Answers
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol import succession
 from tenfold.protocol.group_messages import Invite
-from tenfold.protocol.view import NO_SLOT
+from tenfold.protocol.view import NO_SLOT, Tenure
 from tenfold.server.membership import joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.seat import Seat
@@ -15,6 +15,10 @@ HOLDER_S = 300.0
 MOVING_S = 5.0
 DEPUTY_S = 6.0
 """How long the other witnesses leave a vacancy to the steward, which may be a liar or may not see it."""
+PLANNED_S = 1.0
+"""How long a move that can wait leaves the group alone after the last one. Each costs about 45 polls."""
+AGAIN_S = 3.0
+"""How soon a slot may be moved again. Stewards that reach different servers would pass it to and fro without rest."""
 
 
 class Steward:
@@ -25,6 +29,8 @@ class Steward:
         self._vacant_since: float | None = None
         self._given_up: list[bytes] = []
         """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
+        self._invited: dict[int, tuple[Tenure, float]] = {}
+        """For each slot, whom the last invitation was to displace, and when."""
 
     def is_calm(self) -> bool:
         """Whether, as far as can be told without a poll, there is nothing to do."""
@@ -57,12 +63,21 @@ class Steward:
             return DEPUTY_S if urgent else HOLDER_S if self.is_calm() else STEWARD_S, False
         if not urgent:
             await joining.hand_over(seat)
+            if changes and (early_s := seat.moved_at + PLANNED_S - now) > 0:
+                return early_s, False
         for change in changes:
-            local.send(change.server, Invite(seat.group, change.slot, change.urgent), lambda _: None)
+            self._invite(change, view.holders[change.slot])
         if changes or any(seen.aim != NO_SLOT for seen in answers.values()):
             return MOVING_S, True
         # Someone who did not answer in time may be the one who should take a slot.
         return rest_s, any(server.key not in (*answers, *view.servers) for server in council[:TOTAL_SHARES])
+
+    def _invite(self, change: succession.Change, incumbent: Tenure) -> None:
+        now = self._local.host.now()
+        displaced, at = self._invited.get(change.slot, (incumbent, now))
+        if displaced.rank == incumbent.rank or now - at >= AGAIN_S:
+            self._invited[change.slot] = incumbent, now
+            self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent), lambda _: None)
 
     def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""

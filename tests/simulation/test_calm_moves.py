@@ -1,0 +1,65 @@
+"""Slots change hands, and devices look for shares, at a pace that the grid can bear."""
+
+import asyncio
+import random
+
+import pytest
+
+from tenfold.client.fetch import Fetcher
+from tenfold.protocol.messages import Pin
+from tests.simulation.test_stolen_keys import view_on
+from tests.simulation.world import simulated
+
+
+async def moves(world, server, file, seconds):
+    """When that server saw the file's holders change."""
+    times, before, until_s = [], view_on(server, file).servers, world.clock() + seconds
+    while world.clock() < until_s:
+        await asyncio.sleep(0.005)
+        if (now := view_on(server, file).servers) != before:
+            times.append(world.clock())
+            before = now
+    return times
+
+
+@pytest.mark.parametrize("split", [2, 19, 23])
+@simulated(servers=14, group_bits=0)
+async def test_a_lasting_partial_cut_moves_less_than_a_slot_a_second(world, split):
+    """Three servers reach both sides, so each side can replace the other's holders."""
+    file = await world.device().create(b"old")
+    await asyncio.sleep(5)
+    servers = random.Random(split).sample(world.servers, 14)
+    world.network.partition(servers[:5], servers[5:11])
+    assert 0 < len(await moves(world, servers[13], file, 40)) < 40
+
+
+@simulated(servers=24, group_bits=0, seeds=range(2))
+async def test_returning_holders_get_their_slots_back_a_second_apart(world):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    for server in holders[:6]:
+        server.kill()
+    await asyncio.sleep(30)
+    world.calm()
+    times = await moves(world, holders[9], file, 20)
+    assert world.holders(file) == holders
+    assert times[-1] - times[0] >= 4.5
+
+
+@simulated()
+async def test_fetches_that_fail_together_search_once(world):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(1)
+    for server in world.servers[2:]:
+        server.kill()
+    (header,), pins = world.headers.values(), []
+    fetcher = Fetcher(file.device.grid.peers, header, [])
+    world.hold(Pin, targets=world.servers[:1], where=pins.append)
+
+    async def search():
+        await asyncio.gather(*(fetcher.find_sources() for _ in range(64)))
+
+    await file.device.run(search())
+    assert len(pins) == 1
+    assert len(fetcher.sources) == 2
