@@ -118,6 +118,9 @@ def rotten_in_different_places(grid, watch, random):
     """All ten shares are rotten, but no part on more than five. The file is read and mended, and not saved anew."""
     file = File(grid, random, SIZE)
     spoil(grid, dict(zip(file.holders, [0.2, 0.6] * 5, strict=True)))
+    grid.pause(*file.holders[::2])
+    assert not file.reads(), "the flips missed"
+    grid.resume(*file.holders[::2])
     revives(file, "-", data=b"not wanted")
     assert file.reads()
     watch.start()
