@@ -1,4 +1,4 @@
-"""Slots change hands, and devices look for shares, at a pace that the grid can bear."""
+"""Slots change hands, and servers and devices look for shares, at a pace that the grid can bear."""
 
 import asyncio
 import random
@@ -6,7 +6,10 @@ import random
 import pytest
 
 from tenfold.client.fetch import Fetcher
-from tenfold.protocol.messages import Pin
+from tenfold.protocol.messages import Look, Pin
+from tenfold.protocol.repair_messages import Mend
+from tests.simulation.by_hand import Hand
+from tests.simulation.schedule import run_schedule
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 
@@ -47,8 +50,15 @@ async def test_returning_holders_get_their_slots_back_a_second_apart(world):
     assert times[-1] - times[0] >= 4.5
 
 
+@pytest.mark.parametrize("seed", [12014617, 12097616])
+def test_schedules_in_which_many_slots_move_bring_no_storm(seed):
+    """The first storms if every holder polls at every move, and the second if a slot may move again at once."""
+    assert run_schedule(seed)[1] == []
+
+
+@pytest.mark.parametrize("times", [1, 2])
 @simulated()
-async def test_fetches_that_fail_together_search_once(world):
+async def test_fetches_that_fail_together_search_together(world, times):
     file = await world.device().create(b"old")
     await asyncio.sleep(1)
     for server in world.servers[2:]:
@@ -57,9 +67,27 @@ async def test_fetches_that_fail_together_search_once(world):
     fetcher = Fetcher(file.device.grid.peers, header, [])
     world.hold(Pin, targets=world.servers[:1], where=pins.append)
 
+    async def fetch():
+        for _ in range(times):
+            await fetcher.find_sources()
+
     async def search():
-        await asyncio.gather(*(fetcher.find_sources() for _ in range(64)))
+        await asyncio.gather(*(fetch() for _ in range(64)))
 
     await file.device.run(search())
-    assert len(pins) == 1
+    assert len(pins) == times
     assert len(fetcher.sources) == 2
+
+
+@simulated()
+async def test_a_repair_that_a_member_waits_for_slows_down_while_it_finds_nothing(world):
+    file = await world.device().create(b"old")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    base = (await hand.look(hand.holders[0])).head
+    await hand.send(hand.sign(base, b"new", saved=base.version), hand.holders[0])
+    looks = []
+    world.hold(Look, sources=[hand.holders[1]], targets=[hand.holders[2]], where=looks.append)
+    await hand.ask(hand.holders[1], Mend(file.cap.index, 1))
+    await asyncio.sleep(5)
+    assert 3 < len(looks) < 30

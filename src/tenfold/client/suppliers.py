@@ -75,7 +75,7 @@ class Suppliers:
         self._searching = self._searching or asyncio.Lock()
         behind, vain = self._searching.locked(), self._vain_searches
         async with self._searching:
-            if not (behind and (enough() or self._vain_searches > vain)):
+            if self._vain_searches == vain and not (behind and enough()):
                 await self._search(enough, hurry=hurry)
                 self._vain_searches += not (hurry or enough())
 

@@ -171,7 +171,7 @@ class Duty:
                 await self._copy_shares(invitation.slot)
             if seat.invitation is not invitation:
                 raise Setback("invited to another slot")
-            await joining.look(seat)
+            await joining.look(seat, 0.0 if invitation.urgent else STRAGGLERS_S)
             if seat.slot != NO_SLOT or seat.view.holders[invitation.slot].rank != invitation.incumbent.rank:
                 raise Setback("the slot has changed hands")
             await self._join(invitation.slot)

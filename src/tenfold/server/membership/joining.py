@@ -146,9 +146,10 @@ async def _next_term(seat: Seat, slot: int, era: int) -> Term:
     else:
         tenure = Tenure(highest.tenure.next_number(seat.generation, max(era, seat.view.era)), local.key)
         request, subject = Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure)
-        # A witness is only renewing its tenure. It has just polled, and loses nothing by a failed try.
+        # A renewal or a planned move has just polled, and loses nothing by a failed try.
+        can_wait = seat.witness or (seat.invitation and not seat.invitation.urgent)
         answering = (key for key in seat.view.everyone if key not in seat.missed)
-        warrant = await _warrant(seat, request, subject, _few(seat, answering) if seat.witness else ())
+        warrant = await _warrant(seat, request, subject, _few(seat, answering) if can_wait else ())
         term = Term(replace(tenure, warrant=warrant), 1, local.boot)
     signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))
     return replace(term, warrant=Warrant(seat.group, ((local.key, signature),)))

@@ -82,7 +82,7 @@ class Seat(Known):
         """The term under which this run has caught up, while its tenure lasts."""
         self.opened_at = local.host.now()
         self.moved_at = -math.inf
-        """When a slot last changed hands."""
+        """When a slot last changed hands, or its holder began a new tenure."""
         self.informed = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
@@ -179,7 +179,7 @@ class Seat(Known):
         replaced = [key for key in before.servers if key not in view.servers]
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
         self._store(view, self.kept, former[:MAX_FORMER])
-        if replaced:
+        if view.holders != before.holders:
             self.moved_at = self.local.host.now()
         self.restate()
         self._on_rise(self, before)

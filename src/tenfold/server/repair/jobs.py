@@ -56,6 +56,8 @@ class Job:
     """When a member last waited for it."""
     failures: int = 0
     failing_since: float = 0.0
+    in_vain: int = 0
+    """How often since its last fetch it found nothing to get, and goes on only because a member waits."""
     running: bool = False
     queued: bool = False
     listed: bool = False
@@ -261,7 +263,7 @@ class Jobs:
         if not (failure or job.again or job.damaged or job.verify):
             del self.jobs[job.index, job.share]
             return
-        rest_s = _LATE_BASE_S * 2 ** min(job.failures, 5)
+        rest_s = _LATE_BASE_S * 2 ** min(job.failures + job.in_vain, 5)
         job.express_at = self._now() + rest_s
         if failure and not job.is_awaited(self._now()):
             # Tries come thick while a member waits, so their number alone would overstate how long this has failed.

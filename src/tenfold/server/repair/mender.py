@@ -190,6 +190,7 @@ class Mender:
                     self._writes.admit(state, header, header.chunks, 0)
         if newer and job.is_awaited(self._now()):
             job.again = True
+            job.in_vain += 1
 
     async def _pull(self, job: Job, inquiry: Inquiry, header: Header, base: Header | None) -> None:
         live = {
@@ -213,6 +214,7 @@ class Mender:
         # Whoever had news during the pull will see the digest change, and ask again if this was not enough.
         # It does not change for a version below the floor, or for a second share of one.
         job.again = (await self._store.load(job.index)).fingerprint() == before
+        job.in_vain = 0
         self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
         job.again |= header.version < state.floor()
