@@ -143,10 +143,29 @@ The first form of the pacing counted a slot's rest as its wait for the holders a
 one more holder silent, 7 of 42 seeds had a save of over a second. None has since `a9e4691`, and renewal there takes 16 s in place of 13.5.
 
 `tests/simulation/storms.py` now fails such a schedule, and the old code fails it on this seed. The next busiest sender in 1,500
-schedules was a repair that a save waits for and that finds too few shares: 19 looks a second, until the write stops waiting after 5 s.
+schedules was a repair that a save waits for and that finds too few shares: 19 looks a second, which [later failed the check](#storms-that-took-200000-schedules-to-show).
 
 The check then found a second storm, in seed 9008155. A server with 16 doubts asked about all of them at every step of its duty, and a
 changing view brings ten steps a second. It now rests 50 ms for each doubt, and at most 5 s, before it asks again.
+
+### Storms that took 200,000 schedules to show
+
+The check had passed 30,000 schedules. Two runs of 100,000 then failed it nine times. No answer was wrong in any.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 12097616 | A lasting cut that three servers bridged. One side replaced a holder that it could not reach and the other brought it back, twenty times a second | A steward moves a slot again only after 3 s. In scripts the worst such cut went from 87 moves in 40 s to 27 in any |
+| 12014617, 12020315, 12035887, 12077370 | Ten slots moved within five seconds, and each move made all ten holders poll | A witness that only looks on polls once a second, and planned moves come a second apart |
+| 13006232 | Planned moves came on top of renewals, and had every councillor poll | They wait for any new tenure, and ask seven endorsers |
+| 12020252, 12096335 | Up to 64 fetches lost their version together, and each searched for it | They share a search |
+| 13070060 | A repair that a member waited for counted "nothing to get" as a success, which reset its backoff | That now lengthens the rest too |
+
+Ten returning holders now get their slots back in 11 s on a LAN, where it took 1.7. As a part of the check's limit, the six
+schedules of polls peak at 0.38 to 0.89. Without the onlookers' rule they reach 1.06, and without the 3 s rule 2.01.
+
+The shared search was first wrong. It trusted `Lock.locked()`, which is false between a release and the next waiter's waking, so 64
+fetches searched one after another, for up to 130 s. Its test had searched only once. Seed 12041127 was the simulator's own fault: it
+read a server's store while the server reopened it.
 
 ## The long runs
 
@@ -155,6 +174,9 @@ changing view brings ten steps a second. It now rests 50 ms for each doubt, and 
 | 40,000 schedules from seed 10,000 | ef15ab4 | One failure: the rotten third share above |
 | 40,000 schedules from seed 100,000 | 5ec2481 | No failure; 20 minutes on 16 processes of an overloaded machine |
 | 20,000 schedules from seed 11,000,000 | b4e9c8f | No failure |
+| 100,000 schedules from seed 12,000,000 | 2ccece9 | Seven [storms](#storms-that-took-200000-schedules-to-show), and 12041127 |
+| 100,000 schedules from seed 13,000,000 | 09a7163 | Two storms. A run from 12,000,000 was stopped after 35,000 with none |
+| 100,000 schedules from seed 13,000,000 | c7dedbe | No failure |
 | Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
 | Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
 | 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read, 1014427, 1067665, 1068315 and 1068731; 4 minutes on 256 cores |
@@ -201,8 +223,8 @@ format, and the same bit flipped there and in the body's first byte cancelled ou
 
 ## Still failing
 
-No seed is known to fail. That does not show that none would: seven of the eight earlier runs of 100,000 or so
-found something new, and one clean run bounds the rate only at about 3 in 100,000 (95% confidence).
+No seed is known to fail. That does not show that none would: most runs of 100,000 fresh seeds
+have found something new, and the last clean runs used seeds that had already shown their faults.
 
 ## Wrong guesses
 

@@ -57,6 +57,10 @@ version, and again when their turn came, which gave the rival time to overtake t
 | Loopback, 100, half | 9.8 / 27, 9.4 / 26, 8.8 / 28 | 8.8 / 27, 7.8 / 26 |
 | Eight appenders, appends a second | 386, 400, 468 | 402, 364 |
 
+Three more runs each at five a second had 202 / 506, 201 / 597 and 201 / 634 before, and 101 / 256, 100 / 304 and 105 / 338 at
+`2ccece9`. Eight appenders made 436, 419, 506, 535, 441 and 388 appends a second before, and 398, 392, 529, 438, 400 and 426 at
+`c7dedbe`. That is 5% fewer on average: inside the noise, but the other comparisons lean the same way.
+
 A save sends 42 to 46 KB where it sent 58 to 64. A rare rival is not expected, so that row gains nothing. Two things keep the tail
 long: a claim carries only the first waiting edit's chunks, and no version may follow a claimed one before that is confirmed.
 

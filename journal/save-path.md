@@ -69,6 +69,18 @@ Repair, quotas, overload control and the rules against liars were all added in b
 | 50 a second | 6.53 / 15.6, 6.06 / 13.6, 6.80 / 16.6 | 4.07 / 8.4, 4.26 / 8.2, 4.18 / 8.0 |
 | 100 a second, and as many reads | 6.01 / 16.1, 5.91 / 21.8, 6.12 / 18.4 | 4.65 / 11.1, 3.98 / 9.9, 4.47 / 10.8 |
 
+And `2ccece9`, the last time:
+
+| | Baseline | `2ccece9` |
+|---|---|---|
+| Floor, p50 | 1.80, 1.12, 1.30 | 1.23, 1.23, 1.62 |
+| Back to back | 4.26 / 10.1, 3.41 / 7.8, 4.13 / 10.4 | 2.40 / 3.3, 2.35 / 3.3, 2.70 / 3.8 |
+| 50 a second | 6.67 / 17.9, 6.35 / 15.6, 7.09 / 16.1 | 4.24 / 8.3, 4.37 / 8.3, 4.78 / 9.3 |
+| 100 a second, and as many reads | 6.15 / 14.3, 5.99 / 16.4, 6.91 / 21.8 | 5.32 / 12.5, 4.42 / 10.3, 4.84 / 11.9 |
+
+The processor matters as much as the last changes did. On a faster one, `8a954ca` saved back to back in 1.3 to 1.7 times the floor,
+a server core took 4,740 to 5,720 small writes a second on 2 GiB, and eight rivals made 550 to 640 appends.
+
 And `4298050` against `dc9f091`, which spans the last four changes in the first table and [the server's](server-path.md).
 The host was slow during the first pair.
 

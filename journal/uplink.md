@@ -60,7 +60,15 @@ small save replaces one such connection.
 | The second set of round trips, 0.3% loss | 97 / 134, 97 / 115, 97 / 136 | 93 / 147, 91 / 125 |
 | After an upload, 1% loss | 112 / 167, 114 / 173, 108 / 185 | 101 / 146, 100 / 139 |
 
-Each p99 is about the third slowest of 300 saves.
+Three more runs each, with `2ccece9` in its place:
+
+| | Before | After |
+|---|---|---|
+| 40 ms to all | 98 / 117, 98 / 123, 99 / 129 | 98 / 120, 98 / 114, 100 / 120 |
+| The second set of round trips, 0.3% loss | 97 / 123, 97 / 121, 98 / 117 | 90 / 126, 89 / 146, 92 / 116 |
+| After an upload, 1% loss | 109 / 151, 109 / 156, 112 / 180 | 99 / 148, 99 / 135, 102 / 149 |
+
+So the order gains 7 ms at the median and nothing at the p99, where it may lose a little. Each p99 is about the third slowest of 300 saves.
 
 ## What is left
 
