@@ -172,9 +172,36 @@ a bit. They now wait first, and assert what they did before. Two others passed a
 | 9c1e022 undone: locks out of turn | `locks_in_turn`, once its programs kept the file open |
 | fb36703 undone: a failed read hides the version from `revive` | **Not** by `revive_amid_faults`, in one run, which had the first bug too. Only `simulation/test_rotten_files.py` guards it |
 
-One message misleads. `revive CAP` without `FILE` reads only the first byte, so for a file that is rotten further on it exits
-with 0 and says "it can be read, and was left as it is", while `get` exits with 3. It changes nothing.
+One message misled. `revive CAP` without `FILE` read only the first byte, so for a file that was rotten further on it exited
+with 0 and said "it can be read, and was left as it is", while `get` exited with 3. It changed nothing.
 
 Not shown from outside: that a group renews within 20 s, or that a bereft one is quiet; the round trips that early claims
 and new connections save; scratch files of WebDAV, fsspec and `cp`; a lock whose mount dies; rot on several machines; and
 each row of [the promises](../docs/promises.md) whose last column is empty, lying servers among them.
+
+## The fifth round
+
+Every run is of c7dedbe, after slots, onlookers and vain repairs were slowed down and fetches began to share a search. Each
+was made once, and the first four ran side by side on one machine.
+
+| Run | Seed | Confirmed edits | Result |
+|---|---|---|---|
+| All 47 scripts | 11101 | 6,095 by sharers | All held, none late |
+| 10 servers, 240 s | 11102 | 13,440 | Held |
+| 40 servers, 240 s | 11103 | 17,760 | Held |
+| `python -m tests.chaos 300` | 11104 | 60,402 | No violation |
+| 13 machines, 290 s, clocks taken to agree within 50 ms | 11210 to 11212; sharers 11310 to 11312 | 42,375 | Held. No traceback or cap in any log |
+
+The machines had the fourth round's layout, delays and numbers of each fault, on a schedule written anew.
+
+Four retiring holders handed over in 10.0 s, against 4.8 s in the fourth round and a bound of 60 s. Saves resumed 8.8 s after four
+holders were killed and 12.8 s after they were paused, against 9.6 and 9.3 s and a bound of 30 s. These are single runs on a busy machine.
+
+`revive CAP` now reads the whole file (06f54ab). With the middle of a file rotten on eight servers it exits with 3, as `get` does,
+and changes nothing (seed 11105). That was tried once from outside: no script asserts the exit code.
+
+`rotten_in_different_places` passed with no flips until it was made to check them (b5c6c72), so its earlier passes show little. With the flips
+left out, the old script holds and the new one fails with "the flips missed" (seed 11106).
+
+The new pacing and the shared search are measured only by `simulation/test_pacing.py`. The audit shows that answers and time
+bounds hold with them.
