@@ -176,7 +176,7 @@ read a server's store while the server reopened it.
 | 20,000 schedules from seed 11,000,000 | b4e9c8f | No failure |
 | 100,000 schedules from seed 12,000,000 | 2ccece9 | Seven [storms](#storms-that-took-200000-schedules-to-show), and 12041127 |
 | 100,000 schedules from seed 13,000,000 | 09a7163 | Two storms. A run from 12,000,000 was stopped after 35,000 with none |
-| 100,000 schedules each from seeds 12,000,000 and 13,000,000 | c7dedbe | No failure |
+| 100,000 schedules each from seeds 12,000,000, 13,000,000 and 15,000,000 | c7dedbe | No failure |
 | Chaos, 10 servers, 600 s | d0f2f59 | No violation in 125,041 confirmed edits and 76,009 reads, under 543 faults |
 | Chaos, 14 servers, 180 s | 5ec2481 | No violation in 43,828 confirmed edits and 26,882 reads, under 175 faults |
 | 100,000 schedules from seed 1,000,000 | 56a653a | Five failures: the snapshot's read, 1014427, 1067665, 1068315 and 1068731; 4 minutes on 256 cores |
@@ -224,7 +224,8 @@ format, and the same bit flipped there and in the body's first byte cancelled ou
 ## Still failing
 
 No seed is known to fail. That does not show that none would: most runs of 100,000 fresh seeds
-have found something new, and the last clean runs used seeds that had already shown their faults.
+have found something new, and only the run from 15,000,000 was both fresh and clean on the last code. That bounds the rate at
+about 3 in 100,000 (95% confidence).
 
 ## Wrong guesses
 
