@@ -9,13 +9,17 @@ from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 
 
+def retire_a_councillor(world, view):
+    without_a_slot = set(view.councils[0].members) - set(view.servers)
+    world.retire(next(server for server in world.servers if server.key in without_a_slot))
+
+
 @simulated(servers=24, group_bits=0, seeds=range(2))
 async def test_a_group_renews_within_15_s_and_without_a_storm_of_polls(world):
     file = await world.device().create(b"")
     await asyncio.sleep(5)
     holders = world.holders(file)
-    councillors = view_on(holders[0], file).councils[0].members
-    world.retire(next(server for server in world.servers if server.key in councillors and server not in holders))
+    retire_a_councillor(world, view_on(holders[0], file))
     times = []
     world.hold(Poll, where=lambda _: times.append(world.clock()))
     await world.add_servers(1, wait=False)
@@ -33,8 +37,7 @@ async def test_slow_turns_leave_seven_witnesses(world):
     for server in world.servers:
         server.latency_s = 0.04
     silent.kill(power=True)
-    councillors = view_on(holders[0], file).councils[0].members
-    world.retire(next(s for s in world.servers if s.key in councillors and s not in (silent, *holders)))
+    retire_a_councillor(world, view_on(holders[0], file))
     await world.add_servers(1, wait=False)
     deadline_s = world.clock() + 25
     while not all(holder.generation for holder in view_on(holders[0], file).holders[1:]):

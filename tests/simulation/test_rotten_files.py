@@ -35,6 +35,14 @@ async def rot(world, file, servers, chunk):
         server.rot(reply.records[:64])
 
 
+async def rotten_in_different_places(world):
+    file, holders, content = await stored(world)
+    world.hold(Supply, Fetch, sources=holders)
+    for chunk, server in enumerate(holders):
+        await rot(world, file, [server], chunk)
+    return file, content
+
+
 class Alarmist:
     """Has a server tell devices that it holds all ten shares, and that each is damaged."""
 
@@ -116,10 +124,7 @@ async def test_it_is_left_alone_while_a_server_that_is_away_may_have_the_third_s
 
 @simulated(converges=False)
 async def test_it_is_left_alone_if_its_shares_are_rotten_in_different_places(world):
-    file, holders, content = await stored(world)
-    world.hold(Supply, Fetch, sources=holders)
-    for chunk, server in enumerate(holders):
-        await rot(world, file, [server], chunk)
+    file, content = await rotten_in_different_places(world)
     await assert_left_alone(world, file, content)
 
 
@@ -154,10 +159,7 @@ async def test_a_liar_cannot_speak_for_the_third_share_of_a_holder_that_is_away(
 @simulated(converges=False)
 async def test_a_read_that_fails_meanwhile_does_not_hide_the_file_from_the_claim(world):
     """A read leaves word not to count on the servers that failed it, and shares that with the open file's saves."""
-    file, holders, content = await stored(world)
-    world.hold(Supply, Fetch, sources=holders)
-    for chunk, server in enumerate(holders):
-        await rot(world, file, [server], chunk)
+    file, content = await rotten_in_different_places(world)
     device, claims = world.device(), world.hold(Propose)
 
     async def revive_beside_a_read():
