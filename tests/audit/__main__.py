@@ -35,10 +35,8 @@ def run(options):
         for server in grid.servers:
             if not outside.is_alive(server["pid"]):
                 log.finding(f"server {server['index']} ended by itself")
-    for path in [*grid.path.glob("servers/*/server.log"), *folder.glob("*.log")]:
-        for sign in ("Traceback", "tf1w", "tf1d", "tf1r"):
-            if sign in path.read_text():
-                log.finding(f"{path} contains {sign}")
+    for finding in recording.findings_in_logs(grid, folder):
+        log.finding(finding)
     if not (failed := check(options)) and not options.keep:
         shutil.rmtree(scratch)
     return failed

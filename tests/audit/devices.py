@@ -39,8 +39,7 @@ def far_sharers(grid, watch, random):
     violations = [violation for violation in checker.check(operations) if violation.rule != "idle"]
     assert not violations, violations[:5]
     assert bulk
-    for path in [*grid.path.glob("servers/*/server.log"), *folder.glob("*.log")]:
-        assert "Traceback" not in path.read_text(), path
+    assert not (findings := list(recording.findings_in_logs(grid, folder))), findings
 
 
 far_sharers_of_forty = on_forty(far_sharers)

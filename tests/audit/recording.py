@@ -112,6 +112,14 @@ def _copy_of(home):
         yield shutil.copytree(home, Path(scratch, "home"))
 
 
+def findings_in_logs(grid, folder):
+    """Tracebacks and caps."""
+    for path in [*grid.path.glob("servers/*/server.log"), *folder.glob("*.log")]:
+        for sign in ("Traceback", "tf1w", "tf1d", "tf1r"):
+            if sign in path.read_text():
+                yield f"{path} contains {sign}"
+
+
 class _Process:
     def __init__(self, folder, home, scratch, way):
         self.folder, self.home, self.scratch, self.way = folder, home, scratch, way
