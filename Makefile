@@ -1,6 +1,6 @@
 PYTHON ?= python3
 BIN := .venv/bin
-SOURCES := pyproject.toml $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*.h)
+SOURCES := pyproject.toml $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
 .PHONY: setup demo test lint clean
 
@@ -29,4 +29,4 @@ lint: setup
 	$(BIN)/lint-imports --no-logo
 
 clean:
-	rm -rf .venv build dist src/*.egg-info src/tenfold/*/*.so
+	rm -rf .venv build dist src/*.egg-info src/tenfold/*/*.so src/tenfold/*/*/*.so

@@ -22,12 +22,12 @@ from typing import Any
 import localgrid
 
 import tenfold
-from tenfold.client.grid import Grid
-from tenfold.client.peers import Peers
-from tenfold.folders.device import load_device
+from tenfold.client.api.grid import Grid
+from tenfold.config.device import load_device
 from tenfold.net.channel import Channel, Receiver
 from tenfold.net.host import Host
-from tenfold.protocol.roster import ServerEntry
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.roster import ServerEntry
 
 FILE_BYTES = 256 << 20
 EDITS = {100: 30, 4096: 30, 32 << 10: 20, 128 << 10: 10, 1 << 20: 5}

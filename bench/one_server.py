@@ -22,7 +22,7 @@ from saves import size, upload
 
 import tenfold
 from tenfold.net.link import Link
-from tenfold.protocol import messages
+from tenfold.protocol.wire import messages
 
 IN_FLIGHT = 64
 

@@ -7,7 +7,7 @@ every audit is current. A greedy member tries new keys until 200 in a row fail. 
 import random
 from statistics import median
 
-from tenfold.server.audit import ALLOWANCE_FOR_CHANCE, SAMPLE, estimate
+from tenfold.server.limits.audit import ALLOWANCE_FOR_CHANCE, SAMPLE, estimate
 
 SERVERS = 900
 QUOTA_GB = 15

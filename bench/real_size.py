@@ -16,14 +16,15 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import groupby
 
-from tenfold.folders.units import parse_rate, parse_size
+from tenfold.config.units import parse_rate, parse_size
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
-from tenfold.protocol import danger, succession
-from tenfold.protocol.group_messages import Seen
-from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import READ_QUORUM, WRITE_QUORUM
-from tenfold.protocol.roster import Roster, ServerEntry
-from tenfold.protocol.view import View
+from tenfold.protocol.file import danger
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership import succession
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.group_messages import Seen
 from tenfold.server.membership.heartbeat import ABSENT_TICKS, TICK_S
 from tenfold.server.repair import service
 

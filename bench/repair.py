@@ -29,11 +29,11 @@ from figures import summary
 from localgrid import LocalGrid, fresh_grid
 
 import tenfold
-from tenfold.client.inquiry import Inquiry
-from tenfold.client.waiting import together
-from tenfold.folders.units import parse_size
-from tenfold.protocol import recovery
-from tenfold.protocol.status_messages import GetStatus, Status
+from tenfold.base.waiting import together
+from tenfold.config.units import parse_size
+from tenfold.peers.inquiry import Inquiry
+from tenfold.protocol.file import recovery
+from tenfold.protocol.wire.status_messages import GetStatus, Status
 
 
 class Noise(io.RawIOBase):

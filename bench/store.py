@@ -29,8 +29,8 @@ from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import around
-from tenfold.protocol.accept import with_copy
-from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.file.accept import with_copy
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Delta, Run, Store
 

@@ -1,4 +1,4 @@
-"""Every history of one version that is passed on as a doubt, judged by the rule of `protocol/refutation.py`.
+"""Every history of one version that is passed on as a doubt, judged by the rule of `protocol/membership/refutation.py`.
 
 A join is one step here, since `protocol.py` covers its messages. Four slots, a quorum of three and one forgetful disk
 stand for ten, seven and three. The rule must never clear a saved version, and always one that too few acknowledged.

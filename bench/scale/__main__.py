@@ -18,7 +18,7 @@ from bench.scale.plan import Plan, found, lay_out_servers, write_plan
 from bench.scale.scenarios import SCENARIOS, Phase, phases_of
 from bench.scale.tally import Tally, combined
 from bench.scale.workers import Job, Machine, monotonic_of, run_together
-from tenfold.protocol.roster import Roster
+from tenfold.protocol.membership.roster import Roster
 
 
 def run(options: argparse.Namespace) -> Tally:

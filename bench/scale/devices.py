@@ -19,12 +19,12 @@ from bench.scale.scenarios import Phase
 from bench.scale.shares import shares_of
 from bench.scale.tally import Tally
 from tenfold import File, Grid, TenfoldError
-from tenfold.client.peers import Peers
-from tenfold.client.waiting import together
-from tenfold.folders.keys import Keys
+from tenfold.base.waiting import together
+from tenfold.config.keys import Keys
 from tenfold.format.caps import WriteCap
 from tenfold.net.host import Host
-from tenfold.protocol.roster import Roster
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.roster import Roster
 from tests.history.record import Outcome
 from tests.history.recorder import Recorder
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from bench.localgrid import LocalGrid, memory_mib
 from bench.scale.scenarios import Phase
 from bench.scale.tally import Tally
-from tenfold.protocol.roster import Roster
+from tenfold.protocol.membership.roster import Roster
 
 VANISHING_SHARE = 0.15
 FATES = ("current", "old", "empty", "gone", "gone")

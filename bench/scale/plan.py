@@ -8,10 +8,10 @@ from pathlib import Path
 
 import msgspec
 
-from tenfold.folders.cooperative import Cooperative, Offer
-from tenfold.folders.device import create_device
-from tenfold.folders.keys import Keys
-from tenfold.folders.server import create_server
+from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.config.device import create_device
+from tenfold.config.keys import Keys
+from tenfold.config.server import create_server
 from tenfold.format.caps import WriteCap
 from tenfold.grid.layout import Layout
 

@@ -6,10 +6,10 @@ from collections import Counter, defaultdict
 
 from bench.scale.tally import Tally
 from tenfold import Grid
-from tenfold.client.survey import Survey
-from tenfold.client.waiting import together
+from tenfold.base.waiting import together
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.peers.survey import Survey
 
 EVERY_S = 5
 _ANSWER_S = 1.5

@@ -14,13 +14,13 @@ from tenfold.errors import (
 )
 
 if TYPE_CHECKING:
-    from tenfold.client.blocking import connect_blocking
+    from tenfold.client.api.blocking import connect_blocking
+    from tenfold.client.api.file import File
+    from tenfold.client.api.grid import Grid, connect
     from tenfold.client.directory.entry import Entry, Kind
     from tenfold.client.directory.path import GridPath
-    from tenfold.client.draft import Draft
-    from tenfold.client.file import File
-    from tenfold.client.grid import Grid, connect
-    from tenfold.client.snapshot import Stat
+    from tenfold.client.read.snapshot import Stat
+    from tenfold.client.write.draft import Draft
 
 __all__ = [
     "BadInputError",
@@ -43,15 +43,15 @@ __all__ = [
 
 # Every command imports this package, and most need only a part of it.
 _LAZY = {
-    "Draft": "draft",
+    "Draft": "write.draft",
     "Entry": "directory.entry",
-    "File": "file",
-    "Grid": "grid",
+    "File": "api.file",
+    "Grid": "api.grid",
     "GridPath": "directory.path",
     "Kind": "directory.entry",
-    "Stat": "snapshot",
-    "connect": "grid",
-    "connect_blocking": "blocking",
+    "Stat": "read.snapshot",
+    "connect": "api.grid",
+    "connect_blocking": "api.blocking",
 }
 
 

@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 
 import tenfold
-from tenfold.folders.device import load_device
+from tenfold.config.device import load_device
 from tenfold.net.host import Host
 from tenfold.net.link import Links
-from tenfold.protocol.messages import Look, Report
+from tenfold.protocol.wire.messages import Look, Report
 from tests.chaos.device import read_journal
 from tests.history.checker import check
 from tests.history.convergence import converge

@@ -4,7 +4,7 @@ import contextlib
 import os
 from dataclasses import dataclass
 
-from tenfold.folders.device import load_device
+from tenfold.config.device import load_device
 from tenfold.format import chunks, tree
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES
@@ -13,9 +13,9 @@ from tenfold.format.statements import Header
 from tenfold.format.validate import Change
 from tenfold.net.host import Host
 from tenfold.net.link import Link
-from tenfold.protocol.messages import Commit, Fetch, Look, Part, Records, Write
-from tenfold.protocol.placement import Group
-from tenfold.protocol.view import View
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.messages import Commit, Fetch, Look, Part, Records, Write
 from tests.format import reference
 
 

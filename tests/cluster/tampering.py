@@ -2,11 +2,11 @@
 
 import contextlib
 
-from tenfold.client.grid import Grid
-from tenfold.client.peers import Peers
-from tenfold.folders.device import load_device
+from tenfold.client.api.grid import Grid
+from tenfold.config.device import load_device
 from tenfold.net.host import Host
-from tenfold.protocol import messages
+from tenfold.peers.peers import Peers
+from tenfold.protocol.wire import messages
 
 
 class _Middle:

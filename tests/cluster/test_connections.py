@@ -9,16 +9,24 @@ import pytest
 from msgspec.structs import replace
 
 import tenfold
-from tenfold.folders.cooperative import Cooperative
-from tenfold.folders.device import create_device
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.device import create_device
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.net.tls import split_address
-from tenfold.protocol import messages
-from tenfold.protocol.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Hello, Look, Refused, Report, Watch
-from tenfold.protocol.roster import Identity
+from tenfold.protocol.membership.roster import Identity
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import (
+    MAX_FRAME_BYTES,
+    MAX_REQUESTS_PER_CONNECTION,
+    Hello,
+    Look,
+    Refused,
+    Report,
+    Watch,
+)
 from tests.cluster.wire import frame, greeted, next_frame, tls_stream
 
 STRANGER = Signer(b"s" * 32)

@@ -7,8 +7,8 @@ import struct
 
 from tenfold.net import tls
 from tenfold.net.host import Host
-from tenfold.protocol.roster import Identity
-from tenfold.server.pool import Pool
+from tenfold.protocol.membership.roster import Identity
+from tenfold.server.limits.pool import Pool
 from tests.cluster.test_connections import STRANGER
 
 

@@ -11,8 +11,8 @@ import pytest
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Notice
-from tenfold.protocol import messages
-from tenfold.protocol.messages import Announce, Fetch, GetHashes, Look, Pin, Propose, Refused, Watch, Withdraw
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Announce, Fetch, GetHashes, Look, Pin, Propose, Refused, Watch, Withdraw
 from tests.cluster.raw import raw_member
 from tests.cluster.tampering import tampered
 from tests.cluster.wire import frame, greeted, next_frame

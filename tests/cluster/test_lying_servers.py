@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import tenfold
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.messages import Done, Fetch, Records, Refused, Report, Write
+from tenfold.protocol.wire.messages import Done, Fetch, Records, Refused, Report, Write
 from tests.cluster.tampering import tampered
 
 

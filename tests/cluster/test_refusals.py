@@ -7,7 +7,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.statements import Claim, Notice
-from tenfold.protocol.messages import Announce, Done, Propose, Refused
+from tenfold.protocol.wire.messages import Announce, Done, Propose, Refused
 from tests.refusals import flipped
 
 SHARE = 5

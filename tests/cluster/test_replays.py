@@ -2,10 +2,10 @@
 
 import pytest
 
-from tenfold.folders.cooperative import Cooperative
-from tenfold.folders.server import load_server
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.server import load_server
 from tenfold.format.statements import Claim
-from tenfold.protocol.messages import MAX_TURN_MS, Done, Look, Propose
+from tenfold.protocol.wire.messages import MAX_TURN_MS, Done, Look, Propose
 from tests.cluster.raw import raw_member
 
 

@@ -6,7 +6,7 @@ import pytest
 
 import tenfold
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.messages import Fetch, Records
+from tenfold.protocol.wire.messages import Fetch, Records
 from tests.cluster.raw import raw_member
 from tests.refusals import flipped
 

@@ -6,7 +6,7 @@ import ssl
 import struct
 
 from tenfold.net.tls import split_address
-from tenfold.protocol import messages
+from tenfold.protocol.wire import messages
 
 
 def frame(number, message):

@@ -9,13 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold import RefusedError, connect_blocking
-from tenfold.client.census import Census
-from tenfold.folders.cooperative import Cooperative
-from tenfold.folders.device import load_device
-from tenfold.folders.keys import keep_roster
-from tenfold.protocol.addresses import AddressBook
-from tenfold.protocol.group_messages import News
-from tenfold.protocol.messages import Look, Propose
+from tenfold.admin.census import Census
+from tenfold.config.cooperative import Cooperative
+from tenfold.config.device import load_device
+from tenfold.config.keys import keep_roster
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.messages import Look, Propose
 from tenfold.store import manifest
 from tests.frozen.archive import store_of
 from tests.live_grid import tenfold
@@ -172,7 +172,7 @@ async def test_a_header(world, count):
 
 def test_a_device_that_speaks_a_later_protocol(shared_grid):
     cap = shared_grid.cli("put", "-").text
-    with mock.patch("tenfold.protocol.messages.PROTOCOL", 2), connect_blocking(shared_grid.home) as grid:
+    with mock.patch("tenfold.protocol.wire.messages.PROTOCOL", 2), connect_blocking(shared_grid.home) as grid:
         for call in grid.open(cap).read, grid.create:
             with pytest.raises(RefusedError, match="run a release of Tenfold that does not understand"):
                 call()

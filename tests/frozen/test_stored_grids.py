@@ -8,11 +8,11 @@ import socket
 import pytest
 
 import tenfold
-from tenfold.folders.device import load_device
+from tenfold.config.device import load_device
 from tenfold.format import validate
 from tenfold.format.caps import parse_cap
-from tenfold.protocol.eras import ERA_SEQUENCES
-from tenfold.protocol.roster import Roster
+from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.membership.roster import Roster
 from tenfold.server.membership.seat import stored_groups
 from tests.frozen.archive import ARCHIVES, store_of, stored_views
 from tests.live_grid import LiveGrid, wait_for

@@ -5,7 +5,7 @@ import contextlib
 
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, UnavailableError
 from tenfold.format.statements import Header, parse_statement
-from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.file.state import Copy, FileState
 from tests.history.record import Call, Holding, Outcome, digest_of, updated
 
 _OUTCOMES = (

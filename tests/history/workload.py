@@ -5,7 +5,7 @@ import contextlib
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.messages import MAX_RUN_CHUNKS
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 LARGE_BYTES = MAX_RUN_CHUNKS * CHUNK_BYTES
 """More than this cannot go in one message."""

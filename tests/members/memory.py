@@ -5,7 +5,7 @@ import random
 from types import SimpleNamespace
 
 from tenfold.client.directory.path import GridPath
-from tenfold.client.snapshot import Stat
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import ConflictError, NotFoundError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenfold
-from tenfold.client import blocking
+from tenfold.client.api import blocking
 
 
 @pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", set())])

@@ -4,7 +4,7 @@ import asyncio
 import random
 
 from tenfold.errors import OutcomeUnknownError, TenfoldError
-from tenfold.protocol.messages import Fetch
+from tenfold.protocol.wire.messages import Fetch
 from tests.simulation.world import simulated
 
 ROUND_TRIP_S = 0.2

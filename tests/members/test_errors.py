@@ -4,8 +4,8 @@ import pickle
 
 import pytest
 
-from tenfold.client.gathering import RottenError, ShedFetchError
 from tenfold.errors import OverloadedError
+from tenfold.peers.gathering import RottenError, ShedFetchError
 
 
 @pytest.mark.parametrize("kind", [OverloadedError, RottenError, ShedFetchError])

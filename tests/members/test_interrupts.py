@@ -5,7 +5,7 @@ import sys
 
 PROGRAM = """
 import asyncio, signal
-from tenfold import interrupts
+from tenfold.base import interrupts
 
 signal.signal(signal.SIGINT, signal.default_int_handler)
 

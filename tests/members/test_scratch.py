@@ -6,8 +6,8 @@ import random
 
 import pytest
 
-from tenfold.client import _xts, scratch
-from tenfold.client.scratch import ScratchFile, scratch_file
+from tenfold.client.local import _xts, scratch
+from tenfold.client.local.scratch import ScratchFile, scratch_file
 from tests.members.leaks import SECRET, assert_hidden, nameless_files
 
 BLOCK = 4096

@@ -7,8 +7,8 @@ import random
 
 import pytest
 
-from tenfold.client import spool
-from tenfold.client.waiting import abandon
+from tenfold.base.waiting import abandon
+from tenfold.client.write import spool
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.net.host import Host

@@ -9,8 +9,8 @@ import pytest
 
 from tenfold.format.crypto import Signer
 from tenfold.net.host import Host
-from tenfold.protocol.messages import MAX_FRAME_BYTES
-from tenfold.protocol.roster import Identity, ServerEntry
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 SERVER = Signer(bytes(32))
 EDGES = [0, 1, 7, 8, 16375, 16376, 16377, 16384, 32760, 65536, 300_000, MAX_FRAME_BYTES]

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.server.eager import Eager
+from tenfold.server.serving.eager import Eager
 
 
 async def test_work_starts_at_once_or_in_order_with_tasks():

@@ -8,10 +8,10 @@ import pytest
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason
-from tenfold.protocol.messages import Stored
-from tenfold.protocol.state import FILE_OVERHEAD_BYTES
-from tenfold.protocol.status_messages import GetUsage, Leave, Usage
-from tenfold.server.audit import Finding
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
+from tenfold.protocol.wire.messages import Stored
+from tenfold.protocol.wire.status_messages import GetUsage, Leave, Usage
+from tenfold.server.limits.audit import Finding
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import identity, simulated

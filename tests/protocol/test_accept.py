@@ -5,9 +5,9 @@ import itertools
 import random
 
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import accept
-from tenfold.protocol.state import Copy, FileState
-from tenfold.protocol.view import Standing
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.membership.view import Standing
 from tests.protocol.versions import claim, notice, version
 from tests.refusals import refused
 

@@ -3,8 +3,8 @@
 import pytest
 
 from tenfold.format.crypto import storage_index
-from tenfold.protocol.adoption import Source, adopt
-from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.membership.adoption import Source, adopt
 from tests.protocol.versions import SIGNER, claim, notice, version
 
 INDEX = storage_index(SIGNER.key)

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from tenfold.format.statements import MAX_EDITORS
-from tenfold.protocol.editors import ALWAYS_KEPT, RECENT_US, last_by, next_editors
+from tenfold.protocol.file.editors import ALWAYS_KEPT, RECENT_US, last_by, next_editors
 from tests.protocol.versions import session, version
 
 

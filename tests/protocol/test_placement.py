@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from tenfold.format.crypto import Signer
 from tenfold.format.refusal import Refusal
-from tenfold.protocol.addresses import AddressBook, Move
-from tenfold.protocol.placement import Group, Placement, bits_for, free_spot
-from tenfold.protocol.roster import Roster, ServerEntry
-from tenfold.protocol.view import View
+from tenfold.protocol.membership.addresses import AddressBook, Move
+from tenfold.protocol.membership.placement import Group, Placement, bits_for, free_spot
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.view import View
 
 COOPERATIVE = Signer(bytes(32))
 

@@ -3,10 +3,10 @@
 import random
 
 from tenfold.format.statements import parse_statement
-from tenfold.protocol import accept
-from tenfold.protocol.messages import Report
-from tenfold.protocol.reading import Answer, Verdict, choose, forced_floor, is_settled
-from tenfold.protocol.view import Standing
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.reading import Answer, Verdict, choose, forced_floor, is_settled
+from tenfold.protocol.membership.view import Standing
+from tenfold.protocol.wire.messages import Report
 from tests.protocol.versions import claim, notice, version
 from tests.refusals import refused
 

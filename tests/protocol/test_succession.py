@@ -1,7 +1,7 @@
-from tenfold.protocol.group_messages import Seen
-from tenfold.protocol.roster import ServerEntry
-from tenfold.protocol.succession import Change, plan
-from tenfold.protocol.view import Council, Tenure, Term, View
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.membership.succession import Change, plan
+from tenfold.protocol.membership.view import Council, Tenure, Term, View
+from tenfold.protocol.wire.group_messages import Seen
 
 KEYS = [bytes([n]) * 32 for n in range(14)]
 

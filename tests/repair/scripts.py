@@ -3,9 +3,9 @@
 import asyncio
 from collections import Counter
 
-from tenfold.client import health
-from tenfold.protocol import recovery
-from tenfold.protocol.messages import Records
+from tenfold.client.api import health
+from tenfold.protocol.file import recovery
+from tenfold.protocol.wire.messages import Records
 from tests.history.convergence import eventually
 from tests.simulation.taps import decode, kind_of
 

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.messages import Announce, Write
-from tenfold.protocol.repair_messages import Compare, Supply
+from tenfold.protocol.wire.messages import Announce, Write
+from tenfold.protocol.wire.repair_messages import Compare, Supply
 from tenfold.server.repair.pace import NARROWEST_BYTES
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, restored
 from tests.simulation.world import simulated

@@ -5,7 +5,7 @@ import json
 import random
 
 import tenfold
-from tenfold.protocol.status_messages import GetStatus
+from tenfold.protocol.wire.status_messages import GetStatus
 from tests.live_grid import wait_for
 from tests.repair.scripts import KIB, MIB, budget
 

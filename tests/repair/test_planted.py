@@ -10,7 +10,7 @@ from tests.repair import test_versions as versions
 from tests.simulation import test_meddling_servers as meddling
 from tests.simulation.planted import agree, edit, nothing, swap, together
 
-ANY_EMPTY_VERSION = edit("protocol.recovery.is_recoverable", " and header.version == floor_of(answers)", "")
+ANY_EMPTY_VERSION = edit("protocol.file.recovery.is_recoverable", " and header.version == floor_of(answers)", "")
 ALWAYS_DUE = swap("server.repair.mender.Mender._is_due", agree)
 
 BUGS = {
@@ -47,7 +47,7 @@ BUGS = {
         catching_up.test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time,
     ),
     "drop what is staged": (
-        edit("server.staging.Staging.keep_matching", "part.nodes.items() <= proved.items()", "False"),
+        edit("server.serving.staging.Staging.keep_matching", "part.nodes.items() <= proved.items()", "False"),
         catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
     ),
     "list every difference at once": (
@@ -55,7 +55,7 @@ BUGS = {
         catching_up.test_a_calm_grid_lists_nothing_however_busy,
     ),
     "all rebuild in one order": (
-        swap("protocol.danger._turn", lambda index, share: 0),
+        swap("protocol.file.danger._turn", lambda index, share: 0),
         stand_ins.test_stand_ins_bring_every_file_to_seven_shares_before_any_to_ten,
     ),
 }

@@ -3,7 +3,7 @@
 import asyncio
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, record, repair, restored, rot
 from tests.simulation.world import simulated

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from tenfold.format import tree
-from tenfold.protocol import danger, recovery
+from tenfold.protocol.file import danger, recovery
 from tenfold.server.repair.diff import difference
 from tests.format import reference
 from tests.protocol.test_reading import V2, answers

@@ -3,9 +3,9 @@
 import asyncio
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.protocol import recovery
-from tenfold.protocol.messages import Fetch
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.file import recovery
+from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.repair.jobs import WORKERS
 from tests.history.convergence import eventually
 from tests.repair.scripts import KIB, MIB, Traffic, budget, check, head, offers, repair, restored

@@ -5,11 +5,11 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.possession import proves
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.messages import Write
-from tenfold.protocol.repair_messages import Compare
+from tenfold.peers.possession import proves
+from tenfold.protocol.wire.messages import Write
+from tenfold.protocol.wire.repair_messages import Compare
 from tests.format import reference
 from tests.history.convergence import eventually
 from tests.repair.scripts import Traffic, check, head, offers, repair, restored
@@ -149,5 +149,5 @@ async def test_check_shows_no_older_copy_when_the_proof_of_the_newest_is_lost(wo
         return header != own.header and await proves(peers, key, header, share)
 
     assert await shown() == [own.header.sequence]
-    with mock.patch("tenfold.client.health.proves", loses_one):
+    with mock.patch("tenfold.client.api.health.proves", loses_one):
         assert await shown() == ([] if left_behind else [own.header.sequence])

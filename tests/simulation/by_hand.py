@@ -4,7 +4,7 @@ from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES, chunk_count
 from tenfold.format.deed import make_deed
 from tenfold.format.statements import SESSION_BYTES, Claim, Header
-from tenfold.protocol.messages import Look, Propose, Write
+from tenfold.protocol.wire.messages import Look, Propose, Write
 from tests.history.record import Call, Outcome
 from tests.history.recorder import state_in
 

@@ -5,10 +5,10 @@ import contextlib
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
-from tenfold.protocol.group_messages import Files, Poll, Seen, Sums
-from tenfold.protocol.messages import Announce, Commit, Look, Part, Propose, Records, Report, Stored, Write
-from tenfold.protocol.quorum import ROLLBACKS
-from tenfold.protocol.repair_messages import Inventory
+from tenfold.protocol.membership.quorum import ROLLBACKS
+from tenfold.protocol.wire.group_messages import Files, Poll, Seen, Sums
+from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Records, Report, Stored, Write
+from tenfold.protocol.wire.repair_messages import Inventory
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import flip
 from tests.simulation.taps import kind_of

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Claim, Header
-from tenfold.protocol import messages
-from tenfold.protocol.messages import Commit, Hashes, Propose, Records, Refused, Report, Stored, Write
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Commit, Hashes, Propose, Records, Refused, Report, Stored, Write
 from tests.simulation.machines import SimDevice
 from tests.simulation.taps import decode, kind_of
 

@@ -4,10 +4,10 @@ import asyncio
 import functools
 import random
 
-from tenfold.client.grid import Grid
-from tenfold.client.peers import DEFAULT_TIMEOUT_S, Peers
+from tenfold.client.api.grid import Grid
 from tenfold.format import tree, validate
 from tenfold.format.refusal import Refusal
+from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.server.membership import found
 from tenfold.server.server import Server
 from tenfold.store.errors import DamagedError, ForgottenError, StoreError

@@ -5,7 +5,7 @@ import hashlib
 import random
 
 from tenfold.net.host import Host
-from tenfold.protocol.messages import MAX_FRAME_BYTES
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 from tests.simulation.loop import Loop
 
 EPOCH_US = 1_800_000_000_000_000

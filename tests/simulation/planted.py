@@ -6,9 +6,9 @@ import pkgutil
 import textwrap
 from unittest import mock
 
-from tenfold.client.round import Round
-from tenfold.client.survey import Survey
 from tenfold.errors import UnavailableError
+from tenfold.peers.round import Round
+from tenfold.peers.survey import Survey
 
 
 def edit(target, old, new):
@@ -59,29 +59,29 @@ def _expects_only_four(survey):
     return Round.expects_more(survey) and (type(survey) is not Survey or len(survey.counted) < 4)
 
 
-_NO_POLL = swap("client.groups.Groups.confirm", agree)
+_NO_POLL = swap("peers.groups.Groups.confirm", agree)
 
 BUGS = {
-    "quorum-of-six": swap("client.round.WRITE_QUORUM", 6),
+    "quorum-of-six": swap("peers.round.WRITE_QUORUM", 6),
     "read-from-three": together(
-        swap("protocol.reading.READ_QUORUM", 3), swap("client.survey.READ_QUORUM", 3), _NO_POLL
+        swap("protocol.file.reading.READ_QUORUM", 3), swap("peers.survey.READ_QUORUM", 3), _NO_POLL
     ),
-    "read-from-first-four": swap("client.survey.Survey.expects_more", _expects_only_four),
+    "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
-    "prune-early": edit("protocol.accept._pruned", "copy.header.version >= floor or ", ""),
+    "prune-early": edit("protocol.file.accept._pruned", "copy.header.version >= floor or ", ""),
     "accept-older": together(
-        swap("protocol.accept.check_newer", nothing),
-        edit("server.writes.Writes._store_version", "header.version < state.high", "False"),
+        swap("protocol.file.accept.check_newer", nothing),
+        edit("server.serving.writes.Writes._store_version", "header.version < state.high", "False"),
     ),
-    "acknowledge-when-overtaken": swap("protocol.accept.acknowledges", lambda *_: True),
-    "retry-applies-again": swap("client.edits.Batch.earlier_results", nothing),
-    "unknown-called-failed": swap("client.edits.OutcomeUnknownError", UnavailableError),
-    "ignore-if-version": swap("client.file._only_on", lambda version, apply: apply),
+    "acknowledge-when-overtaken": swap("protocol.file.accept.acknowledges", lambda *_: True),
+    "retry-applies-again": swap("client.write.edits.Batch.earlier_results", nothing),
+    "unknown-called-failed": swap("client.write.edits.OutcomeUnknownError", UnavailableError),
+    "ignore-if-version": swap("client.api.file._only_on", lambda version, apply: apply),
     "store-unchecked": swap("format.validate.Change.check", nothing),
-    "serve-unchecked": edit("server.shares.Shares.records", "validate.check_records", "lambda *_: None"),
-    "read-unchecked": swap("client.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
+    "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "lambda *_: None"),
+    "read-unchecked": swap("peers.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
     "vote-without-catching-up": swap("server.membership.adopting.Adoption.run", agree),
-    "count-non-witnesses": edit("client.round.Round.receive", "standing.witness and ", ""),
+    "count-non-witnesses": edit("peers.round.Round.receive", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
     "never-rest": edit(
         "server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "self._onlooker = False; (rest_s *"

@@ -2,10 +2,10 @@
 
 from collections import defaultdict, deque
 
-from tenfold.protocol.group_messages import Poll
-from tenfold.protocol.messages import Fetch, GetHashes, Part
-from tenfold.protocol.placement import COUNCIL_SIZE
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.membership.placement import COUNCIL_SIZE
+from tenfold.protocol.wire.group_messages import Poll
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Part
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.record import Violation
 from tests.simulation.taps import decode, kind_of
 

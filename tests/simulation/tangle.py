@@ -8,8 +8,8 @@ import multiprocessing
 import os
 import sys
 
-from tenfold.protocol.messages import Announce, Fetch, Write
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.faults import Faults
 from tests.simulation.machines import outcome
 from tests.simulation.world import World

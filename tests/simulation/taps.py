@@ -4,8 +4,8 @@ from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
-from tenfold.protocol import messages
-from tenfold.protocol.messages import Commit, Fetch, Records, Stored, Write
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Commit, Fetch, Records, Stored, Write
 from tests.history.record import Holding, Violation
 from tests.history.recorder import version_of
 

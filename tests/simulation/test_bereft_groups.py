@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tenfold.client.overview import count_bereft
-from tenfold.protocol.group_messages import Poll
-from tenfold.protocol.messages import Look
+from tenfold.admin.overview import count_bereft
+from tenfold.protocol.wire.group_messages import Poll
+from tenfold.protocol.wire.messages import Look
 from tenfold.server.membership import gate
 from tenfold.server.metrics import families
 from tenfold.server.status import Reporter

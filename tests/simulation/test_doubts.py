@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.group_messages import Question
-from tenfold.protocol.messages import Announce, Fetch, Write
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.group_messages import Question
+from tenfold.protocol.wire.messages import Announce, Fetch, Write
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.planted import edit
 from tests.simulation.tangle import run_tangle
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere

@@ -8,9 +8,9 @@ import asyncio
 import pytest
 
 from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
-from tenfold.protocol.group_messages import Endorse, Endorsed
-from tenfold.protocol.messages import Announce, Fetch, Propose, Write
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed
+from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Write
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
 from tests.simulation.test_doubts import written_to
@@ -82,7 +82,7 @@ async def test_a_new_file_is_not_held_up_by_its_own_attempt_in_the_era_before(wo
 
 
 def test_a_reader_that_ignores_eras_is_caught():
-    bug = edit("protocol.eras:least_sequence", "* ERA_SEQUENCES", "* 0")
+    bug = edit("protocol.membership.eras:least_sequence", "* ERA_SEQUENCES", "* 0")
     with bug(), pytest.raises(AssertionError):
         simulated(converges=False)(a_new_file_reopens_the_group)()
 

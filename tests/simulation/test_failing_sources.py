@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.messages import Fetch, Pin
+from tenfold.protocol.wire.messages import Fetch, Pin
 from tests.simulation.world import simulated
 
 

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import Beat, Endorse, Endorsed, News, Poll
-from tenfold.protocol.placement import Group
-from tenfold.protocol.view import Tenure, Term, Warrant
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.wire.group_messages import Beat, Endorse, Endorsed, News, Poll
 from tests.simulation.test_doubts import written_to
 from tests.simulation.test_eras import new_file
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere

@@ -10,13 +10,13 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Claim
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import ListFiles
-from tenfold.protocol.messages import Look
-from tenfold.protocol.placement import Group
-from tenfold.protocol.roster import Roster, ServerEntry
-from tenfold.protocol.state import FileState
-from tenfold.protocol.view import MAX_COUNCILS, Council, View, Warrant
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.membership.view import MAX_COUNCILS, Council, View, Warrant
+from tenfold.protocol.wire.group_messages import ListFiles
+from tenfold.protocol.wire.messages import Look
 from tenfold.server.membership import adopting, listing
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated

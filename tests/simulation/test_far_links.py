@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.messages import Stored, Write
+from tenfold.protocol.wire.messages import Stored, Write
 from tests.simulation.world import simulated
 
 

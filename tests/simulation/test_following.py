@@ -6,12 +6,12 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.edits import MAX_IN_FLIGHT
+from tenfold.client.write.edits import MAX_IN_FLIGHT
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.protocol.accept import PROMISED
-from tenfold.protocol.messages import Fetch, Stored, Write
+from tenfold.protocol.file.accept import PROMISED
+from tenfold.protocol.wire.messages import Fetch, Stored, Write
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
 from tests.simulation.world import simulated
@@ -94,7 +94,7 @@ async def test_each_is_applied_once_however_far_they_got(world, whole, reached, 
 
 
 def test_a_retry_must_remember_which_followers_its_base_contains():
-    forgetful = edit("client.edits.EditQueue._note_attempt", "len(self._line) > 1", "False")
+    forgetful = edit("client.write.edits.EditQueue._note_attempt", "len(self._line) > 1", "False")
     with forgetful(), pytest.raises(AssertionError, match="_ABCDABCD"):
         test_each_is_applied_once_however_far_they_got(whole=3, reached=6, rival=False)
 

@@ -6,7 +6,7 @@ from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES, RECORD_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.statements import MAX_EDITORS, Claim, Header
-from tenfold.protocol.messages import Done, Fetch, Part, Pin, Propose, Withdraw
+from tenfold.protocol.wire.messages import Done, Fetch, Part, Pin, Propose, Withdraw
 from tests.operations.test_quotas import set_quota
 from tests.simulation.by_hand import Draft, Hand
 from tests.simulation.machines import SimDevice

@@ -3,7 +3,7 @@
 import asyncio
 
 from tenfold.errors import TenfoldError
-from tenfold.protocol import accept
+from tenfold.protocol.file import accept
 from tenfold.store.errors import DiskFullError
 from tests.simulation.world import simulated
 

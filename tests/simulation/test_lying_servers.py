@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.messages import Announce, Report, Write
+from tenfold.protocol.wire.messages import Announce, Report, Write
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Reason
-from tenfold.protocol.messages import Done, Look, Pin, Pinned, Propose, Refused, Watch, Write
-from tenfold.protocol.repair_messages import Mend
+from tenfold.protocol.wire.messages import Done, Look, Pin, Pinned, Propose, Refused, Watch, Write
+from tenfold.protocol.wire.repair_messages import Mend
 from tests.repair.scripts import check, head, restored
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated

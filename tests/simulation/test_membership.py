@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from tenfold.client.round import LATE_S
 from tenfold.errors import UnavailableError
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import Endorse, Endorsed, Invite, News, Poll
-from tenfold.protocol.messages import Refused
-from tenfold.protocol.view import Tenure, Term, Warrant
+from tenfold.peers.round import LATE_S
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Invite, News, Poll
+from tenfold.protocol.wire.messages import Refused
 from tests.simulation.machines import outcome
 from tests.simulation.network import Machine
 from tests.simulation.world import simulated

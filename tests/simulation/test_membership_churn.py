@@ -6,8 +6,8 @@ import contextlib
 import pytest
 
 from tenfold.errors import TenfoldError
-from tenfold.protocol.group_messages import News
-from tenfold.protocol.placement import Group
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.group_messages import News
 from tests.simulation.world import simulated
 
 

@@ -8,7 +8,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import TenfoldError, UnavailableError
-from tenfold.protocol.messages import Write
+from tenfold.protocol.wire.messages import Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
@@ -242,20 +242,20 @@ async def a_claim_hides_behind_an_unsaved_version(world):
     assert not await hand.claim(holders[0], base.sequence + 50, session=bytes(8))
 
 
-NO_POLL = edit("client.groups:Groups.confirm", "if quorum.is_polled(view, dict.fromkeys(slots, True)):", "if True:")
-ANY_STAMP = edit("client.round:Round.receive", "setdefault(standing.stamp,", "setdefault(0,")
+NO_POLL = edit("peers.groups:Groups.confirm", "if quorum.is_polled(view, dict.fromkeys(slots, True)):", "if True:")
+ANY_STAMP = edit("peers.round:Round.receive", "setdefault(standing.stamp,", "setdefault(0,")
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
 SCHEDULES = [
     (
         an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
         10,
-        edit("protocol.refutation:is_refuted", "excused=ROLLBACKS", "excused=0"),
+        edit("protocol.membership.refutation:is_refuted", "excused=ROLLBACKS", "excused=0"),
     ),
     (
         an_unsaved_version_outlives_six_holders_until_they_return,
         16,
-        edit("protocol.refutation:juries", "return found", "return found[:1]"),
+        edit("protocol.membership.refutation:juries", "return found", "return found[:1]"),
     ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
     (a_stand_in_joins_between_acknowledgements, 14, ANY_STAMP),
@@ -264,19 +264,23 @@ SCHEDULES = [
     (
         a_councillor_forgets_a_replacement,
         21,
-        edit("protocol.quorum:is_polled", "sum(answers) < needed", "len(answers) < needed"),
+        edit("protocol.membership.quorum:is_polled", "sum(answers) < needed", "len(answers) < needed"),
     ),
     (
         power_fails_while_two_hold_an_unsaved_version,
         10,
-        edit("protocol.refutation:is_refuted", "witnessed or _is_clear", "witnessed and _is_clear"),
+        edit("protocol.membership.refutation:is_refuted", "witnessed or _is_clear", "witnessed and _is_clear"),
     ),
     (
         power_fails_just_after_stand_ins_join,
         14,
         edit("server.membership.seat:_load", "if raw := ", "if raw := bits < 0 and "),
     ),
-    (one_of_four_survivors_sleeps_for_an_hour, 10, edit("protocol.quorum:majority", "max(WRITE_QUORUM,", "max(0,")),
+    (
+        one_of_four_survivors_sleeps_for_an_hour,
+        10,
+        edit("protocol.membership.quorum:majority", "max(WRITE_QUORUM,", "max(0,"),
+    ),
     (three_laggards_and_an_old_disk, 10, NO_JOIN),
     (
         three_laggards_and_four_empty_disks,
@@ -290,7 +294,7 @@ SCHEDULES = [
     (
         a_claim_hides_behind_an_unsaved_version,
         10,
-        edit("protocol.adoption:adopt", "state = claiming", "pass"),
+        edit("protocol.membership.adoption:adopt", "state = claiming", "pass"),
     ),
 ]
 each_schedule = pytest.mark.parametrize(

@@ -3,7 +3,7 @@
 import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES
-from tenfold.protocol.messages import Fetch, Write
+from tenfold.protocol.wire.messages import Fetch, Write
 from tests.simulation.world import simulated
 
 CHUNKS = 64

@@ -3,8 +3,8 @@
 import asyncio
 
 from tenfold.errors import NotFoundError, UnavailableError
-from tenfold.protocol.messages import Fetch, Write
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.messages import Fetch, Write
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 

@@ -4,9 +4,9 @@ import asyncio
 from collections import Counter
 
 from tenfold.errors import OverloadedError
-from tenfold.protocol.group_messages import SumRanges
-from tenfold.protocol.messages import Look, Write
-from tenfold.server.overload import CROWD
+from tenfold.protocol.wire.group_messages import SumRanges
+from tenfold.protocol.wire.messages import Look, Write
+from tenfold.server.limits.overload import CROWD
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 

@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from tenfold.client.fetch import Fetcher
-from tenfold.protocol.messages import Look, Pin
-from tenfold.protocol.repair_messages import Mend
+from tenfold.peers.fetch import Fetcher
+from tenfold.protocol.wire.messages import Look, Pin
+from tenfold.protocol.wire.repair_messages import Mend
 from tests.simulation.by_hand import Hand
 from tests.simulation.schedule import run_schedule
 from tests.simulation.test_stolen_keys import view_on

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.group_messages import Invite
+from tenfold.protocol.wire.group_messages import Invite
 from tests.simulation.world import simulated
 
 

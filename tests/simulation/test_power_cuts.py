@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.workload import LARGE_BYTES
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome

@@ -2,9 +2,9 @@
 
 import asyncio
 
-from tenfold.protocol.group_messages import Poll
-from tenfold.protocol.placement import COUNCIL_SIZE
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership.placement import COUNCIL_SIZE
+from tenfold.protocol.wire.group_messages import Poll
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 

@@ -7,9 +7,9 @@ import pytest
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
-from tenfold.protocol import messages
-from tenfold.protocol.messages import Fetch, Pin, Pinned, Propose, Records, Refused
-from tenfold.protocol.repair_messages import Supply
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Fetch, Pin, Pinned, Propose, Records, Refused
+from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import SimDevice, outcome
 from tests.simulation.taps import kind_of

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tenfold.errors import UnavailableError
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.messages import Announce, Fetch, Records, Refused, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, Records, Refused, Stored, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated

@@ -4,7 +4,7 @@ import asyncio
 from collections import Counter
 
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.messages import Fetch, Propose, Write
+from tenfold.protocol.wire.messages import Fetch, Propose, Write
 from tests.simulation.world import simulated
 
 ROUND_TRIP_S = 0.04

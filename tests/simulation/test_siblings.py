@@ -8,8 +8,8 @@ import pytest
 
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import accept, reading
-from tenfold.protocol.state import Copy, FileState
+from tenfold.protocol.file import accept, reading
+from tenfold.protocol.file.state import Copy, FileState
 from tests.history.convergence import eventually, places_of_newest
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated

@@ -6,10 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import News, Poll
-from tenfold.protocol.placement import Group
-from tenfold.protocol.view import Council, Tenure, Term, View, Warrant
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import Council, Tenure, Term, View, Warrant
+from tenfold.protocol.wire.group_messages import News, Poll
 from tests.simulation.machines import outcome
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.test_usurpers import bid, tell

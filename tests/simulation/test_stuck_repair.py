@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.group_messages import Invite, Poll
-from tenfold.protocol.messages import Done, Fetch, Look, Records, Refused, Write
-from tenfold.protocol.repair_messages import Compare, Mend, Supply
+from tenfold.protocol.wire.group_messages import Invite, Poll
+from tenfold.protocol.wire.messages import Done, Fetch, Look, Records, Refused, Write
+from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
 from tenfold.server.repair.jobs import REVIEW_S
 from tests.repair.scripts import head, offers, restored
 from tests.simulation.by_hand import Hand

@@ -6,9 +6,9 @@ import pytest
 
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.statements import MAX_EDITORS, Header
-from tenfold.protocol.editors import ALWAYS_KEPT
-from tenfold.protocol.messages import Announce, Done, Fetch, GetHashes, Propose, Refused, Stored, Write
-from tenfold.protocol.repair_messages import Compare, Mend, Supply
+from tenfold.protocol.file.editors import ALWAYS_KEPT
+from tenfold.protocol.wire.messages import Announce, Done, Fetch, GetHashes, Propose, Refused, Stored, Write
+from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated

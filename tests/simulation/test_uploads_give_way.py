@@ -3,7 +3,7 @@
 import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.server import pacing
+from tenfold.server.limits import pacing
 from tests.simulation.world import simulated
 
 CHUNKS = 1280

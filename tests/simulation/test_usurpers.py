@@ -4,10 +4,10 @@ import asyncio
 
 from msgspec.structs import replace
 
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import Endorse, Endorsed, Poll
-from tenfold.protocol.messages import Refused
-from tenfold.protocol.view import Tenure, Term, Warrant
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll
+from tenfold.protocol.wire.messages import Refused
 from tenfold.server.membership import joining
 from tests.simulation.world import simulated
 

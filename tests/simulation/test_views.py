@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.groups import Holders
+from tenfold.peers.groups import Holders
 from tests.history.workload import LARGE_BYTES
 from tests.simulation.world import simulated
 

@@ -12,7 +12,7 @@ import pytest
 
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.messages import Fetch, Propose, Stored, Write
+from tenfold.protocol.wire.messages import Fetch, Propose, Stored, Write
 from tests.simulation.planted import edit
 from tests.simulation.world import simulated
 
@@ -101,9 +101,9 @@ def test_every_edit_takes_effect_as_reported_and_in_order():
 @pytest.mark.parametrize(
     "bug",
     [
-        edit("client.edits.EditQueue._note_attempt", "len(self._line) > 1", "False"),
-        edit("client.saver.Saver._raise_failure", "delivery.may_be_stored < NEEDED_SHARES", "True"),
-        edit("client.snapshot.Snapshot.inherit", " if (0, at) not in changes", ""),
+        edit("client.write.edits.EditQueue._note_attempt", "len(self._line) > 1", "False"),
+        edit("client.write.saver.Saver._raise_failure", "delivery.may_be_stored < NEEDED_SHARES", "True"),
+        edit("client.read.snapshot.Snapshot.inherit", " if (0, at) not in changes", ""),
     ],
 )
 def test_a_planted_bug_is_found(bug):

@@ -26,9 +26,9 @@ from nacl import bindings
 
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.placement import Group, bits_for, free_spot
-from tenfold.protocol.roster import Identity, Roster, ServerEntry
-from tenfold.protocol.view import View
+from tenfold.protocol.membership.placement import Group, bits_for, free_spot
+from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
+from tenfold.protocol.membership.view import View
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
 from tests.history.convergence import converge, eventually
@@ -203,7 +203,9 @@ class World:
             with (
                 self.patches,
                 mock.patch.multiple(bindings, **_REMEMBERED),
-                mock.patch("tenfold.protocol.roster.bits_for", lambda count: min(bits_for(count), self.group_bits)),
+                mock.patch(
+                    "tenfold.protocol.membership.roster.bits_for", lambda count: min(bits_for(count), self.group_bits)
+                ),
                 mock.patch.multiple(logger, handlers=[handler], propagate=False),
             ):
                 self.scheduler.run(self.loop.create_task(script(self)), LIMIT_S)

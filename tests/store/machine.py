@@ -5,7 +5,7 @@ import random
 from collections import Counter
 
 from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.packs import OFFSET_BITS
 from tenfold.store.store import DiskFullError, Store
 from tests.simulation.disk import Drive, SimDisk

@@ -8,8 +8,8 @@ from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import EMPTY, merge
-from tenfold.protocol import accept
-from tenfold.protocol.state import Copy
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import Copy
 from tenfold.store.store import Delta, Run
 from tests.format import reference
 

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import msgspec
 
-from tenfold.protocol.state import FINGERPRINT_BYTES, FileState
+from tenfold.protocol.file.state import FINGERPRINT_BYTES, FileState
 from tenfold.store.tables import Tables, Tally
 from tests.protocol.versions import claim, version
 

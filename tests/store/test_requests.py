@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from tenfold.format.chunks import MAX_CHUNKS
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError
 from tenfold.store.store import Delta, Run, Store, StoreError

@@ -7,10 +7,10 @@ import sys
 from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import clean_alias
-from tenfold.client.grid import Grid
-from tenfold.folders.text import decode_text
+from tenfold.config.text import decode_text
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import STANDARD, open_input
 

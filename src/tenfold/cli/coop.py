@@ -9,19 +9,19 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from tenfold.admin.census import Census
 from tenfold.cli.options import Verbs, add_home, checked
 from tenfold.cli.table import print_table
-from tenfold.client.census import Census
+from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.config.device import load_device
+from tenfold.config.keys import ROSTER_FILE, keep_roster, read_roster
+from tenfold.config.offers import parse_zone, read_offers
+from tenfold.config.private import make_private_folder, write_private
+from tenfold.config.settings import parse_disk
+from tenfold.config.text import parse_address, parse_name
+from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
-from tenfold.folders.cooperative import Cooperative, Offer
-from tenfold.folders.device import load_device
-from tenfold.folders.keys import ROSTER_FILE, keep_roster, read_roster
-from tenfold.folders.offers import parse_zone, read_offers
-from tenfold.folders.private import make_private_folder, write_private
-from tenfold.folders.settings import parse_disk
-from tenfold.folders.text import parse_address, parse_name
-from tenfold.folders.units import show_size
-from tenfold.protocol.addresses import AddressBook
+from tenfold.protocol.membership.addresses import AddressBook
 
 DEFAULT_QUOTA = "15 GB"
 

@@ -12,12 +12,12 @@ from typing import NamedTuple
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
-from tenfold.client.grid import Grid
-from tenfold.client.source import WINDOW_BYTES, Progress
+from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.errors import BadInputError, NotFoundError
 
 LARGE_AT_ONCE = 1

@@ -7,11 +7,11 @@ import time
 from typing import Any
 
 from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
 from tenfold.client.directory.path import GridPath
-from tenfold.client.grid import Grid
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 
 

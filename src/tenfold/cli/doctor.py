@@ -2,11 +2,11 @@
 
 import argparse
 
+from tenfold.admin.doctor import examine_device, examine_server
 from tenfold.cli.options import SERVER_FOLDER, folder
 from tenfold.cli.table import printable
+from tenfold.config.device import default_home
 from tenfold.errors import BadInputError
-from tenfold.folders.device import default_home
-from tenfold.frontends.doctor import examine_device, examine_server
 
 
 def add_doctor(parser: argparse.ArgumentParser) -> None:

@@ -8,13 +8,13 @@ from dataclasses import dataclass
 from functools import cache
 from typing import IO, NamedTuple
 
+from tenfold.client.api.file import File
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import IsDirectoryError, PathError
 from tenfold.client.directory.names import clean_name
 from tenfold.client.directory.path import GridPath
-from tenfold.client.file import File
-from tenfold.client.source import Progress
+from tenfold.client.local.source import Progress
 from tenfold.frontends.local import open_output, pour
 
 _KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}

@@ -6,8 +6,8 @@ from contextlib import suppress
 from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, on_grid
 from tenfold.cli.progress import progress_bar
+from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.names import parse_location
-from tenfold.client.grid import Grid, connect
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import STANDARD, open_input, open_output, pour
@@ -58,7 +58,7 @@ async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
         if arguments.follow:
             parts = file.follow(arguments.offset)
         elif arguments.salvage:
-            from tenfold.client.health import salvage
+            from tenfold.client.api.health import salvage
 
             parts = (await salvage(grid.peers, file.cap.read_cap())).stream(arguments.offset)
         else:
@@ -141,7 +141,7 @@ def _add_condition(parser: argparse.ArgumentParser) -> None:
 def _amount(text: str) -> int:
     if text.isascii() and text.isdigit():
         return int(text)
-    from tenfold.folders.units import parse_size
+    from tenfold.config.units import parse_size
 
     if text.strip().startswith("-"):
         raise argparse.ArgumentTypeError("it cannot be negative")

@@ -7,12 +7,12 @@ from typing import Any
 
 import msgspec
 
+from tenfold.admin.overview import bereft_warning, count_bereft
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
-from tenfold.client.overview import bereft_warning, count_bereft
-from tenfold.folders.running import running_pid
-from tenfold.folders.settings import parse_disk
-from tenfold.folders.units import show_size
+from tenfold.config.running import running_pid
+from tenfold.config.settings import parse_disk
+from tenfold.config.units import show_size
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import local
 from tenfold.grid.layout import Layout

@@ -7,14 +7,14 @@ from typing import Any
 import msgspec
 
 from tenfold.cli.places import PLACE, on_grid, shown
-from tenfold.client import health
+from tenfold.client.api import health
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.path import GridPath
-from tenfold.client.grid import Grid
-from tenfold.client.peers import Peers
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.peers.peers import Peers
 
 FILES_AT_ONCE = 16
 

@@ -5,14 +5,14 @@ import sys
 from contextlib import closing
 from pathlib import Path
 
+from tenfold.admin.census import Census
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
-from tenfold.client.census import Census
-from tenfold.folders.device import create_device, load_device
-from tenfold.folders.invitations import Invitation
-from tenfold.folders.keys import check_unused, read_roster
+from tenfold.config.device import create_device, load_device
+from tenfold.config.invitations import Invitation
+from tenfold.config.keys import check_unused, read_roster
 from tenfold.format.deed import Role
-from tenfold.protocol.roster import ServerEntry
+from tenfold.protocol.membership.roster import ServerEntry
 
 
 def add_join(parser: argparse.ArgumentParser) -> None:

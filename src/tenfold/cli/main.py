@@ -157,7 +157,7 @@ def _version() -> str:
 def _run(arguments: argparse.Namespace) -> int:
     result = arguments.run(arguments)
     if isinstance(result, Coroutine):
-        from tenfold import interrupts
+        from tenfold.base import interrupts
 
         result = interrupts.run(result)
     return int(result or 0)

@@ -5,8 +5,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+from tenfold.config.device import default_home
 from tenfold.errors import BadInputError
-from tenfold.folders.device import default_home
 
 SERVER_FOLDER = "~/.tenfold-server"
 

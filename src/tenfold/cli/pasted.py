@@ -5,10 +5,10 @@ import os
 import sys
 from pathlib import Path
 
+from tenfold.config.codes import is_code
+from tenfold.config.invitations import Invitation
+from tenfold.config.text import decode_text, read_text
 from tenfold.errors import BadInputError
-from tenfold.folders.codes import is_code
-from tenfold.folders.invitations import Invitation
-from tenfold.folders.text import decode_text, read_text
 from tenfold.format.deed import Role
 
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 from tenfold.cli.options import add_home
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 PLACE = "a cap, CAP/sub/name, or alias:sub/name"
 
@@ -18,7 +18,7 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
     """Makes `command` the parser's handler, to be run with a connection as this device."""
 
     async def run(arguments: argparse.Namespace) -> int | None:
-        from tenfold.client.grid import connect
+        from tenfold.client.api.grid import connect
 
         async with connect(arguments.home) as grid:
             return await command(grid, arguments)

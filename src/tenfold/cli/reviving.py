@@ -4,8 +4,8 @@ import argparse
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.path import GridPath
-from tenfold.client.grid import Grid
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.frontends.local import open_input

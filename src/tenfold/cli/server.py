@@ -12,21 +12,21 @@ from typing import cast
 
 import msgspec
 
+from tenfold.admin.census import Census
+from tenfold.admin.overview import bereft_warning, state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
-from tenfold.client.census import Census
-from tenfold.client.overview import bereft_warning, state_of
+from tenfold.config.running import running_pid
+from tenfold.config.server import ServerFolder, create_server, load_server, mount_point_of
+from tenfold.config.settings import SETTINGS, SETTINGS_FILE, default_listen
+from tenfold.config.units import show_size
 from tenfold.errors import RefusedError, UnavailableError
-from tenfold.folders.running import running_pid
-from tenfold.folders.server import ServerFolder, create_server, load_server, mount_point_of
-from tenfold.folders.settings import SETTINGS, SETTINGS_FILE, default_listen
-from tenfold.folders.units import show_size
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.deed import Role
-from tenfold.protocol.messages import Message, Refused
-from tenfold.protocol.roster import Roster
-from tenfold.protocol.status_messages import GetStatus, Leave, Status
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.messages import Message, Refused
+from tenfold.protocol.wire.status_messages import GetStatus, Leave, Status
 from tenfold.server.run import run_server
 
 POLL_S = 0.25

@@ -8,11 +8,11 @@ from typing import TYPE_CHECKING
 
 from tenfold.cli.options import add_home, checked, folder
 from tenfold.cli.places import PLACE, on_grid
+from tenfold.config.text import parse_address
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.folders.text import parse_address
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 ADDRESS = "127.0.0.1:7381"
 PASSWORD_FILE = "webdav-password"
@@ -58,7 +58,7 @@ def _refuse_password(text: str) -> None:
 
 
 async def _webdav(arguments: argparse.Namespace) -> None:
-    from tenfold.client.blocking import connect_blocking
+    from tenfold.client.api.blocking import connect_blocking
 
     try:
         from tenfold.frontends.webdav.serve import read_password, serve

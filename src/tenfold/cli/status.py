@@ -6,16 +6,16 @@ from functools import partial
 
 import msgspec
 
+from tenfold.admin.census import Census
+from tenfold.admin.overview import BEREFT_ADVICE, Overview, take_overview
+from tenfold.admin.status_page.render import verdict
+from tenfold.admin.status_page.serve import serve
 from tenfold.cli.options import add_home, checked
 from tenfold.cli.table import print_table
-from tenfold.client.census import Census
-from tenfold.client.overview import BEREFT_ADVICE, Overview, take_overview
-from tenfold.folders.device import load_device
-from tenfold.folders.text import parse_address
-from tenfold.folders.units import show_size
-from tenfold.frontends.status_page.render import verdict
-from tenfold.frontends.status_page.serve import serve
-from tenfold.protocol.addresses import AddressBook
+from tenfold.config.device import load_device
+from tenfold.config.text import parse_address
+from tenfold.config.units import show_size
+from tenfold.protocol.membership.addresses import AddressBook
 
 PAGE_ADDRESS = "127.0.0.1:7380"
 

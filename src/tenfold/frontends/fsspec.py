@@ -21,17 +21,17 @@ from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.utils import stringify_path
 
-from tenfold.client.blocking import connect_blocking
+from tenfold.client.api.blocking import connect_blocking
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
-from tenfold.client.peers import DEFAULT_TIMEOUT_S
-from tenfold.client.source import Data, Progress
+from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, NotFoundError
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.streams import Editor, Reader, Replacement
+from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 

@@ -12,9 +12,9 @@ from contextlib import aclosing, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import BinaryIO
 
-from tenfold.client.source import WINDOW_BYTES
-from tenfold.client.waiting import abandon
-from tenfold.threads import Threads
+from tenfold.base.threads import Threads
+from tenfold.base.waiting import abandon
+from tenfold.client.local.source import WINDOW_BYTES
 
 STANDARD = "-"
 POLL_S = 0.1

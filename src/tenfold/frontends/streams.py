@@ -7,12 +7,12 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import IO, Any
 
-from tenfold.client.blocking import File
-from tenfold.client.positioned import Positioned
-from tenfold.client.readahead import ReadAhead
-from tenfold.client.scratch import scratch_file
-from tenfold.client.snapshot import Stat
-from tenfold.client.source import check_size
+from tenfold.client.api.blocking import File
+from tenfold.client.local.positioned import Positioned
+from tenfold.client.local.scratch import scratch_file
+from tenfold.client.local.source import check_size
+from tenfold.client.read.readahead import ReadAhead
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import BadInputError
 
 

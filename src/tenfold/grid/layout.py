@@ -16,14 +16,14 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.config.device import create_device
+from tenfold.config.keys import keep_roster
+from tenfold.config.private import write_private
+from tenfold.config.running import last_pid
+from tenfold.config.server import create_server
+from tenfold.config.settings import SETTINGS_FILE, read_settings
 from tenfold.errors import BadInputError
-from tenfold.folders.cooperative import Cooperative, Offer
-from tenfold.folders.device import create_device
-from tenfold.folders.keys import keep_roster
-from tenfold.folders.private import write_private
-from tenfold.folders.running import last_pid
-from tenfold.folders.server import create_server
-from tenfold.folders.settings import SETTINGS_FILE, read_settings
 from tenfold.grid import ports
 from tenfold.net.tls import split_address
 

@@ -6,17 +6,17 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
-from tenfold import interrupts
-from tenfold.client.census import Census
+from tenfold.admin.census import Census
+from tenfold.base import interrupts
+from tenfold.config.device import load_device
+from tenfold.config.private import locked
+from tenfold.config.running import running_pid
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
-from tenfold.folders.device import load_device
-from tenfold.folders.private import locked
-from tenfold.folders.running import running_pid
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.grid import ports, processes
 from tenfold.grid.layout import Layout
-from tenfold.protocol.roster import ServerEntry
-from tenfold.protocol.status_messages import Status
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.wire.status_messages import Status
 from tenfold.server.run import run_server
 
 READY_TIMEOUT_S = 180

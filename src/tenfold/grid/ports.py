@@ -11,8 +11,8 @@ import tempfile
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
+from tenfold.config.private import locked
 from tenfold.errors import TenfoldError
-from tenfold.folders.private import locked
 
 LOOPBACK = "127.0.0.1"
 PORTS = range(10_000, 32_768)

@@ -20,8 +20,8 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
+from tenfold.config.running import running_pid
 from tenfold.errors import TenfoldError
-from tenfold.folders.running import running_pid
 from tenfold.server.logs import log_to_stderr
 
 LOG_FILE = "server.log"

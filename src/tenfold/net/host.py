@@ -6,10 +6,10 @@ import weakref
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
+from tenfold.base.threads import Threads
 from tenfold.net import tls
 from tenfold.net.channel import Channel, Receiver
-from tenfold.protocol.roster import Identity, ServerEntry
-from tenfold.threads import Threads
+from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
 _KEPT_BLOCK_BYTES = 6 << 20

@@ -8,9 +8,9 @@ from tenfold.format.refusal import Refusal
 from tenfold.net.channel import Channel
 from tenfold.net.congestion import BULK_BYTES
 from tenfold.net.host import Host
-from tenfold.protocol import messages
-from tenfold.protocol.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
-from tenfold.protocol.roster import Identity, ServerEntry
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""

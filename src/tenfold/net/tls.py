@@ -9,8 +9,8 @@ from collections.abc import Callable
 from tenfold.net import _tls, congestion
 from tenfold.net.certificate import certificate
 from tenfold.net.channel import Channel, Receiver
-from tenfold.protocol.messages import MAX_FRAME_BYTES
-from tenfold.protocol.roster import Identity, ServerEntry
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
 MAX_UNFINISHED_BYTES = 256 << 20
 _SMALL_BYTES = 16384

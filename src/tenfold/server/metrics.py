@@ -8,9 +8,9 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from tenfold.client.overview import BEREFT_ADVICE
+from tenfold.admin.overview import BEREFT_ADVICE
 from tenfold.net.tls import split_address
-from tenfold.protocol.status_messages import Status
+from tenfold.protocol.wire.status_messages import Status
 
 SCRAPE_TIMEOUT_S = 5.0
 

@@ -12,16 +12,16 @@ from pathlib import Path
 
 import uvloop
 
+from tenfold.config.keys import keep_roster
+from tenfold.config.running import lock_for_this_process
+from tenfold.config.server import ServerFolder, load_server
+from tenfold.config.text import cannot_listen
 from tenfold.errors import TenfoldError
-from tenfold.folders.keys import keep_roster
-from tenfold.folders.running import lock_for_this_process
-from tenfold.folders.server import ServerFolder, load_server
-from tenfold.folders.text import cannot_listen
 from tenfold.net.host import Host
-from tenfold.server.connection import MAX_CONNECTIONS
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
+from tenfold.server.serving.connection import MAX_CONNECTIONS
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError, StoreError
 from tenfold.store.store import Store

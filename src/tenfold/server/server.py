@@ -1,18 +1,18 @@
 """A storage server: its parts, wired together."""
 
-from tenfold.client.peers import Peers
 from tenfold.net.host import Host, Listener
-from tenfold.protocol import messages, status_messages
-from tenfold.protocol.messages import Message
-from tenfold.protocol.roster import Identity, Roster
-from tenfold.server.connection import Connections, Handler
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.roster import Identity, Roster
+from tenfold.protocol.wire import messages, status_messages
+from tenfold.protocol.wire.messages import Message
+from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership
-from tenfold.server.quota import Quota
-from tenfold.server.reads import Reads
 from tenfold.server.repair.service import Repair
-from tenfold.server.shares import Shares
+from tenfold.server.serving.connection import Connections, Handler
+from tenfold.server.serving.reads import Reads
+from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.writes import Writes
 from tenfold.server.status import Reporter
-from tenfold.server.writes import Writes
 from tenfold.store.store import Store
 
 

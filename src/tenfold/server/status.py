@@ -5,9 +5,9 @@ from typing import TYPE_CHECKING
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import Link
-from tenfold.protocol.messages import Done
-from tenfold.protocol.status_messages import GetStatus, Leave, Reach, Reached, Status
-from tenfold.server.connection import Connection
+from tenfold.protocol.wire.messages import Done
+from tenfold.protocol.wire.status_messages import GetStatus, Leave, Reach, Reached, Status
+from tenfold.server.serving.connection import Connection
 
 if TYPE_CHECKING:
     from tenfold.server.server import Server

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.errors import DamagedError
 from tenfold.store.files import File, Row
 from tenfold.store.manifest import Manifest, write_manifest

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
 
+from tenfold.base.threads import Threads
 from tenfold.store import _writeback
 from tenfold.store.errors import StoreError
-from tenfold.threads import Threads
 
 T = TypeVar("T")
 

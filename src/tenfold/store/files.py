@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.delta import Delta
 from tenfold.store.errors import DamagedError
 from tenfold.store.index import Index

@@ -6,8 +6,8 @@ from contextlib import suppress
 
 import msgspec
 
-from tenfold.protocol.accept import without_share
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.accept import without_share
+from tenfold.protocol.file.state import FileState
 from tenfold.store.delta import Delta, Extent
 from tenfold.store.errors import DamagedError, DiskFullError, ForgottenError, StoreError
 from tenfold.store.files import File, Files

@@ -10,7 +10,7 @@ from functools import partial
 
 import msgspec
 
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.checkpoint import Checkpoint
 from tenfold.store.errors import DamagedError
 from tenfold.store.log import LOG_NAMES, MetaPut, Position, Saved

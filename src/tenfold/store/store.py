@@ -7,7 +7,7 @@ from typing import Self, TypeVar
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES
 from tenfold.format.tree import Node
-from tenfold.protocol.state import FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
 from tenfold.store.editor import append_extent

@@ -5,8 +5,8 @@ from typing import NamedTuple, Self
 
 import msgspec
 
-from tenfold.protocol.placement import BUCKET_BITS
-from tenfold.protocol.state import DIGEST_BYTES, GIST_BYTES, FileState, fingerprint_of
+from tenfold.protocol.file.state import DIGEST_BYTES, GIST_BYTES, FileState, fingerprint_of
+from tenfold.protocol.membership.placement import BUCKET_BITS
 
 BUCKETS = 1 << BUCKET_BITS
 _WIDE_BITS = 8

@@ -15,7 +15,7 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 
 class Aliases:

@@ -8,7 +8,7 @@ from typing import Self
 import msgspec
 
 from tenfold.client.directory.errors import MalformedDirectoryError, NameTooLongError, PathError
-from tenfold.client.snapshot import Stat
+from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
 

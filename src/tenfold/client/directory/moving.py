@@ -29,7 +29,7 @@ from tenfold.client.directory.table import Change, Rows, Table
 from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 ATTEMPTS = 3
 

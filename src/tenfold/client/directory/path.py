@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import IO, TYPE_CHECKING
 
+from tenfold.client.api.file import File
 from tenfold.client.directory import moving, removing
 from tenfold.client.directory.entry import DEFAULT_MODES, Entry, Kind
 from tenfold.client.directory.errors import (
@@ -17,14 +18,13 @@ from tenfold.client.directory.errors import (
 )
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.table import Table
-from tenfold.client.file import File
-from tenfold.client.scratch import scratch_file
-from tenfold.client.source import Data, Progress
+from tenfold.client.local.scratch import scratch_file
+from tenfold.client.local.source import Data, Progress
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 
 @dataclass(frozen=True)

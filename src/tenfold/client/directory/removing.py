@@ -15,7 +15,7 @@ from tenfold.errors import ConflictError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 
 if TYPE_CHECKING:
-    from tenfold.client.grid import Grid
+    from tenfold.client.api.grid import Grid
 
 BATCH_ENTRIES = 256
 PASSES = 3

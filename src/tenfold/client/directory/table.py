@@ -3,11 +3,11 @@
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from tenfold.client.api.file import File
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import Entry
-from tenfold.client.draft import Draft
-from tenfold.client.file import File
-from tenfold.client.snapshot import Snapshot
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.draft import Draft
 from tenfold.format.caps import WriteCap
 
 T = TypeVar("T")

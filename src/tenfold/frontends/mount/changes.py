@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import IO
 
-from tenfold.client.draft import Draft
-from tenfold.client.scratch import ScratchFile
-from tenfold.client.source import WINDOW_BYTES
+from tenfold.client.local.scratch import ScratchFile
+from tenfold.client.local.source import WINDOW_BYTES
+from tenfold.client.write.draft import Draft
 
 
 class Changes:

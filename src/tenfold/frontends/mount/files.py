@@ -13,11 +13,11 @@ import os
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
+from tenfold.base.waiting import abandon
 from tenfold.client.directory import removing
 from tenfold.client.directory.entry import Entry
-from tenfold.client.readahead import ReadAhead
-from tenfold.client.snapshot import Snapshot
-from tenfold.client.waiting import abandon
+from tenfold.client.read.readahead import ReadAhead
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile

@@ -3,10 +3,10 @@
 import asyncio
 from dataclasses import dataclass, field
 
+from tenfold.client.api.file import File
 from tenfold.client.directory.entry import Entry
-from tenfold.client.file import File
-from tenfold.client.readahead import ReadAhead
-from tenfold.client.snapshot import Snapshot
+from tenfold.client.read.readahead import ReadAhead
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.mount.lease import Lease
 from tenfold.frontends.mount.nodes import Node
 from tenfold.frontends.mount.ranges import Ranges

@@ -8,10 +8,10 @@ ever compared.
 import asyncio
 import contextlib
 
-from tenfold.client.draft import Draft
-from tenfold.client.file import File
-from tenfold.client.grid import Grid
-from tenfold.client.snapshot import Stat
+from tenfold.client.api.file import File
+from tenfold.client.api.grid import Grid
+from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash

@@ -7,11 +7,11 @@ import hashlib
 import itertools
 from dataclasses import dataclass, field
 
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.table import Table
-from tenfold.client.grid import Grid
-from tenfold.client.snapshot import Stat
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.frontends.mount.errors import os_error

@@ -9,7 +9,7 @@ from functools import partial
 
 from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
-from tenfold.client.readahead import ReadAhead
+from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error

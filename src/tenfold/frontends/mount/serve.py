@@ -6,9 +6,9 @@ import resource
 from collections.abc import Callable
 from pathlib import Path
 
+from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.errors import NotDirectoryError
-from tenfold.client.grid import Grid
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.mount import fusermount

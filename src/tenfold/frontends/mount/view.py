@@ -7,19 +7,19 @@ of mixing with it. Appends depend on nothing, and go to the end of whatever is t
 import errno
 from contextlib import ExitStack
 
-from tenfold.client.draft import Draft
-from tenfold.client.file import File
-from tenfold.client.gathering import FetchError
-from tenfold.client.grid import Grid
-from tenfold.client.readahead import ReadAhead
-from tenfold.client.snapshot import Snapshot, Stat
-from tenfold.client.waiting import Patience
+from tenfold.client.api.file import File
+from tenfold.client.api.grid import Grid
+from tenfold.client.read.readahead import ReadAhead
+from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError, UnavailableError
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.format.statements import Header
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
+from tenfold.peers.gathering import FetchError
+from tenfold.peers.patience import Patience
 
 
 def same_content(one: Header, other: Header) -> bool:

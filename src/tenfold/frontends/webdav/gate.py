@@ -12,7 +12,7 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 from wsgidav.dc.base_dc import BaseDomainController
 
-from tenfold.client.source import WINDOW_BYTES
+from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.format.chunks import MAX_FILE_BYTES
 
 PASSWORD = "tenfold.password"

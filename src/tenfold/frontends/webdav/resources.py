@@ -10,7 +10,7 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 from wsgidav.dav_provider import DAVCollection, DAVNonCollection, DAVProvider
 
-from tenfold.client.blocking import Grid, GridPath
+from tenfold.client.api.blocking import Grid, GridPath
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError

@@ -11,12 +11,12 @@ from cheroot.ssl.builtin import BuiltinSSLAdapter
 from cheroot.wsgi import Server
 from wsgidav.wsgidav_app import WsgiDAVApp
 
-from tenfold.client.blocking import Grid
+from tenfold.client.api.blocking import Grid
 from tenfold.client.directory.errors import NotDirectoryError
-from tenfold.client.source import WINDOW_BYTES
+from tenfold.client.local.source import WINDOW_BYTES
+from tenfold.config.private import locked, write_private
+from tenfold.config.text import cannot_listen, is_loopback, read_text
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.folders.private import locked, write_private
-from tenfold.folders.text import cannot_listen, is_loopback, read_text
 from tenfold.format.caps import Cap
 from tenfold.frontends.webdav.gate import PASSWORD, Gate, Password
 from tenfold.frontends.webdav.resources import Provider

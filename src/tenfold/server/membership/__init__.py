@@ -1,4 +1,4 @@
-"""A server's part in deciding who holds what. `protocol/quorum.py` has the rules; this carries them out."""
+"""A server's part in deciding who holds what. `protocol/membership/quorum.py` has the rules; this carries them out."""
 
 from tenfold.server.membership.seat import Seat, found
 from tenfold.server.membership.service import Membership

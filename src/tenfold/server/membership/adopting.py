@@ -7,15 +7,15 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.client.polls import Answers
-from tenfold.client.waiting import together
+from tenfold.base.waiting import together
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import adoption, eras, quorum
-from tenfold.protocol.adoption import Source
-from tenfold.protocol.group_messages import MAX_RANGES, Files, ListFiles, SumRanges, Sums
-from tenfold.protocol.placement import bucket_of
-from tenfold.protocol.reading import LIARS
-from tenfold.protocol.state import FileState
+from tenfold.peers.polls import Answers
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership import adoption, eras, quorum
+from tenfold.protocol.membership.adoption import Source
+from tenfold.protocol.membership.placement import bucket_of
+from tenfold.protocol.wire.group_messages import MAX_RANGES, Files, ListFiles, SumRanges, Sums
 from tenfold.server.membership import doubts
 from tenfold.server.membership.listing import encode_digest, sum_ranges
 from tenfold.server.membership.local import Setback

@@ -4,12 +4,13 @@ import asyncio
 
 import msgspec
 
-from tenfold.client.polls import POLL_TIMEOUT_S
-from tenfold.client.waiting import together
+from tenfold.base.waiting import together
 from tenfold.format.statements import Header, Version
-from tenfold.protocol import accept, refutation
-from tenfold.protocol.group_messages import MAX_BEQUESTS, Bequest, Jury, Past, Question, Testimony
-from tenfold.protocol.view import NO_SLOT, Tenure, View
+from tenfold.peers.polls import POLL_TIMEOUT_S
+from tenfold.protocol.file import accept
+from tenfold.protocol.membership import refutation
+from tenfold.protocol.membership.view import NO_SLOT, Tenure, View
+from tenfold.protocol.wire.group_messages import MAX_BEQUESTS, Bequest, Jury, Past, Question, Testimony
 from tenfold.server.membership.seat import Seat
 
 _PREFIX = b"doubt/"

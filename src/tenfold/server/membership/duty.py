@@ -5,10 +5,10 @@ import logging
 import math
 from collections.abc import Awaitable, Callable
 
-from tenfold.client.waiting import wait
-from tenfold.protocol.group_messages import Invite
-from tenfold.protocol.placement import COUNCIL_SIZE, Group
-from tenfold.protocol.view import NO_SLOT
+from tenfold.base.waiting import wait
+from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Setback

@@ -3,9 +3,9 @@
 from contextlib import suppress
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol import warrants
-from tenfold.protocol.group_messages import Endorse, Endorsed, Poll, Seen
-from tenfold.protocol.view import NO_SLOT, Council, Tenure
+from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership.view import NO_SLOT, Council, Tenure
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.server.membership import joining
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.seat import Seat

@@ -3,9 +3,9 @@
 import asyncio
 from typing import Any
 
-from tenfold.client.waiting import wait
-from tenfold.protocol.messages import Commit, Look, Message, Propose, Write
-from tenfold.server.connection import Connection, Handler
+from tenfold.base.waiting import wait
+from tenfold.protocol.wire.messages import Commit, Look, Message, Propose, Write
+from tenfold.server.serving.connection import Connection, Handler
 
 LONGEST_S = 1.0
 _COUNTED: tuple[type[Message], ...] = Look, Propose, Write, Commit

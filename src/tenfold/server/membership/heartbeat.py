@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from tenfold.protocol.group_messages import MAX_MARKS, Beat
-from tenfold.protocol.message import Message
-from tenfold.protocol.placement import Group
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire.group_messages import MAX_MARKS, Beat
+from tenfold.protocol.wire.message import Message
 from tenfold.server.membership.local import Local
 from tenfold.server.membership.seat import Seat
 

@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from tenfold.client.polls import POLL_TIMEOUT_S, Answers
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import quorum, warrants
-from tenfold.protocol.group_messages import Endorse, Endorsed
-from tenfold.protocol.reading import LIARS, WRITE_QUORUM
-from tenfold.protocol.view import ERAS, NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.peers.polls import POLL_TIMEOUT_S, Answers
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
+from tenfold.protocol.membership import quorum, warrants
+from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.protocol.wire.group_messages import Endorse, Endorsed
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from itertools import pairwise
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.group_messages import MAX_FILES, SHORT_DIGEST_BYTES, Files, ListFiles, SumRanges, Sums
-from tenfold.protocol.placement import bucket_of
-from tenfold.protocol.state import DIGEST_BYTES
+from tenfold.protocol.file.state import DIGEST_BYTES
+from tenfold.protocol.membership.placement import bucket_of
+from tenfold.protocol.wire.group_messages import MAX_FILES, SHORT_DIGEST_BYTES, Files, ListFiles, SumRanges, Sums
 from tenfold.server.membership.local import Local
 from tenfold.store.store import Store
 from tenfold.store.tables import WIDE_BUCKETS

@@ -2,11 +2,11 @@
 
 from collections.abc import Awaitable, Callable
 
-from tenfold.client.contacts import Contacts
-from tenfold.client.peers import Peers
 from tenfold.net.link import OnReply
-from tenfold.protocol.message import Message
-from tenfold.protocol.state import FileState
+from tenfold.peers.contacts import Contacts
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.wire.message import Message
 from tenfold.store.store import Store
 
 Update = Callable[[bytes, FileState, FileState], None]

@@ -8,8 +8,8 @@ from contextlib import suppress
 import msgspec
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.addresses import Move
-from tenfold.protocol.group_messages import News
+from tenfold.protocol.membership.addresses import Move
+from tenfold.protocol.wire.group_messages import News
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, StoreError

@@ -2,9 +2,9 @@
 
 import math
 
-from tenfold.client.polls import Answers
-from tenfold.protocol import quorum
-from tenfold.protocol.reading import WRITE_QUORUM
+from tenfold.peers.polls import Answers
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership import quorum
 from tenfold.server.membership import joining
 from tenfold.server.membership.seat import Seat
 

@@ -9,14 +9,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.client.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
-from tenfold.protocol import eras, quorum
-from tenfold.protocol.group_messages import Poll, Seen
-from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import READ_QUORUM
-from tenfold.protocol.view import NO_SLOT, Council, Standing, Tenure, Term, View
+from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
+from tenfold.protocol.file.reading import READ_QUORUM
+from tenfold.protocol.membership import eras, quorum
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, Tenure, Term, View
+from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, Store, StoreError
 

@@ -5,15 +5,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Protocol, get_args
 
-from tenfold.client.peers import Peers
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol import group_messages as asked
-from tenfold.protocol.messages import Done, Message
-from tenfold.protocol.placement import Group, prefix_of
-from tenfold.protocol.roster import Roster
-from tenfold.protocol.view import NO_SLOT, Standing, View
-from tenfold.server.connection import Handler
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.placement import Group, prefix_of
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.view import NO_SLOT, Standing, View
+from tenfold.protocol.wire import group_messages as asked
+from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.membership import doubts, endorsing, listing
 from tenfold.server.membership.duty import Copier, Duty
 from tenfold.server.membership.gate import Gate
@@ -21,6 +20,7 @@ from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local, Update
 from tenfold.server.membership.news import Newsroom
 from tenfold.server.membership.seat import Seat, stored_groups
+from tenfold.server.serving.connection import Handler
 from tenfold.store.store import DiskFullError, Store, StoreError
 
 HURRY_S = 20.0

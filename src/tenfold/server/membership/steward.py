@@ -1,10 +1,10 @@
 """Seeing that a group's slots are held, and by the servers that the roster prefers."""
 
-from tenfold.client.polls import Answers
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.protocol import succession
-from tenfold.protocol.group_messages import Invite
-from tenfold.protocol.view import NO_SLOT, Tenure
+from tenfold.peers.polls import Answers
+from tenfold.protocol.membership import succession
+from tenfold.protocol.membership.view import NO_SLOT, Tenure
+from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.seat import Seat

@@ -9,22 +9,23 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from tenfold.client.tasks import Tasks
+from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol import danger, succession
-from tenfold.protocol.group_messages import SHORT_DIGEST_BYTES, SumRanges, Sums
-from tenfold.protocol.placement import Group
-from tenfold.protocol.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
-from tenfold.protocol.state import DIGEST_BYTES
-from tenfold.protocol.view import NO_SLOT
+from tenfold.protocol.file import danger
+from tenfold.protocol.file.state import DIGEST_BYTES
+from tenfold.protocol.membership import succession
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.group_messages import SHORT_DIGEST_BYTES, SumRanges, Sums
+from tenfold.protocol.wire.repair_messages import MAX_BUCKET_RANGES, MAX_TALLIES, Compare, Tally
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.membership.listing import range_digests
 from tenfold.server.repair import stock
 from tenfold.server.repair.gaps import Gaps
 from tenfold.server.repair.jobs import REVIEW_S, Jobs
 from tenfold.server.repair.stock import Buckets
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 from tenfold.store.store import StoreError
 from tenfold.store.tables import WIDE_BUCKETS, Totals
 

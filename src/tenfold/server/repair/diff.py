@@ -7,7 +7,7 @@ from tenfold.format import tree
 from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 
 Hashes = Callable[[Sequence[Node]], Awaitable[dict[Node, bytes]]]
 

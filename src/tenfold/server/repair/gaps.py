@@ -6,15 +6,15 @@ from contextlib import suppress
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol import danger
-from tenfold.protocol.placement import Group, bucket_of
-from tenfold.protocol.reading import LIARS, WRITE_QUORUM
-from tenfold.protocol.repair_messages import MAX_ITEMS, Item
+from tenfold.protocol.file import danger
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
+from tenfold.protocol.membership.placement import Group, bucket_of
+from tenfold.protocol.wire.repair_messages import MAX_ITEMS, Item
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import WORKERS, Job, Jobs, queue_full
 from tenfold.server.repair.stock import Buckets
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 
 _COPY_TRIES = 3
 _RANKING_S = 5.0

@@ -8,14 +8,14 @@ from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from tenfold.client.tasks import stop
+from tenfold.base.tasks import stop
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
 from tenfold.net.host import Host
-from tenfold.protocol.danger import RANKS, ROUTINE, SAVABLE
-from tenfold.protocol.placement import Group, bucket_of
+from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
+from tenfold.protocol.membership.placement import Group, bucket_of
 from tenfold.server.repair.pull import Pull
-from tenfold.server.writes import CATCH_UP_S
+from tenfold.server.serving.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
 
 log = logging.getLogger(__name__)

@@ -4,23 +4,23 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 
-from tenfold.client.gathering import FetchError
-from tenfold.client.inquiry import Inquiry
 from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.protocol import accept, danger, recovery
-from tenfold.protocol.reading import WRITE_QUORUM, is_spread
-from tenfold.protocol.repair_messages import Mend, Mending
-from tenfold.protocol.state import FileState
+from tenfold.peers.gathering import FetchError
+from tenfold.peers.inquiry import Inquiry
+from tenfold.protocol.file import accept, danger, recovery
+from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.wire.repair_messages import Mend, Mending
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import REVIEW_S, Job
 from tenfold.server.repair.miscoded import fetch_or_condemn, is_miscoded
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.pull import Pull
 from tenfold.server.repair.refill import Refiller
-from tenfold.server.shares import Shares
-from tenfold.server.writes import Writes
+from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.writes import Writes
 from tenfold.store.store import DamagedError, DiskFullError
 
 MEND_S = 5.0

@@ -2,9 +2,9 @@
 
 import logging
 
-from tenfold.client.fetch import Fetcher
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
+from tenfold.peers.fetch import Fetcher
 from tenfold.server.repair.pull import BadVersionError, Pull
 from tenfold.store.store import Store
 

@@ -7,7 +7,7 @@ import itertools
 from collections.abc import AsyncIterator, Callable
 
 from tenfold.net.host import Host
-from tenfold.protocol.danger import WAITED_FOR
+from tenfold.protocol.file.danger import WAITED_FOR
 
 NARROWEST_BYTES = 160 << 10
 WIDEST_BYTES = 6 << 20

@@ -3,20 +3,20 @@
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
-from tenfold.client.fetch import Fetcher
-from tenfold.client.round import LATE_S
-from tenfold.client.waiting import together
+from tenfold.base.waiting import together
 from tenfold.format import tree
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
-from tenfold.protocol.danger import ROUTINE
-from tenfold.protocol.repair_messages import MAX_SUPPLY_CHUNKS
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.round import LATE_S
+from tenfold.protocol.file.danger import ROUTINE
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.repair.diff import difference, stored_hashes
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.supply import DamagedSourceError, Intake
-from tenfold.server.shares import Shares
-from tenfold.server.staging import Staging
+from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.staging import Staging
 
 _PORTIONS_AT_ONCE = 6
 _PIN_AFTER_S = 1.0

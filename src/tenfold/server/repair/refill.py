@@ -2,16 +2,16 @@
 
 import asyncio
 
-from tenfold.client.fetch import Fetcher
-from tenfold.client.gathering import FetchError
 from tenfold.format import tree
 from tenfold.format.statements import Header
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.gathering import FetchError
 from tenfold.server.repair.jobs import Job
 from tenfold.server.repair.miscoded import fetch_or_condemn
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.pull import Pull
 from tenfold.server.repair.rot import rotten, walk
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 
 
 class Refiller:

@@ -8,7 +8,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DamagedError
 
 STEP_CHUNKS = 2 * SEGMENT_CHUNKS

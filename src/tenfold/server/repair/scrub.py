@@ -8,9 +8,9 @@ import msgspec
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import Span
-from tenfold.protocol.placement import BUCKET_BITS
+from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.server.repair import rot, stock
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError
 
 PASS_S = 14 * 86400.0

@@ -10,11 +10,10 @@ from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
-from tenfold.protocol import repair_messages as asked
-from tenfold.protocol.danger import LAST_SHARE
-from tenfold.protocol.messages import Done, Message
-from tenfold.protocol.placement import Group
-from tenfold.server.connection import Connection, Connections
+from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.wire import repair_messages as asked
+from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.membership import Membership
 from tenfold.server.repair import stock
 from tenfold.server.repair.comparing import Comparer
@@ -26,8 +25,9 @@ from tenfold.server.repair.scrub import Scrubber
 from tenfold.server.repair.shelter import Shelters
 from tenfold.server.repair.supply import supply
 from tenfold.server.repair.surplus import Surplus
-from tenfold.server.shares import Shares
-from tenfold.server.writes import Writes
+from tenfold.server.serving.connection import Connection, Connections
+from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.writes import Writes
 from tenfold.store.store import DiskFullError, StoreError
 
 TICK_S = 2.0

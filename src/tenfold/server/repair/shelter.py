@@ -2,18 +2,18 @@
 
 from contextlib import suppress
 
-from tenfold.client.round import LATE_S
-from tenfold.client.tasks import Tasks
+from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.messages import Done
-from tenfold.protocol.placement import Group
-from tenfold.protocol.reading import WRITE_QUORUM
-from tenfold.protocol.repair_messages import Shelter
-from tenfold.protocol.view import NO_SLOT
+from tenfold.peers.round import LATE_S
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.messages import Done
+from tenfold.protocol.wire.repair_messages import Shelter
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.gaps import Gaps
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 from tenfold.store.store import StoreError
 
 STUCK_S = 15.0

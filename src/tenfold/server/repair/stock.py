@@ -2,11 +2,11 @@
 
 from collections.abc import AsyncIterator, Sequence
 
-from tenfold.client.peers import Peers
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.placement import bucket_of
-from tenfold.protocol.repair_messages import ID_BYTES, MAX_ITEMS, Inventory, Item, Stock
-from tenfold.protocol.state import FileState
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.placement import bucket_of
+from tenfold.protocol.wire.repair_messages import ID_BYTES, MAX_ITEMS, Inventory, Item, Stock
 from tenfold.store.store import Store
 
 Buckets = tuple[int, int]

@@ -5,19 +5,19 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
-from tenfold.client.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
-from tenfold.client.gathering import FetchError
-from tenfold.client.round import LATE_S
-from tenfold.client.suppliers import cost
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.danger import WAITED_FOR
-from tenfold.protocol.messages import Records, Refused
-from tenfold.protocol.reading import Source
-from tenfold.protocol.repair_messages import MAX_SUPPLY_CHUNKS, Supply
+from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
+from tenfold.peers.gathering import FetchError
+from tenfold.peers.round import LATE_S
+from tenfold.peers.suppliers import cost
+from tenfold.protocol.file.danger import WAITED_FOR
+from tenfold.protocol.file.reading import Source
+from tenfold.protocol.wire.messages import Records, Refused
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
 from tenfold.server.repair.pace import Pace
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 
 _QUEUE_S = 2.0
 """How long a request waits for the supplier's pace before it is told to try elsewhere."""

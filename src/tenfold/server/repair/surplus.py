@@ -3,21 +3,21 @@
 import asyncio
 from contextlib import suppress
 
-from tenfold.client.inquiry import Inquiry
-from tenfold.client.possession import proves
-from tenfold.client.tasks import stop
-from tenfold.client.waiting import together
+from tenfold.base.tasks import stop
+from tenfold.base.waiting import together
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
-from tenfold.protocol import accept, recovery
-from tenfold.protocol.danger import LAST_SHARE
-from tenfold.protocol.placement import Group
-from tenfold.protocol.repair_messages import Item
-from tenfold.protocol.view import NO_SLOT
+from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.possession import proves
+from tenfold.protocol.file import accept, recovery
+from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.repair_messages import Item
 from tenfold.server.membership import Membership
 from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import Jobs
-from tenfold.server.shares import Shares
+from tenfold.server.serving.shares import Shares
 from tenfold.store.store import DiskFullError, StoreError
 
 RETRY_S = (2.0, 3600.0)

@@ -1,0 +1,1 @@
+"""What a keeper or a volunteer sees of the grid."""

@@ -1,0 +1,181 @@
+"""Finds what is wrong with a device or a server. It changes nothing."""
+
+import asyncio
+import os
+import shlex
+import stat
+from collections.abc import AsyncIterator, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
+
+from tenfold.admin.census import Census, listed_servers
+from tenfold.admin.overview import STALLED_MS, bereft_warning
+from tenfold.config.device import Device, load_device
+from tenfold.config.keys import KEYS_FILE
+from tenfold.config.running import running_pid
+from tenfold.config.server import ServerFolder, load_server
+from tenfold.config.text import cannot_listen
+from tenfold.config.units import show_size
+from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.net.tls import split_address
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Status
+
+NAMED_SERVERS = 5
+CALLERS = 3
+NEARLY_FULL = 0.8
+
+
+class Finding(NamedTuple):
+    grade: str
+    text: str
+
+
+def _ok(text: str) -> Finding:
+    return Finding("ok", text)
+
+
+def _note(text: str) -> Finding:
+    return Finding("note", text)
+
+
+def _problem(text: str) -> Finding:
+    return Finding("PROBLEM", text)
+
+
+async def examine_device(path: Path) -> AsyncIterator[Finding]:
+    try:
+        device = load_device(path)
+        yield _privacy(path)
+        with closing(Census(device.identity)) as census:
+            book = AddressBook(device.roster, device.roster_raw)
+            yield await _roster(census, book, device)
+            servers = [server for server in listed_servers(book) if not server.retired]
+            statuses = await census.statuses(servers)
+            for finding in _grid(servers, statuses), *_witnesses(statuses):
+                yield finding
+    except (TenfoldError, OSError) as error:
+        yield _problem(str(error))
+
+
+async def examine_server(path: Path) -> AsyncIterator[Finding]:
+    try:
+        server = load_server(path)
+        yield _ok(f"the settings of {server.entry.name} are readable")
+        yield _privacy(path)
+        yield _data_folder(server)
+        with closing(Census(server.identity)) as census:
+            status = await census.ask(server.local_entry, GetStatus())
+            if isinstance(status, Status):
+                for finding in _running(status):
+                    yield finding
+            else:
+                yield await _not_answering(server)
+            book = AddressBook(server.roster, server.roster_raw)
+            yield await _roster(census, book, server)
+            others = [other for other in listed_servers(book) if other.key != server.entry.key]
+            if isinstance(status, Status):
+                yield await _reachability(census, others, server)
+    except (TenfoldError, OSError) as error:
+        yield _problem(str(error))
+
+
+def _privacy(path: Path) -> Finding:
+    if all(stat.S_IMODE(part.stat().st_mode) & 0o077 for part in (path, path / KEYS_FILE)):
+        return _problem(f"other users can read the keys; run: chmod -R go= {shlex.quote(str(path))}")
+    return _ok("the keys are private")
+
+
+async def _roster(census: Census, book: AddressBook, folder: Device | ServerFolder) -> Finding:
+    try:
+        await census.exchange_news(book)
+    except UnavailableError as error:
+        return _problem(f"{error}; check this machine's network, or whether roster {book.roster.serial} is too old")
+    own, newest = folder.roster.serial, book.roster.serial
+    if own < newest:
+        return _note(f"the roster here is old: number {own}, and the grid has {newest}; it is fetched on the next use")
+    return _ok(f"roster {own} is the newest")
+
+
+def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
+    silent = [
+        f"{server.name} ({server.address})" for server, status in zip(servers, statuses, strict=True) if not status
+    ]
+    if not silent:
+        return _ok(f"all {len(servers)} servers answer")
+    names = ", ".join(silent[:NAMED_SERVERS]) + (" and more" if len(silent) > NAMED_SERVERS else "")
+    text = f"{len(silent)} of {len(servers)} servers cannot be reached: {names}"
+    return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
+
+
+def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
+    """Servers that answer but cannot catch up leave files unavailable."""
+    if warning := bereft_warning(statuses):
+        yield _problem(warning)
+    ready = [status.ready for status in statuses if status]
+    if not all(ready):
+        text = f"{ready.count(False)} servers are catching up, and do not count until they have"
+        advice = "if that lasts, too many of their peers are away or emptied: tell the cooperative"
+        yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
+
+
+def _data_folder(server: ServerFolder) -> Finding:
+    data = server.settings.data
+    try:
+        server.check_mounted()
+    except TenfoldError as error:
+        return _problem(str(error))
+    if not server.never_started and not (data.is_dir() and any(data.iterdir())):
+        return _problem(f"the data folder {data} is empty or missing, though the server has run; is its disk mounted?")
+    if not os.access(data, os.R_OK | os.W_OK | os.X_OK):
+        return _problem(f"the data folder {data} cannot be written to; is its disk read-only, or another user's?")
+    return _ok(f"the data folder {data} is there")
+
+
+def _running(status: Status) -> Iterator[Finding]:
+    if status.ready:
+        yield _ok("the server runs and has caught up")
+    else:
+        yield _note("the server runs, and does not count until it has caught up with its peers")
+    if warning := bereft_warning([status]):
+        yield _problem(f"on this server, {warning}")
+    if status.disk_stalled_ms >= STALLED_MS:
+        yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")
+    if status.damage_found:
+        yield _note(f"the disk was found damaged in {status.damage_found} places; if that grows, replace it")
+    use = f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} are in use"
+    if status.used_bytes >= NEARLY_FULL * status.disk_bytes:
+        yield _problem(f"{use}, so files cannot grow here; free some disk or raise 'disk' in the settings")
+    else:
+        yield _ok(use)
+
+
+async def _not_answering(server: ServerFolder) -> Finding:
+    listen = server.settings.listen
+    if pid := running_pid(server.path):
+        return _problem(
+            f"process {pid} does not answer on {listen}; it is paused, or the settings changed since it started"
+        )
+    try:
+        (await asyncio.get_running_loop().create_server(asyncio.Protocol, *split_address(listen))).close()
+    except OSError as error:
+        return _problem(f"the server is not running, and {cannot_listen(listen, error)}")
+    return _problem("the server is not running; start it with 'tenfold server run'")
+
+
+async def _reachability(census: Census, others: list[ServerEntry], server: ServerFolder) -> Finding:
+    """Only a call from outside shows whether a router or a firewall is in the way."""
+    answering = [other for other, status in zip(others, await census.statuses(others), strict=True) if status]
+    replies = await census.ask_all(answering[:CALLERS], Reach())
+    verdicts = [reply for reply in replies if isinstance(reply, Reached)]
+    if not verdicts:
+        return _problem("no other server answers, so none could try this one's port")
+    if any(verdict.answered for verdict in verdicts):
+        return _ok(f"other servers reach it at {server.address}")
+    return _problem(
+        f"its port is unreachable: other servers get no answer at {verdicts[0].address}. Forward that port to "
+        f"{server.settings.listen} in the router and the firewall, or correct 'address' in the settings"
+    )

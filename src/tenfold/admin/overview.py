@@ -1,0 +1,101 @@
+"""The whole grid at a glance, added up from what each server says of itself."""
+
+import contextlib
+from collections.abc import Iterable
+from typing import Self
+
+import msgspec
+
+from tenfold.admin.census import Census, listed_servers
+from tenfold.errors import UnavailableError
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.wire.status_messages import Status
+
+STALLED_MS = 5000
+BEREFT_ADVICE = (
+    "The files there are unavailable. Put the disks back before anyone creates or revives a file there, and nothing"
+    " is lost. If the disks are gone, each file's writer must run 'tenfold revive'."
+)
+
+
+class ServerLine(msgspec.Struct):
+    name: str
+    id: str
+    address: str
+    zone: str
+    state: str
+    """One of: up, catching up, disk stalled, leaving, left, down."""
+    used_bytes: int
+    disk_bytes: int
+    repairs_waiting: int
+
+    @classmethod
+    def of(cls, server: ServerEntry, status: Status | None) -> Self:
+        name = server.name or server.key[:4].hex()
+        figures = (status.used_bytes, status.disk_bytes, status.repairs_waiting) if status else (0, 0, 0)
+        return cls(name, server.key.hex(), server.address, server.zone, state_of(status, server.retired), *figures)
+
+
+class Overview(msgspec.Struct):
+    """Figures cover the servers that answered. They are what those servers say, not proof: `check` gives that."""
+
+    roster: int
+    servers: list[ServerLine]
+    servers_up: int
+    used_bytes: int
+    disk_bytes: int
+    files_by_shares: list[int]
+    repairs_waiting: int
+    repairs_done: int
+    repair_bytes: int
+    bereft_groups: int
+
+    @classmethod
+    def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
+        """Retired servers that have gone quiet are left out."""
+        statuses = [status for _, status in answers if status]
+        return cls(
+            roster=serial,
+            servers=[ServerLine.of(server, status) for server, status in answers if status or not server.retired],
+            servers_up=len(statuses),
+            used_bytes=sum(status.used_bytes for status in statuses),
+            disk_bytes=sum(status.disk_bytes for status in statuses),
+            files_by_shares=[sum(status.files_by_shares[n] for status in statuses) for n in range(TOTAL_SHARES + 1)],
+            repairs_waiting=sum(status.repairs_waiting for status in statuses),
+            repairs_done=sum(status.repairs_done for status in statuses),
+            repair_bytes=sum(status.repair_bytes for status in statuses),
+            bereft_groups=count_bereft(statuses),
+        )
+
+
+def state_of(status: Status | None, retired: bool = False) -> str:
+    if not status:
+        return "down"
+    if status.disk_stalled_ms >= STALLED_MS:
+        return "disk stalled"
+    if status.leaving or retired:
+        return "leaving" if status.groups else "left"
+    return "up" if status.ready else "catching up"
+
+
+def count_bereft(statuses: Iterable[Status | None]) -> int:
+    return len({prefix for status in statuses if status for prefix in status.bereft_groups})
+
+
+def describe_bereft(count: int) -> str:
+    return f"{count:,} {'group of files has' if count == 1 else 'groups of files have'} lost too many disks"
+
+
+def bereft_warning(statuses: Iterable[Status | None]) -> str:
+    """What has happened and what to do, or nothing if none of these servers is in a bereft group."""
+    count = count_bereft(statuses)
+    return f"{describe_bereft(count)}. {BEREFT_ADVICE}" if count else ""
+
+
+async def take_overview(census: Census, book: AddressBook) -> Overview:
+    with contextlib.suppress(UnavailableError):
+        await census.exchange_news(book)
+    servers = listed_servers(book)
+    return Overview.of(book.roster.serial, list(zip(servers, await census.statuses(servers), strict=True)))

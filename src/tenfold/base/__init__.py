@@ -1,0 +1,1 @@
+"""Tasks, waiting and threads, for every other part."""

@@ -1,0 +1,242 @@
+"""The Python API without `await`. Each method only runs its async namesake on a background loop.
+
+Any number of threads may share a connection, and it works inside a running loop, such as Jupyter's.
+"""
+
+import atexit
+import functools
+import os
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager, ExitStack, contextmanager
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, overload
+
+from tenfold.client.api import file, grid
+from tenfold.client.api.loop_thread import LoopThread
+from tenfold.client.directory import aliases, path
+from tenfold.client.directory.entry import Entry
+from tenfold.client.local.source import Data
+from tenfold.client.read import snapshot
+from tenfold.client.read.snapshot import Stat
+from tenfold.client.write import draft
+from tenfold.format.caps import Cap
+from tenfold.peers.peers import DEFAULT_TIMEOUT_S
+
+A = TypeVar("A")
+B = TypeVar("B")
+T = TypeVar("T")
+P = ParamSpec("P")
+
+_END = object()
+
+
+class _Twin(Generic[A]):
+    def __init__(self, thread: LoopThread, twin: A) -> None:
+        self.thread = thread
+        self.twin = twin
+        """The async object, for use on `thread` only."""
+
+    def __repr__(self) -> str:
+        return repr(self.twin)
+
+    def _iterate(self, items: AsyncGenerator[T]) -> Generator[T]:
+        try:
+            while (item := self.thread.run(lambda: anext(items, _END))) is not _END:
+                yield item  # type: ignore[misc]
+        finally:
+            if self.thread.usable:
+                self.thread.run(lambda: _close(items))
+
+
+async def _close(items: AsyncGenerator[Any]) -> None:
+    if not items.ag_running:  # type: ignore[attr-defined]  # An interrupted step is being cancelled, which closes it.
+        await items.aclose()
+
+
+@contextmanager
+def _entered(thread: LoopThread, manager: AbstractAsyncContextManager[T]) -> Iterator[T]:
+    value = thread.run(manager.__aenter__)
+    try:
+        yield value
+    finally:
+        if thread.usable:
+            thread.run(lambda: manager.__aexit__(None, None, None))
+
+
+@overload
+def _blocking(method: Callable[Concatenate[A, P], Awaitable[file.File]]) -> Callable[Concatenate[Any, P], "File"]: ...
+@overload
+def _blocking(method: Callable[Concatenate[A, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]: ...
+def _blocking(method: Callable[..., Awaitable[Any]]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call(self: _Twin[Any], /, *arguments: Any, **options: Any) -> Any:
+        result = self.thread.run(lambda: method(self.twin, *arguments, **options))
+        return File(self.thread, result) if isinstance(result, file.File) else result
+
+    return call
+
+
+def _iterating(method: Callable[Concatenate[A, P], AsyncGenerator[T]]) -> Callable[Concatenate[Any, P], Generator[T]]:
+    @functools.wraps(method)
+    def call(self: _Twin[A], /, *arguments: P.args, **options: P.kwargs) -> Generator[T]:
+        return self._iterate(method(self.twin, *arguments, **options))
+
+    return call
+
+
+class Snapshot(_Twin[snapshot.Snapshot]):
+    read = _blocking(snapshot.Snapshot.read)
+    stream = _iterating(snapshot.Snapshot.stream)
+
+    @property
+    def size(self) -> int:
+        return self.twin.size
+
+    @property
+    def stat(self) -> Stat:
+        return self.twin.stat
+
+
+class Draft(_Twin[draft.Draft]):
+    read = _blocking(draft.Draft.read)
+    write = _blocking(draft.Draft.write)
+    truncate = _blocking(draft.Draft.truncate)
+
+    @property
+    def size(self) -> int:
+        return self.twin.size
+
+    @property
+    def base(self) -> Stat:
+        return self.twin.base
+
+
+class File(_Twin[file.File]):
+    stat = _blocking(file.File.stat)
+    read = _blocking(file.File.read)
+    stream = _iterating(file.File.stream)
+    watch = _iterating(file.File.watch)
+    follow = _iterating(file.File.follow)
+    write = _blocking(file.File.write)
+    append = _blocking(file.File.append)
+    truncate = _blocking(file.File.truncate)
+    replace = _blocking(file.File.replace)
+    update = _blocking(file.File.update)
+    delete = _blocking(file.File.delete)
+    revive = _blocking(file.File.revive)
+
+    @property
+    def cap(self) -> Cap:
+        return self.twin.cap
+
+    @contextmanager
+    def snapshot(self, near: tuple[int, int] | None = None) -> Iterator[Snapshot]:
+        with _entered(self.thread, self.twin.snapshot(near)) as version:
+            yield Snapshot(self.thread, version)
+
+    def look(self, function: Callable[[Snapshot], T]) -> T:
+        with self._on_helper(function, Snapshot) as read:
+            return self.thread.run(lambda: self.twin.look(read))
+
+    def edit(self, function: Callable[[Draft], T]) -> T:
+        """`function` runs on another thread, and again whenever another device got in first."""
+        with self._on_helper(function, Draft) as apply:
+            return self.thread.run(lambda: self.twin.edit(apply))
+
+    def commit(self, function: Callable[[Draft], object], near: tuple[int, int] | None = None) -> Stat:
+        with self._on_helper(function, Draft) as apply:
+            return self.thread.run(lambda: self.twin.commit(apply, near))
+
+    def replace_in(self, changes: Draft, data: Data) -> None:
+        self.thread.run(lambda: self.twin.replace_in(changes.twin, data))
+
+    @contextmanager
+    def _on_helper(
+        self, function: Callable[[B], T], wrap: Callable[[LoopThread, A], B]
+    ) -> Iterator[Callable[[A], Awaitable[T]]]:
+        """A blocking callback, as one that the loop can await."""
+        with ThreadPoolExecutor(1) as helper:
+            yield lambda twin: self.thread.loop.run_in_executor(helper, function, wrap(self.thread, twin))
+
+
+class GridPath(_Twin[path.GridPath]):
+    entry = _blocking(path.GridPath.entry)
+    find = _blocking(path.GridPath.find)
+    trail = _blocking(path.GridPath.trail)
+    cap = _blocking(path.GridPath.cap)
+    open = _blocking(path.GridPath.open)
+    entries = _blocking(path.GridPath.entries)
+    info = _blocking(path.GridPath.info)
+    create = _blocking(path.GridPath.create)
+    put = _blocking(path.GridPath.put)
+    mkdir = _blocking(path.GridPath.mkdir)
+    symlink = _blocking(path.GridPath.symlink)
+    set_attributes = _blocking(path.GridPath.set_attributes)
+    remove = _blocking(path.GridPath.remove)
+
+    def __truediv__(self, names: str) -> "GridPath":
+        return GridPath(self.thread, self.twin / names)
+
+    def __str__(self) -> str:
+        return str(self.twin)
+
+    @property
+    def name(self) -> str:
+        return self.twin.name
+
+    @property
+    def parent(self) -> "GridPath":
+        return GridPath(self.thread, self.twin.parent)
+
+    def walk(self) -> Iterator[tuple["GridPath", Entry]]:
+        return ((GridPath(self.thread, place), entry) for place, entry in self._iterate(self.twin.walk()))
+
+    def link(self, source: "GridPath") -> Entry:
+        return self.thread.run(lambda: self.twin.link(source.twin))
+
+    def rename(self, target: "GridPath", *, replace: bool = True, free: bool = True) -> Entry | None:
+        return self.thread.run(lambda: self.twin.rename(target.twin, replace=replace, free=free))
+
+
+class Aliases(_Twin[aliases.Aliases]):
+    get = _blocking(aliases.Aliases.get)
+    all = _blocking(aliases.Aliases.all)
+    add = _blocking(aliases.Aliases.add)
+    remove = _blocking(aliases.Aliases.remove)
+
+
+class Grid(_Twin[grid.Grid]):
+    """Use it in a `with` block, or call `close`. One that is still open is closed when the program ends."""
+
+    create = _blocking(grid.Grid.create)
+    open = _blocking(grid.Grid.open)
+
+    def __init__(self, home: str | os.PathLike[str] | None, timeout_s: float) -> None:
+        with ExitStack() as stack:
+            thread = LoopThread()
+            stack.callback(thread.close)
+            super().__init__(thread, stack.enter_context(_entered(thread, grid.connect(home, timeout_s=timeout_s))))
+            self._stack = stack.pop_all()
+        atexit.register(self.close)
+
+    def path(self, place: str | Cap) -> GridPath:
+        return GridPath(self.thread, self.twin.path(place))
+
+    @property
+    def aliases(self) -> Aliases:
+        return Aliases(self.thread, self.twin.aliases)
+
+    def close(self) -> None:
+        atexit.unregister(self.close)
+        self._stack.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def connect_blocking(home: str | os.PathLike[str] | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S) -> Grid:
+    """As `connect`, for programs that do not use asyncio."""
+    return Grid(home, timeout_s)

@@ -1,0 +1,230 @@
+"""An open file: what members' programs call. `reader.py` has the half that only reads."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from functools import cached_property
+from pathlib import Path
+from typing import TypeVar, cast
+
+from tenfold.client.directory.errors import IsDirectoryError
+from tenfold.client.local.source import Data, Progress, Source, check_size
+from tenfold.client.read.finder import Finder
+from tenfold.client.read.reader import LAST_CHUNK, Reader, hint_for
+from tenfold.client.read.snapshot import Stat, check_place
+from tenfold.client.write.announcer import Announcer
+from tenfold.client.write.draft import Draft
+from tenfold.client.write.edits import Edit
+from tenfold.client.write.replace import replace
+from tenfold.client.write.saver import Saver
+from tenfold.errors import BadInputError, ConflictError, TenfoldError, UnavailableError
+from tenfold.format.caps import Cap
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.statements import Header
+from tenfold.peers.survey import NO_HINT
+
+T = TypeVar("T")
+
+
+class File(Reader):
+    """Every change returns once it is saved. With `if_version`, it is made only to exactly that version."""
+
+    def __init__(self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None) -> None:
+        super().__init__(cap, finder)
+        self._announcer = announcer
+        self._scratch = scratch
+        self._calls = asyncio.Lock()
+        """Every edit passes through it once, so that none overtakes an earlier one whose stream is being copied."""
+
+    def __repr__(self) -> str:
+        return f"<File {self.cap!r}>"
+
+    async def write(
+        self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
+    ) -> Stat:
+        check_place(offset)
+        if isinstance(data, bytes):
+            self._saver.expect_write(offset, len(data))
+        return await self._write(offset, data, if_version, progress)
+
+    async def append(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
+        return await self._write(None, data, if_version, progress)
+
+    async def truncate(self, size: int, *, if_version: str | None = None) -> Stat:
+        check_place(0, size)
+        check_size(size)
+        await self._in_turn()
+        return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version)
+
+    async def replace(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
+        """Make `data` the whole content, as one version. Only the chunks that differ are sent."""
+        self.cap.write_cap()
+        with contextlib.closing(await self._in_turn(data)) as source:
+            check_size(source.size)
+            edit = Edit(lambda draft: replace(draft, source, self._finder.read_key, progress), progress=progress)
+            edit.alone = True
+            return await self._change(edit, if_version)
+
+    async def update(self, function: Callable[[bytes], bytes]) -> Stat:
+        """Replace the content by a function of it. The function runs again whenever another device got in first."""
+
+        async def apply(draft: Draft) -> None:
+            old = await draft.read()
+            new = bytes(memoryview(function(old)))
+            await draft.truncate(len(new))
+            for at in range(0, len(new), CHUNK_BYTES):
+                chunk = new[at : at + CHUNK_BYTES]
+                if not old.startswith(chunk, at):
+                    await draft.write(at, chunk)
+
+        await self._in_turn()
+        return await self._change(Edit(apply, hint_for(0, None)), None)
+
+    async def delete(self, *, if_version: str | None = None) -> Stat:
+        """Free the file's space for good."""
+
+        async def apply(draft: Draft) -> None:
+            await draft.truncate(0)
+            draft.deleted = True
+
+        await self._in_turn()
+        return await self._save(Edit(apply, alone=True), if_version)
+
+    async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
+        """Run `function` on a draft and save what it changed, atomically and exactly once.
+
+        It runs again whenever another device got in first. If it raises, nothing that it did is saved.
+        """
+        await self._in_turn()
+        result, _ = await self._saver.save(Edit(function, self._first_need()))
+        return cast(T, result)
+
+    async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
+        """As `edit`, but in a version of its own, which it returns. `near` is the offset and length it needs."""
+        await self._in_turn()
+        return await self._change(Edit(function, hint_for(*near) if near else NO_HINT, alone=True), None)
+
+    async def replace_in(self, draft: Draft, data: Data) -> None:
+        """What `replace` does, for the function given to `commit`."""
+        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+            await replace(draft, source, self._finder.read_key, None)
+
+    async def create(self, data: Data, progress: Progress | None, *, new_key: bool) -> None:
+        """Give the file its first version, unless it has one."""
+        if new_key:
+            self._saver.start_new_file()
+        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+            check_size(source.size)
+
+            async def apply(draft: Draft) -> None:
+                if draft.snapshot:
+                    raise FileExistsError
+                await source.write_to(draft.write, 0)
+
+            try:
+                # Under a new key, a version that cannot be built on is only an earlier attempt of this call.
+                await self._saver.save(Edit(apply, alone=True, creates=True, anew=new_key, progress=progress))
+            except FileExistsError:
+                pass
+            except TenfoldError:
+                if new_key:
+                    await self._saver.abandon_new_file()
+                raise
+
+    async def revive(self, data: Data | None = None, *, progress: Progress | None = None) -> bool:
+        """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.
+
+        That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
+        The whole file is read first. With `data`, one chunk that has rotted beyond repair is reason enough.
+        """
+        from tenfold.client.api.health import salvage
+        from tenfold.client.read.rot import has_lost_chunk
+
+        readable = 0
+
+        async def read_on() -> None:
+            nonlocal readable
+            async with contextlib.aclosing(self.stream(readable)) as parts:
+                async for part in parts:
+                    readable += len(part)
+
+        async def is_rotten(header: Header) -> bool:
+            saved = header.version == self._finder.floor
+            return await has_lost_chunk(self._peers, header, readable // CHUNK_BYTES, saved=saved)
+
+        self.cap.write_cap()
+        if data is not None:
+            self._refuse_directory()
+        with contextlib.suppress(UnavailableError):
+            await read_on()
+            return False
+        with contextlib.closing(await Source.of(self._peers.host, data or b"", self._scratch)) as source:
+            check_size(source.size)
+
+            async def apply(draft: Draft) -> None:
+                if draft.snapshot and (data is None or not await is_rotten(draft.snapshot.header)):
+                    raise FileExistsError
+                if data is not None:
+                    await draft.truncate(0)
+                    return await source.write_to(draft.write, 0)
+                snapshot = await salvage(self._peers, self.cap.read_cap())
+                with self.pinned(snapshot):
+                    async with contextlib.aclosing(snapshot.stream()) as parts:
+                        async for part in parts:
+                            await draft.write(draft.size, part)
+
+            try:
+                await self._saver.save(Edit(apply, alone=True, creates=True, anew=True, progress=progress))
+            except FileExistsError:
+                await read_on()  # Its shares are listed, but they may be out of reach.
+                return False
+        return True
+
+    # ---- Internals ----
+
+    @cached_property
+    def _saver(self) -> Saver:
+        return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
+
+    async def _in_turn(self, data: Data = b"") -> Source:
+        async with self._calls:
+            return await Source.of(self._peers.host, data, self._scratch)
+
+    async def _write(self, offset: int | None, data: Data, if_version: str | None, progress: Progress | None) -> Stat:
+        self.cap.write_cap()
+        with contextlib.closing(await self._in_turn(data)) as source:
+            check_size((offset or 0) + source.size if source.size else 0)
+
+            def apply(draft: Draft) -> Awaitable[None]:
+                return source.write_to(draft.write, draft.size if offset is None else offset)
+
+            hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
+            return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+
+    async def _change(self, edit: Edit, if_version: str | None) -> Stat:
+        self._refuse_directory()
+        return await self._save(edit, if_version)
+
+    def _refuse_directory(self) -> None:
+        if self.cap.directory:
+            raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
+
+    async def _save(self, edit: Edit, if_version: str | None) -> Stat:
+        if if_version is not None:
+            edit.apply = _only_on(if_version, edit.apply)
+            edit.alone = True
+        _, stat = await self._saver.save(edit)
+        return stat
+
+
+def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:
+    wanted = version.strip().strip('"').lower() if isinstance(version, str) else ""
+    if len(wanted) != 64 or wanted.strip("0123456789abcdef"):
+        raise BadInputError("a version is the 64 hexadecimal digits that stat gives")
+
+    def checked(draft: Draft) -> Awaitable[object]:
+        if draft.base.version != wanted:
+            raise ConflictError(f"the file has changed: it is now at version {draft.base.version}")
+        return apply(draft)
+
+    return checked

@@ -1,0 +1,110 @@
+"""A device's connection to the grid."""
+
+import contextlib
+import os
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+from tenfold.client.api.file import File
+from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.names import parse_location
+from tenfold.client.directory.path import GridPath
+from tenfold.client.local.source import Data, Progress
+from tenfold.client.read.finder import Finder
+from tenfold.client.read.floors import Floors
+from tenfold.client.write.announcer import Announcer
+from tenfold.config.device import load_device
+from tenfold.config.keys import keep_roster
+from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import KEY_BYTES
+from tenfold.net.host import Host
+from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
+from tenfold.protocol.membership.roster import Roster
+
+_KEPT_WARM = 64
+
+
+class Grid:
+    """`folder` is the device's, which keeps its floors and its spools. Without one nothing is remembered."""
+
+    def __init__(self, peers: Peers, folder: Path | None = None, secret: bytes = b"") -> None:
+        self.peers = peers
+        self.folder = folder
+        self._secret = secret
+        self._floors = Floors(folder / "floors" if folder else None)
+        self._announcer = Announcer(peers)
+        self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
+        self._recent: deque[File] = deque(maxlen=_KEPT_WARM)
+
+    async def create(
+        self,
+        data: Data = b"",
+        *,
+        progress: Progress | None = None,
+        directory: bool = False,
+        cap: WriteCap | None = None,
+    ) -> File:
+        """Make a new file. Given a `cap`, make that file, or leave it as it is if it exists."""
+        file = self.file(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
+        try:
+            await file.create(data, progress, new_key=not cap)
+        except OutcomeUnknownError as error:
+            if cap:
+                raise
+            # Nobody will ever have this key, so the file is as good as not made.
+            cause = error.__cause__
+            raise (
+                cause if isinstance(cause, TenfoldError) else UnavailableError("the file could not be saved")
+            ) from None
+        return file
+
+    async def open(self, cap: str | Cap) -> File:
+        """The file at a cap, `CAP/sub/name` or `alias:sub/name`. A bare cap sends nothing until it is used."""
+        return self.file(await self.path(cap).cap())
+
+    def path(self, place: str | Cap) -> GridPath:
+        return GridPath(self, *parse_location(place))
+
+    @property
+    def aliases(self) -> Aliases:
+        return Aliases(self, self._secret)
+
+    def file(self, cap: Cap) -> File:
+        """Opening a cap again gives the same object, so its edits batch."""
+        file = self._files.get(cap)
+        if not file:
+            file = self._files[cap] = File(cap, Finder(self.peers, self._floors, cap), self._announcer, self.folder)
+        self._recent.append(file)
+        return file
+
+    async def close(self) -> None:
+        try:
+            await self._announcer.close()
+        finally:
+            self.peers.close()
+            self._floors.save()
+
+
+@contextlib.asynccontextmanager
+async def connect(
+    home: str | os.PathLike[str] | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> AsyncIterator[Grid]:
+    """Use the grid as the device in `home`. An operation that makes no progress for `timeout_s` fails."""
+    device = load_device(home)
+    grid = Grid(
+        Peers(Host(), device.identity, device.roster, device.roster_raw, timeout_s), device.path, device.keys.secret
+    )
+
+    def keep(roster: Roster, raw: bytes) -> None:
+        with suppress(OSError):  # A read-only folder only means fetching it again next time.
+            keep_roster(device.path, roster, raw)
+
+    grid.peers.groups.on_roster = keep
+    try:
+        yield grid
+    finally:
+        await grid.close()

@@ -1,0 +1,232 @@
+"""How many shares a file has, by proof and not by anyone's word, and asking its servers to restore them."""
+
+import asyncio
+from functools import partial
+
+import msgspec
+
+from tenfold.base.waiting import together
+from tenfold.client.read.finder import absent_error, check_exists
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.errors import RefusedError, UnavailableError
+from tenfold.format.caps import ReadCap
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.format.statements import Header
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.peers import Peers
+from tenfold.peers.possession import proves
+from tenfold.peers.round import LATE_S
+from tenfold.protocol.file import recovery
+from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.membership.eras import least_sequence
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.messages import Message, Pin, Pinned, Refused, Report
+from tenfold.protocol.wire.repair_messages import Hurry, Mend, Mending
+
+STALL_S = 25.0
+"""A repair gives up after this long without progress."""
+_MEND_TIMEOUT_S = 15.0
+_PAUSE_S = 0.3
+_SLOWEST_BYTES_S = 500_000
+
+
+class Holding(msgspec.Struct, frozen=True):
+    """One server's newest share. The server proved that one, or its share of the version that is counted."""
+
+    id: str
+    share: int
+    sequence: int
+    version: str
+
+
+class Health(msgspec.Struct, frozen=True):
+    shares: int
+    """Distinct shares of `version`, at most one for each server. With fewer than three the file cannot be read."""
+    servers: list[Holding]
+    sequence: int | None = None
+    version: str | None = None
+    """The newest version that can be recovered or, if none can, the one nearest to it."""
+    deleted: bool = False
+    damaged: list[str] = []
+    """Servers that said they had a share and could not prove it."""
+    bygone: bool = False
+    """The version is from before its group lost most of its disks, so the file cannot be read until it is revived."""
+
+    def summary(self) -> str:
+        if not self.version:
+            return "no reachable server has a share of this file"
+        text = f"{self.shares} of {TOTAL_SHARES} shares"
+        if self.shares < NEEDED_SHARES:
+            text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
+        elif self.bygone:
+            text += ": a later save may have been lost, so the file cannot be read until 'tenfold revive'"
+        elif self.shares < WRITE_QUORUM:
+            text += f": the file cannot be saved to until {WRITE_QUORUM} servers hold it"
+        if self.damaged:
+            text += f"; {len(self.damaged)} more could not prove their data"
+        return f"deleted; {text}" if self.deleted else text
+
+
+class _Inspection:
+    def __init__(self, peers: Peers, index: bytes) -> None:
+        self.peers = peers
+        self.inquiry = Inquiry(peers, index)
+        self.header: Header | None = None
+        self.offers: list[Source] = []
+        """The proved shares of `header`."""
+        self._proofs: dict[tuple[bytes, bytes, int], bool] = {}
+
+    async def run(self) -> Health:
+        inquiry, groups = self.inquiry, self.peers.groups
+        first_asked = [*inquiry.holders.servers, *groups.stand_ins(inquiry.index)]
+        await asyncio.gather(inquiry.take(first_asked), groups.refresh(inquiry.index))
+        await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
+        if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
+            raise refusal
+        await self.choose(recovery.candidates(inquiry.heard))
+        holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
+        servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
+        damaged = sorted({key.hex() for (key, _, _), proved in self._proofs.items() if not proved})
+        if not self.header:
+            return Health(0, servers, damaged=damaged)
+        chosen = self.header
+        shares = len(recovery.placed(self.offers))
+        bygone = not chosen.deleted and chosen.sequence < least_sequence(groups.view(inquiry.index))
+        return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
+
+    async def choose(self, headers: list[Header]) -> None:
+        """Take the first that proves three shares, or else the one with the most."""
+        for header in headers:
+            offers = await self._prove_all(header)
+            if not self.header or distinct_shares(offers) > distinct_shares(self.offers):
+                self.header, self.offers = header, offers
+            if distinct_shares(offers) >= NEEDED_SHARES:
+                break
+
+    async def _prove_all(self, header: Header) -> list[Source]:
+        """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
+
+        async def prove(key: bytes) -> list[Source]:
+            reply = await self.peers.ask(key, Pin(header.index, header.id), LATE_S)
+            # A copy that has been given up stays readable for a while, and must not be counted.
+            held = dict.fromkeys(share for _, share in self.inquiry.answers[key].copies)
+            shares = [share for share in held if isinstance(reply, Pinned) and share in reply.shares]
+            return [(key, share) for share in shares if await self._proves(key, header, share)]
+
+        keys = [key for key, answer in self.inquiry.answers.items() if answer.copies]
+        return [offer for offers in await together(map(prove, keys), len(keys) or 1) for offer in offers]
+
+    async def _proves(self, key: bytes, header: Header, share: int) -> bool:
+        if (key, header.id, share) not in self._proofs:
+            self._proofs[key, header.id, share] = await proves(self.peers, key, header, share)
+        return self._proofs[key, header.id, share]
+
+    async def _holding(self, key: bytes) -> Holding | None:
+        """Never an older copy: a proof also fails when its reply is lost, and the server would seem to go back."""
+        offered = [(self.header, share) for server, share in self.offers if self.header and server == key]
+        copies = [*self.inquiry.answers[key].copies, *offered]
+        counted = {server: share for share, server in recovery.placed(self.offers).items()}.get(key)
+        copies.sort(key=lambda copy: (copy[0].version, copy[1] == counted), reverse=True)
+        newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
+        for header, share in newest:
+            if await self._proves(key, header, share) or offered:
+                return Holding(key.hex(), share, header.sequence, header.id.hex())
+        return None
+
+
+async def check(peers: Peers, index: bytes) -> Health:
+    """Bad news is a result, not an error."""
+    return await _Inspection(peers, index).run()
+
+
+async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:
+    """The newest version that has three shares within reach. Unlike a read, it may be older than the last save."""
+    inspection = _Inspection(peers, cap.index)
+    health = await inspection.run()
+    if inspection.header:
+        check_exists(inspection.header)
+    if distinct_shares(inspection.offers) < NEEDED_SHARES:
+        held = {header.version: header for answer in inspection.inquiry.heard for header, _ in answer.copies}
+        await inspection.choose([held[version] for version in sorted(held, reverse=True)])
+    if not inspection.header or distinct_shares(inspection.offers) < NEEDED_SHARES:
+        raise UnavailableError(health.summary())
+    return Snapshot(Fetcher(peers, inspection.header, inspection.offers), cap.read_key)
+
+
+async def repair(peers: Peers, index: bytes) -> Health:
+    """Have the servers restore the file now. Returns once every server that can keep a share has one."""
+    now = peers.host.now
+    progressed_at, best = now(), 0
+    hurried = False
+    while True:
+        inspection = _Inspection(peers, index)
+        health = await inspection.run()
+        if not health.version and len(inspection.inquiry.counted) >= WRITE_QUORUM:
+            raise absent_error()
+        if distinct_shares(inspection.offers) < NEEDED_SHARES:
+            raise UnavailableError(health.summary())
+        if not hurried and any(key not in inspection.inquiry.answers for key in peers.groups.holders(index).servers):
+            hurried = True
+            await _replace_absent(inspection.inquiry)
+            continue
+        tasks = _tasks(inspection)
+        if not tasks:
+            return health
+        ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
+        replies: list[Message | None] = [Mending()]
+        deadline = now() + STALL_S + (inspection.header.size if inspection.header else 0) / _SLOWEST_BYTES_S
+        while any(isinstance(reply, Mending) for reply in replies):
+            if now() > deadline:
+                raise UnavailableError(f"{health.summary()}; the repair is slow, and the servers go on with it")
+            replies = await together((ask(key, Mend(index, share)) for key, share in tasks), len(tasks))
+        if health.shares > best:
+            progressed_at, best = now(), health.shares
+        if now() - progressed_at > STALL_S:
+            raise _stalled(health, replies)
+        await asyncio.sleep(_PAUSE_S)
+
+
+async def _replace_absent(inquiry: Inquiry) -> None:
+    witness = next(iter(inquiry.counted), None)
+    if witness:
+        await inquiry.peers.ask(witness, Hurry(inquiry.index), STALL_S)
+
+
+def _tasks(inspection: _Inspection) -> list[Source]:
+    """Who should fetch which share: each holder its own, and a server with none those that no holder can take."""
+    inquiry, header = inspection.inquiry, inspection.header
+    assert header
+    holders = inquiry.peers.groups.holders(inquiry.index).servers
+
+    def accepts(key: bytes) -> bool:
+        return recovery.can_keep(inquiry.answers.get(key), header)
+
+    def slot_of(key: bytes) -> int | None:
+        report = inquiry.replies.get(key)
+        return report.standing.slot if isinstance(report, Report) else None
+
+    placed = recovery.placed(inspection.offers)
+    tasks = [
+        (key, share)
+        for share, key in enumerate(holders)
+        if slot_of(key) == share and accepts(key) and (key, share) not in inspection.offers
+    ]
+    busy = {*placed.values(), *(key for key, _ in tasks)}
+    # A bidder that too few are left to admit has no slot, and can keep a spare copy like any stand-in.
+    bidders = [key for key in holders if slot_of(key) == NO_SLOT]
+    others = dict.fromkeys((*bidders, *inquiry.peers.groups.stand_ins(inquiry.index)))
+    free = [key for key in others if accepts(key) and key not in busy]
+    orphans = [share for share in range(TOTAL_SHARES) if share not in placed and all(share != s for _, s in tasks)]
+    return tasks + list(zip(free, orphans, strict=False))
+
+
+def _stalled(health: Health, replies: list[Message | None]) -> RefusedError | UnavailableError:
+    refusal = next((reply for reply in replies if isinstance(reply, Refused)), None)
+    start = f"the repair stopped at {health.shares} of {TOTAL_SHARES} shares"
+    if refusal and refusal.reason == Reason.DISK_FULL:
+        return RefusedError(f"{start}: a server's disk is full")
+    if refusal and refusal.reason == Reason.BAD_PROOF:
+        return RefusedError(f"{start}: the writer coded this version wrongly; saving the file again mends it")
+    return UnavailableError(f"{start}: some servers could not fetch theirs")

@@ -1,0 +1,1 @@
+"""Bytes that wait on this device."""

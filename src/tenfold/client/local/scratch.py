@@ -1,0 +1,169 @@
+"""Nameless local files, for data that may be too large for memory. Small commands never import `tempfile`.
+
+Plaintext goes in a `ScratchFile`, which encrypts what it puts on disk, under a key that only this process has.
+"""
+
+import io
+import os
+from pathlib import Path
+from typing import IO, Any, cast
+
+from tenfold.client.local.positioned import Positioned
+from tenfold.format.tree import merge
+
+_BLOCK_BYTES = 4096
+_IN_MEMORY_BYTES = 1 << 20
+_KEY_BYTES = 64
+_ZEROS = bytes(_BLOCK_BYTES)
+
+
+def scratch_file(folder: Path | None) -> IO[bytes]:
+    """A buffered `ScratchFile`."""
+    return io.BufferedRandom(ScratchFile(folder))
+
+
+def disk_file(folder: Path | None) -> IO[bytes]:
+    """Unbuffered, and only for ciphertext."""
+    from tempfile import TemporaryFile
+
+    return TemporaryFile(dir=folder, buffering=0)
+
+
+def write_all(descriptor: int, offset: int, data: bytes | memoryview) -> None:
+    done = 0
+    while done < len(data):
+        done += os.pwrite(descriptor, memoryview(data)[done:], offset + done)
+
+
+class _MemoryBlocks(dict[int, bytes]):
+    """Whole blocks by their offsets."""
+
+    def read(self, start: int, stop: int) -> bytes:
+        return b"".join([self.get(at, _ZEROS) for at in range(start, stop, _BLOCK_BYTES)])
+
+    def write(self, start: int, blocks: bytes | memoryview) -> None:
+        for at in range(0, len(blocks), _BLOCK_BYTES):
+            self[start + at] = bytes(blocks[at : at + _BLOCK_BYTES])
+
+    def cut(self, stop: int) -> None:
+        for at in [at for at in self if at >= stop]:
+            del self[at]
+
+    def has_room(self, start: int, stop: int) -> bool:
+        new = sum(at not in self for at in range(start, stop, _BLOCK_BYTES))
+        return (len(self) + new) * _BLOCK_BYTES <= _IN_MEMORY_BYTES
+
+    def on_disk(self, folder: Path | None) -> "_DiskBlocks":
+        copy = _DiskBlocks(folder)
+        try:
+            for start, length in merge([(at, _BLOCK_BYTES) for at in self]):
+                copy.write(start, self.read(start, start + length))
+        except BaseException:
+            copy.close()
+            raise
+        return copy
+
+    def close(self) -> None:
+        self.clear()
+
+
+class _DiskBlocks:
+    """Whole blocks at their own offsets in a sparse file. XTS is made for overwriting in place: it has no keystream."""
+
+    def __init__(self, folder: Path | None) -> None:
+        from tenfold.client.local import _xts
+
+        self._xts = _xts
+        self._key = os.urandom(_KEY_BYTES)
+        self._file = disk_file(folder)
+
+    def read(self, start: int, stop: int) -> bytes:
+        parts = []
+        for at in range(start, stop, _IN_MEMORY_BYTES):
+            length = min(stop - at, _IN_MEMORY_BYTES)
+            stored = os.pread(self._file.fileno(), length, at).ljust(length, b"\0")
+            parts.append(self._xts.decrypt(self._key, at // _BLOCK_BYTES, stored))
+        return b"".join(parts)
+
+    def write(self, start: int, blocks: bytes | memoryview) -> None:
+        write_all(self._file.fileno(), start, self._xts.encrypt(self._key, start // _BLOCK_BYTES, blocks))
+
+    def cut(self, stop: int) -> None:
+        self._file.truncate(stop)
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class ScratchFile(Positioned):
+    """A sparse file that stays in memory while it holds little. A write that fails leaves its range undefined."""
+
+    def __init__(self, folder: Path | None) -> None:
+        self._folder = folder
+        self._blocks: _MemoryBlocks | _DiskBlocks = _MemoryBlocks()
+        self._size = 0
+
+    @property
+    def size(self) -> int:
+        return self._size
+
+    def read_at(self, start: int, stop: int) -> bytes:
+        self._check_open()
+        stop = min(stop, self._size)
+        if stop <= start:
+            return b""
+        first = start - start % _BLOCK_BYTES
+        return self._blocks.read(first, stop + -stop % _BLOCK_BYTES)[start - first : stop - first]
+
+    def write_at(self, offset: int, data: bytes | memoryview) -> None:
+        self._check_open()
+        for at in range(0, len(data), _IN_MEMORY_BYTES):
+            self._write_part(offset + at, memoryview(data)[at : at + _IN_MEMORY_BYTES])
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        view = memoryview(data).cast("B")
+        self.write_at(self._position, view)
+        return len(self._advance(view))
+
+    def truncate(self, size: int | None = None) -> int:
+        self._check_open()
+        size = self._position if size is None else size
+        if size < 0:
+            raise ValueError("a file cannot have a negative size")
+        if size < self._size:
+            stop = size + -size % _BLOCK_BYTES
+            if any(tail := self.read_at(size, stop)):
+                self.write_at(size, bytes(len(tail)))
+            self._blocks.cut(stop)
+        self._size = size
+        return size
+
+    def rewound(self) -> IO[bytes]:
+        self.seek(0)
+        return cast(IO[bytes], self)
+
+    def close(self) -> None:
+        super().close()
+        self._blocks.close()
+
+    def _read(self, length: int | None) -> bytes:
+        return self.read_at(self._position, self._size if length is None else self._position + length)
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError("I/O operation on closed file")
+
+    def _write_part(self, offset: int, part: memoryview) -> None:
+        end = offset + len(part)
+        start, stop = offset - offset % _BLOCK_BYTES, end + -end % _BLOCK_BYTES
+        blocks: bytes | memoryview = part
+        if (start, stop) != (offset, end):
+            before = self.read_at(start, offset).ljust(offset - start, b"\0")
+            blocks = b"".join([before, part, self.read_at(end, stop).ljust(stop - end, b"\0")])
+        if isinstance(self._blocks, _MemoryBlocks) and not self._blocks.has_room(start, stop):
+            self._blocks = self._blocks.on_disk(self._folder)
+        self._blocks.write(start, blocks)
+        self._size = max(self._size, end)

@@ -1,0 +1,111 @@
+"""The caller's bytes, in a form that can be read again if an edit has to be repeated."""
+
+import select
+from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
+from pathlib import Path
+from typing import IO
+
+from tenfold.client.local.scratch import scratch_file
+from tenfold.errors import BadInputError
+from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
+from tenfold.net.host import Host
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+
+Data = bytes | bytearray | memoryview | IO[bytes]
+Progress = Callable[[int, int], None]
+"""Called with the bytes done and the bytes in all."""
+
+WINDOW_BYTES = MAX_RUN_CHUNKS * CHUNK_BYTES
+
+
+def check_size(size: int) -> None:
+    if size > MAX_FILE_BYTES:
+        raise BadInputError(f"a file holds at most {MAX_FILE_BYTES >> 30} GiB")
+
+
+class Source:
+    def __init__(self, host: Host, content: bytes | IO[bytes], *, owned: bool = False) -> None:
+        self._host = host
+        self._content = content
+        self._owned = owned
+        if isinstance(content, bytes):
+            self._start, self.size = 0, len(content)
+        else:
+            self._start = content.tell()
+            self.size = max(0, content.seek(0, 2) - self._start)
+
+    @classmethod
+    async def of(cls, host: Host, data: Data, scratch: Path | None) -> "Source":
+        if isinstance(data, bytes | bytearray | memoryview):
+            return cls(host, bytes(data))
+        if not hasattr(data, "read") or not isinstance(data.read(0), bytes):
+            raise BadInputError("the data must be bytes, or a file opened in binary mode")
+        if data.seekable() and _has_length(data):
+            return cls(host, data)
+        copy = scratch_file(scratch)
+        try:
+            while part := await host.offload(partial(_read_waiting, data)):
+                await host.offload(partial(copy.write, part))
+                check_size(copy.tell())
+        except BaseException:
+            copy.close()
+            raise
+        copy.seek(0)
+        return cls(host, copy, owned=True)
+
+    async def windows(self, offset: int) -> AsyncIterator[bytes]:
+        """The bytes in parts that end on window boundaries, when the first byte is written at `offset`."""
+        done = 0
+        while done < self.size:
+            length = min(self.size - done, WINDOW_BYTES - (offset + done) % WINDOW_BYTES)
+            if isinstance(self._content, bytes):
+                yield self._content[done : done + length]
+            else:
+                yield await self._host.offload(partial(self._read, self._content, self._start + done, length))
+            done += length
+
+    async def write_to(self, write: Callable[[int, bytes], Awaitable[None]], offset: int) -> None:
+        if isinstance(self._content, bytes) and self.size <= WINDOW_BYTES:
+            await write(offset, self._content)
+            return
+        async for window in self.windows(offset):
+            await write(offset, window)
+            offset += len(window)
+
+    def close(self) -> None:
+        if self._owned and not isinstance(self._content, bytes):
+            self._content.close()
+
+    @staticmethod
+    def _read(file: IO[bytes], at: int, length: int) -> bytes:
+        file.seek(at)
+        part = b""
+        while len(part) < length:
+            more = file.read(length - len(part))
+            if not more:
+                raise BadInputError("the input became shorter while it was being read")
+            part += more
+        return part
+
+
+def _read_waiting(stream: IO[bytes]) -> bytes:
+    """A stream in non-blocking mode gives None when it has nothing yet, which is not its end."""
+    while True:
+        part: bytes | None = stream.read(WINDOW_BYTES)
+        if part is not None:
+            return part
+        poll = select.poll()
+        poll.register(stream, select.POLLIN)
+        poll.poll()
+
+
+def _has_length(file: IO[bytes]) -> bool:
+    """False for devices and the like, which can seek but whose end says nothing of what reading them gives."""
+    start = file.tell()
+    try:
+        end = file.seek(0, 2)
+    except OSError:
+        return False
+    file.seek(start)
+    return end > start

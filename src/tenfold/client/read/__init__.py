@@ -1,0 +1,1 @@
+"""Finding a file's current version and reading it."""

@@ -1,0 +1,184 @@
+"""Finding the current version of one open file."""
+
+from collections.abc import AsyncGenerator
+
+from tenfold.client.read.floors import Floors
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
+from tenfold.format.caps import Cap, VerifyCap
+from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.net.link import Link
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.gathering import FetchError, RottenError
+from tenfold.peers.patience import Patience
+from tenfold.peers.peers import Peers
+from tenfold.peers.round import TOO_MANY_SHED, Round
+from tenfold.peers.survey import NO_HINT, Hint, Survey
+from tenfold.protocol.file import recovery
+from tenfold.protocol.file.reading import READ_QUORUM, Verdict
+from tenfold.protocol.wire.messages import WATCH_S, Report, Watch
+
+_WATCH_PATIENCE_S = WATCH_S + 5.0
+_DOUBT_S = 0.5
+
+
+def check_exists(header: Header) -> None:
+    if header.deleted:
+        raise NotFoundError("the file has been deleted")
+
+
+def absent_error() -> NotFoundError:
+    return NotFoundError("no server that should hold this file has it")
+
+
+class Finder:
+    def __init__(self, peers: Peers, floors: Floors, cap: Cap) -> None:
+        self.peers = peers
+        self.index = cap.index
+        self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
+        self.latest: Snapshot | None = None
+        """The newest version found or saved here, with whatever is cached of it."""
+        self.latest_at_us = 0
+        """When that was last seen to be current. By the wall clock, which also counts a suspension."""
+        self.let_down: set[tuple[bytes, bytes]] = set()
+        self._passed_over: set[tuple[bytes, bytes]] = set()
+        """What the last choice of a version did not count on."""
+        self._failure: FetchError | None = None
+        self._floors = floors
+
+    @property
+    def floor(self) -> Version:
+        return self._floors.get(self.index)
+
+    def links(self) -> list[Link]:
+        """To the holders, by share number."""
+        return list(map(self.peers.link, self.peers.groups.holders(self.index).servers))
+
+    def note_saved(self, version: Version) -> None:
+        self._floors.raise_to(self.index, version)
+
+    def note_failure(self, snapshot: Snapshot, error: FetchError | None = None) -> None:
+        """Do not count on the servers that failed to deliver this version when next choosing one.
+
+        Nor on those that failed with the versions above it, or two that cannot be read would be chosen in turn.
+        """
+        failed, self._failure = snapshot.header.id, error
+        self.let_down |= {(key, failed) for key in snapshot.fetcher.let_down}
+        self.let_down |= {(key, version) for key, version in self._passed_over if version != failed}
+
+    async def check_readable(self, snapshot: Snapshot) -> None:
+        """Raise FetchError if a version that few servers have cannot be fetched whole. Nothing can be saved on it."""
+        if snapshot.header.version > self.floor and not recovery.outlasts_liars(snapshot.fetcher.sources):
+            async for _ in Snapshot(snapshot.fetcher, self.read_key).stream():
+                pass
+
+    def survey(self) -> Survey:
+        return Survey(self.peers, self.index, self.take_let_down())
+
+    def take_let_down(self) -> set[tuple[bytes, bytes]]:
+        self._passed_over, self.let_down = self.let_down, set()
+        return self._passed_over
+
+    async def snapshot_of(self, survey: Survey, header: Header) -> Snapshot:
+        self.note_saved(survey.choice.floor)
+        offers = await survey.offers(header) if self.read_key else []
+        snapshot = self.latest
+        if snapshot and snapshot.header.id == header.id:
+            snapshot.fetcher.add_sources(survey.sources(header))
+            snapshot.fetcher.let_down.clear()
+            snapshot.fetcher.presumed = False
+        else:
+            snapshot = Snapshot(Fetcher(self.peers, header, survey.sources(header)), self.read_key)
+            if not self.latest or header.version > self.latest.header.version:
+                self.latest = snapshot
+        if snapshot is self.latest:
+            self.latest_at_us = self.peers.host.wall_us()
+        snapshot.take_offers(offers)
+        return snapshot
+
+    async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
+        """The saved version or a newer one, even if it marks the file deleted."""
+        self.peers.retries.check_rested()
+        patience = patience or Patience(self.peers.host, self.peers.timeout_s)
+        while True:
+            survey = self.survey()
+            floor = self.floor
+            survey.look(hint)
+            header = await survey.decide(floor)
+            if header:
+                return await self.snapshot_of(survey, header), survey
+            if survey.choice.verdict is Verdict.ABSENT:
+                raise absent_error()
+            if survey.choice.verdict is Verdict.BYGONE:
+                raise BygoneError
+            if refusal := survey.lasting_refusal():
+                raise refusal
+            if patience.spent():
+                rotten = self._passed_over and isinstance(self._failure, RottenError)
+                raise RottenError() if rotten else unavailable(survey)
+            if survey.shed >= TOO_MANY_SHED:
+                await self.peers.retries.wait_or_raise()
+            elif not await self.peers.groups.refresh(self.index):
+                await patience.pause()
+
+    async def current(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> Snapshot:
+        snapshot, _ = await self.find(hint, patience)
+        check_exists(snapshot.header)
+        return snapshot
+
+    async def settled(self, hint: Hint = NO_HINT) -> AsyncGenerator[Snapshot]:
+        """Ever newer versions, each one an ancestor of all that can follow. Outlasts any outage."""
+        last = NO_VERSION
+        while True:
+            try:
+                snapshot, survey = await self.find(hint)
+            except NotFoundError:
+                raise
+            except UnavailableError:
+                if last == NO_VERSION:
+                    raise
+                await self.peers.retries.wait()
+                continue
+            header = await self._newest_settled(survey, snapshot.header)
+            wary = True
+            if header and header.version > last:
+                wary = False
+                check_exists(header)
+                last = header.version
+                yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
+            await self._changed(survey, wary=wary)
+
+    async def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
+        if not survey.is_settled(header):
+            await survey.signal.until(lambda: not survey.pending or survey.is_settled(header), survey.elapsed_s())
+        if survey.is_settled(header):
+            return header
+        known = {version: older for answer in survey.answers.values() for version, older in answer.known.items()}
+        least = max(survey.choice.floor, Version(survey.least_sequence, b""))
+        versions = (version for version in sorted(known, reverse=True) if version >= least)
+        return next((known[version] for version in versions if survey.is_settled(known[version])), None)
+
+    async def _changed(self, survey: Survey, *, wary: bool) -> None:
+        """Return when the file may have changed since the survey. A save reaches one of any four witnesses.
+
+        After a false alarm it is `wary`: unless four say so, it waits a little, or one liar could keep it spinning.
+        """
+        watch = Round(self.peers, self.index)
+        for key in survey.counted:
+            report = survey.replies[key]
+            if isinstance(report, Report):
+                watch.send(key, Watch(self.index, report.mark), patient=True)
+        watching = len(watch.pending)
+        await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_PATIENCE_S)
+        if wary:
+            await watch.signal.until(lambda: watching - len(watch.pending) >= READ_QUORUM, _DOUBT_S)
+
+
+def unavailable(survey: Survey) -> UnavailableError:
+    if survey.shed >= TOO_MANY_SHED:
+        return OverloadedError()
+    if len(survey.counted) < READ_QUORUM:
+        return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
+    if survey.unconfirmed:
+        return UnavailableError("the file is unavailable: too few servers answered to show that it is current")
+    return FetchError("the file is unavailable: the servers that answered hold too few shares of its current version")

@@ -1,0 +1,43 @@
+"""Telling a version that has rotted beyond repair from one that is only out of reach.
+
+Servers check every record before they send it, and say so if one fails. A chunk is lost when it has fewer than three
+shares even if silent servers have every share that its own holder does not list. No other server's word settles that,
+or one liar could list all ten and call them damaged.
+"""
+
+import asyncio
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.format.statements import Header
+from tenfold.peers.peers import Peers
+from tenfold.peers.round import LATE_S
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
+
+
+async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:
+    """Looks from chunk `start` on. Unless the version is `saved`, servers that lack it may have a sound older one."""
+    groups, index = peers.groups, header.index
+    holders = groups.holders(index).servers
+    keys = [key for key in dict.fromkeys((*holders, *groups.stand_ins(index))) if key not in groups.roster.barred]
+    pins = await asyncio.gather(*(peers.ask(key, Pin(index, header.id), LATE_S) for key in keys))
+    answers = {key: pin.shares for key, pin in zip(keys, pins, strict=True) if isinstance(pin, Pinned)}
+    sources = [(key, share) for key, shares in answers.items() for share in set(shares)]
+    unlisted = sum(share not in answers.get(key, ()) for share, key in enumerate(holders))
+    hoped_for = min(unlisted, len(keys) - len(answers)) if saved else unlisted
+
+    async def is_lost(first: int, count: int) -> bool:
+        """One rotten chunk spoils a whole reply, so shares that are rotten in different places must be told apart."""
+        requests = ((key, Fetch(index, header.id, share, first, count, salts=True)) for key, share in sources)
+        replies = await asyncio.gather(*(peers.ask(key, request, peers.timeout_s) for key, request in requests))
+        rotten = [isinstance(reply, Refused) and reply.reason == Reason.DAMAGED for reply in replies]
+        left = {share for (_, share), is_rotten in zip(sources, rotten, strict=True) if not is_rotten}
+        if not any(rotten) or len(left) + hoped_for >= NEEDED_SHARES:
+            return False
+        half = count // 2
+        return not half or await is_lost(first, half) or await is_lost(first + half, count - half)
+
+    for first in range(start, header.chunks, MAX_RUN_CHUNKS):
+        if await is_lost(first, min(MAX_RUN_CHUNKS, header.chunks - first)):
+            return True
+    return False

@@ -1,0 +1,1 @@
+"""Turning edits into saved versions."""

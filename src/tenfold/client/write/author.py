@@ -1,0 +1,55 @@
+"""What one session puts into the headers that it signs."""
+
+from tenfold.client.write.draft import Draft
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import make_deed, owner_of
+from tenfold.format.statements import NO_ID, SESSION_BYTES, Header, Version
+from tenfold.format.tree import EMPTY
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.editors import next_editors
+
+
+class Author:
+    def __init__(self, peers: Peers, signer: Signer, index: bytes) -> None:
+        self.signer = signer
+        self.session = peers.host.random.randbytes(SESSION_BYTES)
+        self._peers = peers
+        self._index = index
+
+    def sign(self, draft: Draft, sequence: int, root: bytes, saved: Version, *, anew: bool) -> Header:
+        """A version that begins the file `anew` says nothing of who wrote before it."""
+        base = draft.snapshot.header if draft.snapshot else None
+        editors, forgotten = next_editors(base, self.session, sequence) if base else ({}, sequence - 1 if anew else 0)
+        header = Header.sign(
+            self.signer,
+            sequence=sequence,
+            size=draft.size,
+            root=root,
+            deed=self._deed(base),
+            session=self.session,
+            parent=base.id if base else NO_ID,
+            saved=saved,
+            editors=editors,
+            forgotten=forgotten,
+            modified_us=max(0, self._peers.host.wall_us()),
+            deleted=draft.deleted or bool(base and base.deleted),
+        )
+        self._peers.trust(header)
+        return header
+
+    def sign_deletion(self, sequence: int) -> Header:
+        """One that needs no base."""
+        deed = self._deed(None)
+        return Header.sign(
+            self.signer, sequence=sequence, size=0, root=EMPTY, deed=deed, session=self.session, deleted=True
+        )
+
+    def _deed(self, base: Header | None) -> bytes:
+        """A file stays with its owner. A writer takes it over only from a member who has been revoked."""
+        identity = self._peers.identity
+        if base:
+            owner = owner_of(base.deed)
+            renewed = owner.key == identity.admission.key and owner.quota_bytes < identity.admission.quota_bytes
+            if not renewed and owner.key not in self._peers.groups.roster.revoked:
+                return base.deed
+        return make_deed(identity.signer, identity.admission, self._index)

@@ -1,0 +1,119 @@
+"""Sending a large change from the spool: parts, each with its proof, and then a commit."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from tenfold.base.waiting import abandon
+from tenfold.client.local.source import Progress
+from tenfold.client.write.draft import Draft
+from tenfold.client.write.spool import runs_of
+from tenfold.client.write.upload import Delivery, SmallUpload, Upload
+from tenfold.format import tree
+from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
+from tenfold.format.refusal import Reason
+from tenfold.format.tree import Node
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Part, Refused
+
+_PARTS_IN_FLIGHT = 4
+_LEAST_PART_CHUNKS = 32
+"""What a smaller part counts as."""
+_PART_WAIT_S = 0.25
+
+
+def upload_of(peers: Peers, draft: Draft, read_key: bytes, delivered: set[tuple[bytes, int]]) -> Upload:
+    """`delivered` holds the (server, slot) of the parts that earlier attempts got through."""
+    if any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
+        return MultipartUpload(peers, draft, read_key, delivered)
+    del draft.slots[:]
+    return SmallUpload(peers, draft, read_key)
+
+
+class MultipartUpload(Upload):
+    def __init__(self, peers: Peers, draft: Draft, read_key: bytes, delivered: set[tuple[bytes, int]]) -> None:
+        super().__init__(peers, draft, read_key)
+        self._delivered = delivered
+        self._parts: list[tuple[int, int, int]] = []
+
+    async def seal(self) -> None:
+        draft, spool = self.draft, self.draft.spool
+        await draft.spill()
+        await spool.finish()
+        spool.previous = draft.slots
+        self._parts = list(runs_of(draft.slots, MAX_RUN_CHUNKS))
+        change = self._plan([(first, count) for first, _, count in self._parts])
+        known = await self._base.fetcher.hashes(change.kept) if self._base else {}
+        written: dict[Node, bytes] = {}
+        for first, slot, count in self._parts:
+            written |= tree.cover_hashes(first, spool.leaves(slot, count))
+        self._fold(change, known, written)
+
+    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
+        holders, report = delivery.holders, self._reporter(progress)
+        base = self._base.header.id if self._base else None
+        for share in order:
+            key = holders.servers[share]
+            delivery.expect(key)
+            commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes)
+            delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
+        delivery.silence_s = 3 * self._peers.timeout_s
+
+    def _reporter(self, progress: Progress | None) -> Callable[[int, int], None]:
+        """Progress is that of the seventh fastest server."""
+        total = sum(count for _, _, count in self._parts) * CHUNK_BYTES
+        done = [0] * TOTAL_SHARES
+
+        def report(share: int, count: int) -> None:
+            done[share] += count * CHUNK_BYTES
+            if progress and sorted(done)[-WRITE_QUORUM] == done[share]:
+                progress(done[share], total)
+
+        return report
+
+    async def _send_parts(
+        self, delivery: Delivery, key: bytes, commit: Commit, report: Callable[[int, int], None]
+    ) -> None:
+        now = self._peers.host.now
+        in_flight: deque[tuple[int, asyncio.Task[Message | None]]] = deque()
+        parts = deque(self._parts)
+        window = 1
+        reply: Message | None = Done()
+        try:
+            while isinstance(reply, Done) and (parts or in_flight):
+                while parts and sum(max(count, _LEAST_PART_CHUNKS) for count, _ in in_flight) < window * MAX_RUN_CHUNKS:
+                    part = parts.popleft()
+                    in_flight.append((part[2], asyncio.create_task(self._send_part(key, commit, *part))))
+                asked_at = now()
+                reply = await in_flight[0][1]
+                # Parts beyond what the link needs would only delay this device's other requests.
+                window = min(window + 1, _PARTS_IN_FLIGHT) if now() - asked_at < _PART_WAIT_S else 1
+                count, _ = in_flight.popleft()
+                if isinstance(reply, Done):
+                    delivery.progressed_at = now()
+                    report(commit.share, count)
+        except BaseException:
+            delivery.receive(key, None)
+            raise
+        finally:
+            abandon(task for _, task in in_flight)
+        if isinstance(reply, Done):
+            self._peers.link(key).send(commit, partial(delivery.receive, key))
+        else:
+            delivery.receive(key, reply if isinstance(reply, Refused) else None)
+
+    async def _send_part(self, key: bytes, commit: Commit, first: int, slot: int, count: int) -> Message | None:
+        link, spool = self._peers.link(key), self.draft.spool
+        proof = b"".join([self._tiling[node] for node in tree.around([(first, count)], self._chunks)])
+        timeout_s = 6 * self._peers.timeout_s
+        if (key, slot) in self._delivered:
+            reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s)
+            if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
+                return reply
+        records = await spool.records(slot, count, commit.share)
+        reply = await link.ask(Part(commit.header, commit.share, first, records, proof), timeout_s)
+        if isinstance(reply, Done):
+            self._delivered.add((key, slot))
+        return reply

@@ -1,0 +1,170 @@
+"""The cooperative's folder: its key, its roster and its list of members. Nothing here uses the network."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from tenfold.config.invitations import Invitation
+from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
+from tenfold.config.private import locked, make_private_folder, write_private
+from tenfold.config.records import read_record, write_record
+from tenfold.errors import BadInputError
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
+from tenfold.format.deed import Pass, Role
+from tenfold.protocol.membership.placement import free_spot
+from tenfold.protocol.membership.roster import Key, Roster, ServerEntry
+
+KEY_FILE = "cooperative-key.json"
+MEMBERS_FILE = "members.json"
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """A server that a volunteer offers."""
+
+    name: str
+    address: str
+    capacity_bytes: int
+    zone: str
+
+
+class Member(msgspec.Struct, frozen=True):
+    name: str
+    key: Key
+    quota_bytes: int
+
+
+class _Secret(msgspec.Struct):
+    seed: Key
+
+
+class _Members(msgspec.Struct):
+    members: list[Member]
+
+
+class Cooperative:
+    """Each change is on disk before the method returns."""
+
+    def __init__(self, path: Path, signer: Signer, roster: Roster, raw: bytes, members: list[Member]) -> None:
+        self.path = path
+        self.roster = roster
+        self.roster_raw = raw
+        self.members = members
+        self._signer = signer
+
+    @classmethod
+    def found(cls, path: Path, offers: Sequence[Offer]) -> Self:
+        if len(offers) < TOTAL_SHARES:
+            raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {len(offers)}")
+        signer = Signer(os.urandom(KEY_BYTES))
+        cooperative = cls(path, signer, Roster(signer.key, 0, ()), b"", [])
+        servers = cooperative._with_offers(offers)
+        make_private_folder(path)
+        with locked(path):
+            if (path / KEY_FILE).exists():
+                raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
+            cooperative._issue(servers=servers)
+            cooperative._keep_members([])
+            write_record(path / KEY_FILE, _Secret(signer.seed))
+        return cooperative
+
+    @classmethod
+    @contextmanager
+    def open(cls, path: Path) -> Iterator[Self]:
+        if not (path / KEY_FILE).exists():
+            raise BadInputError(f"{path} is not a cooperative's folder; name one with --dir")
+        with locked(path):
+            signer = Signer(read_record(path / KEY_FILE, _Secret).seed)
+            roster, raw = read_roster(path / ROSTER_FILE, signer.key)
+            yield cls(path, signer, roster, raw, read_record(path / MEMBERS_FILE, _Members).members)
+
+    def admit(self, offers: Sequence[Offer]) -> None:
+        self._issue(servers=self._with_offers(offers))
+
+    def server(self, name: str) -> ServerEntry:
+        for server in self.roster.servers:
+            if server.name.casefold() == name.casefold():
+                return server
+        raise BadInputError(f"the roster has no server named {name!r}")
+
+    def server_invitation(self, name: str) -> Invitation:
+        return Invitation(self._keys(Role.SERVER, self.server(name).name), roster=self.roster_raw)
+
+    def change_servers(self, changed: Sequence[ServerEntry], revoked: Sequence[bytes] = ()) -> None:
+        by_key = self.roster.by_key | {server.key: server for server in changed}
+        servers = tuple(by_key.values())
+        _check_distinct(servers)
+        if sum(not server.retired for server in servers) < TOTAL_SHARES:
+            raise BadInputError(f"that would leave fewer than {TOTAL_SHARES} servers; admit another one first")
+        self._issue(servers=servers, revoked=tuple(dict.fromkeys([*self.roster.revoked, *revoked])))
+
+    def recall(self, name: str) -> None:
+        """Let a revoked server connect again. It stays retired, so its key signs for no later generation."""
+        server = self.server(name)
+        if server.key not in self.roster.barred:
+            raise BadInputError(f"{server.name!r} was not retired with --gone, so it can run as it is")
+        self._issue(revoked=tuple(key for key in self.roster.revoked if key != server.key))
+
+    def invite(self, name: str, quota_bytes: int) -> Invitation:
+        if any(member.name.casefold() == name.casefold() for member in self.members):
+            raise BadInputError(f"there is already a member named {name!r}; 'tenfold coop code' shows their code again")
+        keys = self._keys(Role.MEMBER, name, quota_bytes)
+        self._keep_members([*self.members, Member(name, keys.identity().signer.key, quota_bytes)])
+        return self.member_invitation(name)
+
+    def member(self, name: str) -> Member:
+        for member in self.members:
+            if member.name.casefold() == name.casefold():
+                return member
+        raise BadInputError(f"there is no member named {name!r}")
+
+    def member_invitation(self, name: str) -> Invitation:
+        return Invitation.for_member(self._keys(Role.MEMBER, name, self.member(name).quota_bytes), self.roster)
+
+    def set_quota(self, name: str, quota_bytes: int) -> None:
+        """Files keep the pass that they were made with, so the roster overrides it."""
+        self._issue(quotas=self.roster.quotas | {self.member(name).key: quota_bytes})
+
+    def revoke(self, name: str) -> None:
+        if (key := self.member(name).key) not in self.roster.barred:
+            self._issue(revoked=(*self.roster.revoked, key))
+
+    def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
+        servers = list(self.roster.servers)
+        for offer in offers:
+            key = Signer(self._seed(Role.SERVER, offer.name)).key
+            servers.append(ServerEntry(key=key, spot=free_spot(servers), **msgspec.structs.asdict(offer)))
+        _check_distinct(servers)
+        return tuple(servers)
+
+    def _seed(self, role: Role, name: str) -> bytes:
+        """Derived and not stored, so that a lost invitation can be shown again."""
+        return tagged_hash("invited-seed", self._signer.seed + bytes([role]) + name.casefold().encode())
+
+    def _keys(self, role: Role, name: str, quota_bytes: int = 0) -> Keys:
+        seed = self._seed(role, name)
+        return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
+
+    def _issue(self, **changes: object) -> None:
+        self.roster = self.roster.amended(**changes)
+        self.roster_raw = self.roster.sign(self._signer)
+        write_private(self.path / ROSTER_FILE, self.roster_raw)
+
+    def _keep_members(self, members: list[Member]) -> None:
+        write_record(self.path / MEMBERS_FILE, _Members(members))
+        self.members = members
+
+
+def _check_distinct(servers: Sequence[ServerEntry]) -> None:
+    names: set[str] = set()
+    addresses: dict[str, str] = {}
+    for server in servers:
+        if server.name.casefold() in names:
+            raise BadInputError(f"two servers would be named {server.name!r}")
+        names.add(server.name.casefold())
+        if not server.retired and (other := addresses.setdefault(server.address, server.name)) != server.name:
+            raise BadInputError(f"{other!r} and {server.name!r} would both have the address {server.address}")

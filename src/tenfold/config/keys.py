@@ -1,0 +1,85 @@
+"""What devices and servers both keep: their keys, and the newest roster that they have seen."""
+
+from pathlib import Path
+
+import msgspec
+
+from tenfold.config.private import locked, make_private_folder, write_private
+from tenfold.config.records import read_record, write_record
+from tenfold.errors import BadInputError
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.membership.roster import Identity, Key, Roster
+
+KEYS_FILE = "keys.json"
+ROSTER_FILE = "roster"
+
+_HOW_TO_JOIN = {
+    Role.MEMBER: "is not a device folder; name one with --home or TENFOLD_HOME, or make one with 'tenfold join'",
+    Role.SERVER: "is not a server's folder; name one with --dir, or make one with 'tenfold server join'",
+}
+
+
+class Keys(msgspec.Struct, frozen=True):
+    cooperative: Key
+    seed: Key
+    admission: bytes
+    secret: bytes = b""
+    """A member's own, made on joining. The cooperative made the seed, so nothing private may derive from that."""
+
+    def identity(self) -> Identity:
+        return Identity(Signer(self.seed), Pass.parse(self.admission))
+
+    def __repr__(self) -> str:
+        return "<Keys>"
+
+
+def check_unused(folder: Path) -> None:
+    if (folder / KEYS_FILE).exists():
+        raise BadInputError(f"{folder} has already joined a cooperative; its keys were left as they are")
+
+
+def create_keys(folder: Path, keys: Keys, roster_raw: bytes) -> None:
+    """The keys go last: a folder without them is unfinished, and can be made again."""
+    make_private_folder(folder)
+    with locked(folder):
+        check_unused(folder)
+        write_private(folder / ROSTER_FILE, roster_raw)
+        write_record(folder / KEYS_FILE, keys)
+
+
+def read_keys(folder: Path, role: Role) -> Keys:
+    try:
+        keys = read_record(folder / KEYS_FILE, Keys)
+        admission = Pass.parse(keys.admission)
+    except (FileNotFoundError, NotADirectoryError):
+        raise BadInputError(f"{folder} {_HOW_TO_JOIN[role]}") from None
+    except Refusal as refusal:
+        raise BadInputError(f"{folder / KEYS_FILE} is damaged: {refusal.detail}") from None
+    if admission.role != role:
+        raise BadInputError(f"{folder} {_HOW_TO_JOIN[role]}")
+    return keys
+
+
+def read_roster(path: Path, cooperative_key: bytes) -> tuple[Roster, bytes]:
+    """A roster file, decoded and as it was signed."""
+    raw = path.read_bytes()
+    try:
+        return Roster.verify(raw, cooperative_key), raw
+    except Refusal as refusal:
+        raise BadInputError(f"{path} is not a usable roster of this cooperative: {refusal.detail}") from None
+
+
+def keep_roster(folder: Path, roster: Roster, raw: bytes) -> None:
+    """Stores a verified roster, unless the folder has a newer one."""
+    with locked(folder):
+        try:
+            if Roster.verify((folder / ROSTER_FILE).read_bytes(), roster.cooperative).serial >= roster.serial:
+                return
+        except FileNotFoundError:
+            pass
+        except Refusal as refusal:  # Any true roster is better than a damaged one.
+            if refusal.reason == Reason.UNKNOWN_FORMAT:
+                return
+        write_private(folder / ROSTER_FILE, raw)

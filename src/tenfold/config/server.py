@@ -1,0 +1,91 @@
+"""A server's own folder: keys, roster and settings. Its shares are elsewhere, in the data folder that these name."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+from tenfold.config.invitations import Invitation
+from tenfold.config.keys import ROSTER_FILE, check_unused, create_keys, read_keys, read_roster
+from tenfold.config.private import make_private_folder, remove_durably, write_private
+from tenfold.config.settings import SETTINGS_FILE, Settings, format_settings, parse_settings, read_settings
+from tenfold.errors import BadInputError, TenfoldError
+from tenfold.format.deed import Role
+from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
+
+NEVER_STARTED_FILE = "never-started"
+"""Present until the first start. It is what tells a new server from an old one that has lost its disk."""
+
+
+class ServerFolder(msgspec.Struct, frozen=True):
+    identity: Identity
+    roster: Roster
+    path: Path
+    roster_raw: bytes
+    settings: Settings
+
+    @property
+    def entry(self) -> ServerEntry:
+        if entry := self.roster.by_key.get(self.identity.signer.key):
+            return entry
+        raise BadInputError(f"{self.path / ROSTER_FILE} is older than this server's admission")
+
+    @property
+    def address(self) -> str:
+        return self.settings.address or self.entry.address
+
+    @property
+    def local_entry(self) -> ServerEntry:
+        """The server as this machine reaches it."""
+        host, _, port = self.settings.listen.rpartition(":")
+        host = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}.get(host, host)
+        return msgspec.structs.replace(self.entry, address=f"{host}:{port}")
+
+    @property
+    def disk_bytes(self) -> int:
+        return self.settings.disk_bytes or self.entry.capacity_bytes
+
+    @property
+    def never_started(self) -> bool:
+        return (self.path / NEVER_STARTED_FILE).exists()
+
+    def mark_started(self) -> None:
+        remove_durably(self.path / NEVER_STARTED_FILE)
+
+    def check_mounted(self) -> None:
+        """Shares written to a bare mount point would fill the system's disk, and vanish under the next mount."""
+        mount = self.settings.mount
+        if mount and not os.path.ismount(mount):
+            raise TenfoldError(
+                f"no disk is mounted at {mount}; mount it, or correct 'mount' in {self.path / SETTINGS_FILE}"
+            )
+
+
+def load_server(path: Path) -> ServerFolder:
+    keys = read_keys(path, Role.SERVER)
+    roster, raw = read_roster(path / ROSTER_FILE, keys.cooperative)
+    return ServerFolder(keys.identity(), roster, path, raw, read_settings(path))
+
+
+def create_server(path: Path, invitation: Invitation, values: dict[str, str]) -> None:
+    """`values` are settings as a person would write them."""
+    check_unused(path)
+    text = format_settings(values)
+    data = parse_settings(text, path / SETTINGS_FILE).data.resolve()
+    if path.resolve().is_relative_to(data):
+        raise BadInputError(
+            f"the keys must not be inside the data folder {data}; give the shares a folder of their own"
+        )
+    if data.exists() and any(data.iterdir()):
+        raise BadInputError(f"the data folder {data} is not empty; name a new folder, such as {data / 'tenfold'}")
+    make_private_folder(path)
+    make_private_folder(data)
+    write_private(path / SETTINGS_FILE, text.encode())
+    write_private(path / NEVER_STARTED_FILE, b"")
+    create_keys(path, invitation.keys, invitation.roster)
+
+
+def mount_point_of(path: Path) -> Path | None:
+    """Where the disk of this path is mounted, unless it is the system's own."""
+    path = path.resolve()
+    return next((folder for folder in (path, *path.parents)[:-1] if os.path.ismount(folder)), None)

@@ -1,0 +1,60 @@
+"""Collecting replies from any servers until there are enough. A `Round` instead counts one file's witnesses."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from typing import Generic, TypeVar
+
+from tenfold.base.waiting import wait
+
+R = TypeVar("R")
+
+
+class Canvass(Generic[R]):
+    """Once the replies are `enough`, it waits up to `patience_s` more for the `awaited` servers, or for all."""
+
+    def __init__(
+        self, enough: Callable[[dict[bytes, R]], bool], patience_s: float = 0.0, awaited: Iterable[bytes] | None = None
+    ) -> None:
+        self._enough = enough
+        self._patience_s = patience_s
+        self._awaited = None if awaited is None else tuple(awaited)
+        self._replies: dict[bytes, R] = {}
+        self._asked: set[bytes] = set()
+        self._waiting: set[bytes] = set()
+        self._done = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def closed(self) -> bool:
+        return self._done.is_set()
+
+    def expect(self, keys: Iterable[bytes]) -> list[bytes]:
+        """Those of them that are still to be asked."""
+        new = [key for key in dict.fromkeys(keys) if key not in self._asked]
+        self._asked.update(new)
+        self._waiting.update(new)
+        return new
+
+    def record(self, key: bytes, reply: R | None) -> None:
+        if self.closed:
+            return
+        self._waiting.discard(key)
+        if reply is not None:
+            self._replies[key] = reply
+        if not self._waiting:
+            self._done.set()
+        elif self._enough(self._replies):
+            if not self._patience_s or (self._awaited is not None and self._waiting.isdisjoint(self._awaited)):
+                self._done.set()
+            elif not self._timer:
+                self._timer = asyncio.get_running_loop().call_later(self._patience_s, self._done.set)
+
+    async def result(self, timeout_s: float) -> dict[bytes, R]:
+        try:
+            if self._waiting:
+                await wait(self._done, timeout_s)
+        finally:
+            self._done.set()
+            if self._timer:
+                self._timer.cancel()
+        return self._replies

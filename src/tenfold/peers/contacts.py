@@ -1,0 +1,132 @@
+"""Reaching servers by key, and keeping the roster and their addresses current."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
+from typing import Any, TypeVar
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.host import Host
+from tenfold.net.link import Link, Links, OnReply
+from tenfold.peers.canvass import Canvass
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.message import Message
+
+log = logging.getLogger(__name__)
+
+R = TypeVar("R", bound=Message)
+
+NEWS_TIMEOUT_S = 5.0
+NEWS_GAP_S = 1.0
+"""The least time between two swaps of news with one server."""
+MAX_SWAPS = 4
+OUTDATED = (
+    "the cooperative's new roster needs a newer release of Tenfold; upgrade this machine, "
+    "which until then learns of no new or revoked server or member, and may find files unavailable"
+)
+_NOWHERE = ServerEntry(b"", "", 0, "")
+
+
+class Contacts:
+    def __init__(self, host: Host, links: Links, book: AddressBook, on_news: Callable[[], None]) -> None:
+        self.host = host
+        self.book = book
+        self._links = links
+        self._on_news = on_news
+        self._swaps: dict[bytes, asyncio.Task[None]] = {}
+        self._swapped_at: dict[bytes, float] = {}
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._closed = self._outdated = False
+
+    def link(self, key: bytes) -> Link:
+        """Every request fails if the server is revoked, or not in the roster yet."""
+        server = self.book.find(key)
+        if server:
+            return self._links.to(server)
+        link = self._links.to(_NOWHERE)
+        link.close()
+        return link
+
+    def send(self, key: bytes, request: Message, on_reply: OnReply) -> None:
+        self.link(key).send(request, on_reply)
+
+    async def ask_all(
+        self,
+        keys: Iterable[bytes],
+        request: Message,
+        kind: type[R],
+        timeout_s: float,
+        enough: Callable[[dict[bytes, R]], bool] = lambda _: False,
+    ) -> dict[bytes, R]:
+        """The replies of that kind that come before the time is up, or until there are enough."""
+        canvass = Canvass(enough)
+
+        def on_reply(key: bytes, reply: Message | None) -> None:
+            canvass.record(key, reply if isinstance(reply, kind) else None)
+
+        for key in canvass.expect(keys):
+            self.send(key, request, partial(on_reply, key))
+        return await canvass.result(timeout_s)
+
+    async def ask(self, key: bytes, request: Message, kind: type[R], timeout_s: float) -> R | None:
+        return (await self.ask_all([key], request, kind, timeout_s)).get(key)
+
+    def compare(self, key: bytes, serial: int, addresses: int) -> None:
+        """Swap news in the background with a server whose roster or addresses differ."""
+        book = self.book
+        behind = serial < book.roster.serial and book.roster_raw
+        if serial > book.roster.serial or behind or addresses != book.digest:
+            now = self.host.now()
+            rested = now - self._swapped_at.get(key, -NEWS_GAP_S) >= NEWS_GAP_S
+            if rested and key not in self._swaps and len(self._swaps) < MAX_SWAPS:
+                self._swapped_at[key] = now
+                self._swaps[key] = self.spawn(self._swap(key, serial))
+
+    async def settle_news(self, timeout_s: float) -> None:
+        """Wait for one of the swaps under way, if there are any."""
+        if self._swaps:
+            await asyncio.wait(self._swaps.values(), timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+
+    def news_for(self, serial: int) -> News:
+        book = self.book
+        newer = book.roster.serial > serial
+        return News(book.roster.serial, book.roster_raw if newer else b"", tuple(book.moves.values()))
+
+    def take(self, news: News) -> None:
+        try:
+            newer = bool(news.roster) and self.book.take_roster(news.roster)
+        except Refusal as refusal:
+            if refusal.reason == Reason.UNKNOWN_FORMAT and not self._outdated:
+                self._outdated = True
+                log.error(OUTDATED)
+            raise
+        if self.book.take_moves(news.moves) or newer:
+            self._on_news()
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run something until it ends or these contacts are closed."""
+        task = asyncio.create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+        if self._closed:
+            task.cancel()
+        return task
+
+    def close(self) -> list[asyncio.Task[Any]]:
+        """Cancel all background work, and return it."""
+        self._closed = True
+        for task in self._tasks:
+            task.cancel()
+        return list(self._tasks)
+
+    async def _swap(self, key: bytes, serial: int) -> None:
+        try:
+            if news := await self.ask(key, self.news_for(serial), News, NEWS_TIMEOUT_S):
+                self.take(news)
+        except Refusal:
+            pass
+        finally:
+            del self._swaps[key]

@@ -1,0 +1,138 @@
+"""Fetching verified parts of one version from the servers that have it. Only `opened` needs the read key."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from tenfold.base.waiting import together
+from tenfold.format import tree, validate
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts, open_records
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node, Span
+from tenfold.net.host import Host
+from tenfold.peers.gathering import Gathering
+from tenfold.peers.peers import Peers
+from tenfold.peers.suppliers import Suppliers
+from tenfold.protocol.file.reading import Source
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Records
+
+T = TypeVar("T")
+
+INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
+"""More than this many chunks are hashed and decoded off the event loop."""
+_NODES_PER_REQUEST = 192
+_MAX_CACHED_NODES = 50_000
+
+
+async def compute(host: Host, count: int, work: Callable[[], T]) -> T:
+    """Do some work on this many chunks, off the event loop if it would hold other requests up."""
+    return await host.offload(work) if count > INLINE_CHUNKS else work()
+
+
+def records_in(reply: Message | None, length: int) -> Records:
+    """The reply, if it has this many bytes of records. They are not yet validated."""
+    if not isinstance(reply, Records) or len(reply.records) != length:
+        raise Refusal(Reason.NOT_HELD)
+    return reply
+
+
+class Fetcher(Suppliers):
+    def __init__(self, peers: Peers, header: Header, sources: list[Source]) -> None:
+        super().__init__(peers, header, sources)
+        self.nodes: dict[Node, bytes] = {}
+        """Hashes that have been proved to belong to this version."""
+        self._misled = False
+        self._ahead: dict[Span, Gathering[bytes]] = {}
+
+    def check_leaves(self, first: int, leaves: bytes, proof: bytes) -> bytes:
+        self.remember(validate.check_leaves(self.header, first, leaves, proof))
+        return leaves
+
+    async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
+        """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
+        return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+
+    async def opened(self, first: int, count: int, read_key: bytes) -> bytes | None:
+        """The plaintext of many chunks, by one job for a thread. None if a reply is bad: `records` finds which."""
+
+        async def take(share: int, reply: Message) -> Records:
+            return records_in(reply, count * RECORD_BYTES)
+
+        if self._misled:
+            return None
+        request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
+        replies = await Gathering(self, request, take, NEEDED_SHARES, count).result()
+        shares = tuple((share, reply.records) for share, reply in replies)
+        try:
+            plaintext, leaves = await self.peers.host.offload(partial(open_records, read_key, first, shares))
+            self.check_leaves(first, leaves, replies[0][1].proof)
+        except (ValueError, Refusal):
+            self._misled = True
+            return None
+        return plaintext
+
+    def ask_ahead(self, first: int, count: int) -> None:
+        """Send the requests for the next call of `records` now."""
+        self._ahead = {(first, count): self._ask_records(first, count)}
+
+    def _ask_records(self, first: int, count: int) -> Gathering[bytes]:
+        proved: list[bytes] = []
+
+        async def check(share: int, reply: Message) -> bytes:
+            reply = records_in(reply, count * RECORD_BYTES)
+            leaves = await compute(self.peers.host, count, partial(validate.leaves_of, reply.records, share))
+            if leaves not in proved:
+                proved.append(self.check_leaves(first, leaves, reply.proof))
+            return reply.records
+
+        request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
+        return Gathering(self, request, check, NEEDED_SHARES, count)
+
+    async def salts(self, first: int, count: int) -> bytes:
+        """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed.
+
+        Share 0 has them as they are, but only three servers that validate theirs show that a chunk is worth keeping.
+        """
+
+        async def check(share: int, reply: Message) -> bytes:
+            return records_in(reply, count * SALT_BYTES).records
+
+        request = partial(Fetch, self.header.index, self.header.id, first=first, count=count, salts=True)
+        return decode_salts(*await Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS).result())
+
+    async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
+        """The proved hashes of nodes inside the file, none of which covers another."""
+        with suppress(KeyError):
+            return dict(zip(nodes, map(self.nodes.__getitem__, nodes), strict=True))
+        found = {node: self.nodes[node] for node in nodes if node in self.nodes}
+        missing = sorted((node for node in nodes if node not in found), key=tree.span_of)
+        batches = [missing[at : at + _NODES_PER_REQUEST] for at in range(0, len(missing), _NODES_PER_REQUEST)]
+        if len(batches) == 1:
+            tilings = [await self._tiling(missing)]
+        else:
+            tilings = await together(map(self._tiling, batches), 8)
+        for batch, tiling in zip(batches, tilings, strict=True):
+            found |= {node: tiling[node] for node in batch}
+        return found
+
+    def remember(self, nodes: dict[Node, bytes]) -> None:
+        if len(self.nodes) > _MAX_CACHED_NODES:
+            self.nodes = {}
+        self.nodes |= nodes
+
+    async def _tiling(self, nodes: list[Node]) -> dict[Node, bytes]:
+        wanted = nodes + tree.around(map(tree.span_of, nodes), self.header.chunks)
+
+        async def check(share: int, reply: Message) -> dict[Node, bytes]:
+            if not isinstance(reply, Hashes):
+                raise Refusal(Reason.NOT_HELD)
+            tiling = tree.unpack(wanted, reply.hashes)
+            validate.check_tiling(self.header, tiling)
+            return tiling
+
+        request = partial(GetHashes, self.header.index, self.header.id, nodes=wanted)
+        [(_, tiling)] = await Gathering(self, request, check, 1, len(nodes) // 2).result()
+        self.remember(tiling)
+        return tiling

@@ -1,0 +1,167 @@
+"""Getting good replies for enough shares of one version, from as few servers as will deliver them in time."""
+
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Generic, TypeVar
+
+from tenfold.base.waiting import Signal
+from tenfold.errors import OverloadedError, UnavailableError
+from tenfold.format.chunks import SEGMENT_CHUNKS
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.link import Link
+from tenfold.peers.round import LATE_S, TOO_MANY_SHED, is_shed
+from tenfold.peers.suppliers import Suppliers
+from tenfold.protocol.file.reading import LIARS, Source
+from tenfold.protocol.wire.messages import Message, Refused
+
+T = TypeVar("T")
+
+_FEW_CHUNKS = 10
+_ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
+
+
+class FetchError(UnavailableError):
+    """Too few servers delivered this version. Another version may do."""
+
+
+class GoneError(FetchError):
+    """A version that this device saved has been dropped, most likely for another device's."""
+
+
+class RottenError(FetchError):
+    """Too few delivered, and some said that their copies of these chunks are damaged."""
+
+    def __init__(self, message: str = _ROTTEN) -> None:
+        super().__init__(message)
+
+
+class ShedFetchError(FetchError, OverloadedError):
+    pass
+
+
+def spares(link: Link, count: int) -> int:
+    """How many more servers than needed to ask for this many chunks.
+
+    Any server may be busy for a moment. On a long link one lost packet costs several round trips as well, and a small
+    reply next to nothing.
+    """
+    if count > SEGMENT_CHUNKS:
+        return 0
+    return 3 if link.far and count <= _FEW_CHUNKS else 1
+
+
+class Gathering(Generic[T]):
+    """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply.
+
+    The first requests leave at once. `count` is about how many chunks' work one reply is.
+    """
+
+    def __init__(
+        self,
+        suppliers: Suppliers,
+        request: Callable[[int], Message],
+        check: Callable[[int, Message], Awaitable[T]],
+        needed: int,
+        count: int,
+    ) -> None:
+        self._suppliers = suppliers
+        self._peers = peers = suppliers.peers
+        self._request = request
+        self._check = check
+        self._needed = needed
+        self._bulk = count > SEGMENT_CHUNKS
+        self._good: dict[int, T] = {}
+        self._asked: set[Source] = set()
+        self._awaited: list[Source] = []
+        self._inbox: deque[tuple[Source, Message | None]] = deque()
+        self._signal = Signal()
+        self._shed = self._disowned = self._spare = 0
+        self._rotten = False
+        if suppliers.sources and not suppliers.thrifty:
+            self._spare = min(needed, spares(peers.link(suppliers.sources[0][0]), count))
+        self._ask(
+            suppliers.sources if suppliers.is_ranked() and not self._bulk else suppliers.by_cost(suppliers.sources)
+        )
+
+    async def result(self) -> list[tuple[int, T]]:
+        suppliers, peers, good = self._suppliers, self._peers, self._good
+        deadline = peers.host.now() + peers.timeout_s
+        searched = False
+        while len(good) < self._needed:
+            if len(good) + len(self._awaited) < self._needed + self._spare:
+                self._ask(suppliers.by_cost(self._unasked()))
+            overdue = peers.host.now() > deadline
+            coming = {*good, *(share for _, share in self._awaited)}
+            if overdue or len(coming) < self._needed:
+                unasked = self._unasked()
+                if len(coming) < self._needed and not unasked and not searched:
+                    known = len(suppliers.sources)
+                    await suppliers.find_sources(beyond={source for source in self._asked if source[1] not in coming})
+                    searched = (
+                        len(suppliers.sources) == known
+                    )  # One that found some may have ended before all answered.
+                    continue
+                if overdue or len(coming.union(share for _, share in unasked)) < self._needed:
+                    suppliers.let_down |= {key: None for key, _ in self._awaited if overdue}
+                    if self._rotten:
+                        raise RottenError
+                    raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
+            usual_s = min([LATE_S, *(peers.link(key).round_trip_s for key, _ in self._awaited)])
+            if not await self._signal.until(
+                self._worth_waking, (LATE_S if self._bulk else suppliers.hedge_s) + 3 * usual_s
+            ):
+                if self._unasked():
+                    self._spare += 1
+                elif not searched:
+                    suppliers.keep_pinned()
+            while self._inbox and len(good) < self._needed:
+                if await self._take(*self._inbox.popleft()):
+                    deadline = peers.host.now() + peers.timeout_s
+        return list(good.items())
+
+    def _unasked(self) -> list[Source]:
+        return [
+            source for source in self._suppliers.sources if source not in self._asked and source[1] not in self._good
+        ]
+
+    def _ask(self, sources: list[Source]) -> None:
+        """Ask the first of these until enough are awaited. A second source of a share comes after all others."""
+        wanted = self._needed + self._spare - len(self._good)
+        shares = [share for _, share in self._awaited]
+        for repeats in False, True:
+            for source in sources:
+                if len(shares) >= wanted:
+                    return
+                if source not in self._asked and (repeats or source[1] not in shares):
+                    self._peers.link(source[0]).send(self._request(source[1]), partial(self._receive, source))
+                    self._asked.add(source)
+                    self._awaited.append(source)
+                    shares.append(source[1])
+
+    def _receive(self, source: Source, reply: Message | None) -> None:
+        self._inbox.append((source, reply))
+        self._signal.check()
+
+    def _worth_waking(self) -> bool:
+        wanted = 1 if self._bulk else min(self._needed - len(self._good), len(self._awaited))
+        return len(self._inbox) >= wanted or any(reply is None for _, reply in self._inbox)
+
+    async def _take(self, source: Source, reply: Message | None) -> bool:
+        self._awaited.remove(source)
+        if isinstance(reply, Refused):
+            self._shed += is_shed(reply)
+            if self._shed >= TOO_MANY_SHED:
+                raise ShedFetchError
+            self._rotten |= reply.reason == Reason.DAMAGED
+            self._disowned += reply.reason == Reason.NOT_HELD
+            if self._suppliers.presumed and self._disowned > LIARS:
+                raise GoneError("the servers no longer hold that version")
+        try:
+            if reply is None:
+                raise Refusal(Reason.NOT_HELD)
+            self._good[source[1]] = await self._check(source[1], reply)
+        except Refusal:
+            self._suppliers.let_down[source[0]] = None
+            return False
+        return True

@@ -1,0 +1,157 @@
+"""What a device knows of who holds each file."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.format.refusal import Refusal
+from tenfold.net.host import Host
+from tenfold.net.link import Link, Links
+from tenfold.peers.contacts import Contacts
+from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.placement import Group, prefix_of
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
+
+MAX_ROSTERS = 3
+"""How many newer rosters one refresh follows."""
+PUSH_GAP_S = 5.0
+
+
+class Holders(NamedTuple):
+    stamp: int
+    servers: tuple[bytes, ...]
+    """Whose word can count for each share number."""
+
+
+class Groups:
+    def __init__(self, host: Host, links: Links, roster: Roster, roster_raw: bytes = b"") -> None:
+        self.on_roster: Callable[[Roster, bytes], object] = lambda roster, raw: None
+        self.book = AddressBook(roster, roster_raw)
+        self._contacts = Contacts(host, links, self.book, self._on_news)
+        self._serial = roster.serial
+        self._bits = roster.placement.bits
+        self._groups: dict[int, Known] = {}
+        self._of: Callable[[bytes], Known] = self._remembered
+
+    @property
+    def roster(self) -> Roster:
+        return self.book.roster
+
+    def share(self, contacts: Contacts, known: Callable[[bytes], Known]) -> None:
+        """Inside a server, use its views and addresses and keep none."""
+        self._contacts, self.book, self._of = contacts, contacts.book, known
+
+    def link(self, key: bytes) -> Link:
+        return self._contacts.link(key)
+
+    def holders(self, index: bytes) -> Holders:
+        """The founders, until a server has said otherwise."""
+        view = self._of(index).view
+        return Holders(view.stamp, view.bidders)
+
+    def view(self, index: bytes) -> View:
+        return self._of(index).view
+
+    def stand_ins(self, index: bytes) -> list[bytes]:
+        """Other servers that may have shares: holders that are being replaced, then the rest of the council."""
+        known = self._of(index)
+        council = self.book.roster.placement.councillors(known.group)
+        return [key for key in dict.fromkeys((*known.view.everyone, *council)) if key not in known.view.bidders]
+
+    def learn(self, index: bytes, key: bytes, standing: Standing) -> None:
+        if standing.roster != self.book.roster.serial or standing.addresses != self.book.digest:
+            self._contacts.compare(key, standing.roster, standing.addresses)
+        # Under a newer roster, the view may be of only a part of this group.
+        if not standing.view or standing.roster > self.book.roster.serial:
+            return
+        known = self._of(index)
+        with suppress(Refusal, TenfoldError):
+            known.believe(standing.view)
+        # A bid whose bidder died may be known to too few for the holders ever to hear of it.
+        if standing.witness and standing.stamp != known.view.stamp:
+            now = self._contacts.host.now()
+            if now - known.pushed_at > PUSH_GAP_S:
+                known.pushed_at = now
+                self._refreshing(index)
+
+    async def refresh(self, index: bytes) -> bool:
+        """Ask the council who the holders are, and where. Whether that is news."""
+        before = self.holders(index), self.book.digest, self.roster.serial
+        await asyncio.shield(self._refreshing(index))
+        return (self.holders(index), self.book.digest, self.roster.serial) != before
+
+    async def confirm(self, index: bytes, standings: Mapping[bytes, Standing]) -> bool:
+        """Whether these witnesses, who answered with one stamp, still held their slots when they were asked."""
+        stamps = {standing.stamp for standing in standings.values()}
+        views = [self._of(index).view, *(standing.view for standing in standings.values() if standing.view)]
+        view = next((view for view in views if {view.stamp} == stamps), None)
+        slots = {key: standing.slot for key, standing in standings.items()}
+        if not view or any(slot == NO_SLOT or view.bidders[slot] != key for key, slot in slots.items()):
+            return False
+        view = self._to_poll(view, self._of(index).group)
+        if quorum.is_polled(view, dict.fromkeys(slots, True)):
+            return True
+        known = await self._poll(index)
+        return known is not None and quorum.none_replaced(known.view, view, slots.values())
+
+    def close(self) -> None:
+        self._contacts.close()
+
+    def _remembered(self, index: bytes) -> Known:
+        known = self._groups.get(prefix_of(index, self._bits))
+        if not known:
+            if not self.roster.founded:
+                raise UnavailableError("the cooperative does not have ten servers yet")
+            group = Group.of(index, self._bits)
+            known = self._groups[group.prefix] = Known(self._contacts, group, View.first(self.book.roster, group))
+        return known
+
+    def _refreshing(self, index: bytes) -> asyncio.Task[None]:
+        async def refresh() -> None:
+            await self._poll(index, thorough=True)
+
+        known = self._of(index)
+        if not known.refreshing or known.refreshing.done():
+            known.refreshing = self._contacts.spawn(refresh())
+        return known.refreshing
+
+    async def _poll(self, index: bytes, *, thorough: bool = False) -> Known | None:
+        """The group, if enough of its council answered."""
+        for _ in range(MAX_ROSTERS):
+            known = self._of(index)
+            news = self.roster.serial, self.book.digest
+            polled = self._is_polled(known, await known.poll(partial(self._is_polled, known), mend=thorough))
+            if thorough or not polled:
+                await self._contacts.settle_news(POLL_TIMEOUT_S)
+            if polled and known is self._of(index):
+                return known
+            if news == (self.roster.serial, self.book.digest):
+                break
+        return None
+
+    def _is_polled(self, known: Known, answers: Answers) -> bool:
+        informed = {key: seen.informed for key, seen in answers.items()}
+        return quorum.is_polled(self._to_poll(known.view, known.group), informed)
+
+    def _to_poll(self, view: View, group: Group) -> View:
+        """A council that keys now retired or revoked could have named is not trusted without the roster's own."""
+        roster = self.roster
+        if 0 < view.councils[0].serial < roster.generation(group):
+            return view.with_council(Council.of(roster, group))
+        return view
+
+    def _on_news(self) -> None:
+        roster = self.book.roster
+        if roster.serial == self._serial:
+            return
+        self._serial = roster.serial
+        if roster.placement.bits != self._bits:
+            self._bits = roster.placement.bits
+            self._groups = {}
+        self.on_roster(roster, self.book.roster_raw)

@@ -1,0 +1,76 @@
+"""Asking who has which shares of a file. Unlike a survey it needs no quorum, and says nothing about freshness."""
+
+from collections.abc import Callable, Iterable
+
+from tenfold.errors import OverloadedError
+from tenfold.format.deed import Role
+from tenfold.format.statements import Claim, Header, Notice
+from tenfold.peers.fetch import Fetcher
+from tenfold.peers.patience import Patience
+from tenfold.peers.round import LATE_S, TOO_MANY_SHED, is_shed
+from tenfold.peers.survey import Survey
+from tenfold.protocol.file import recovery
+from tenfold.protocol.file.reading import WRITE_QUORUM, Answer
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Look, Report
+
+
+class Inquiry(Survey):
+    @property
+    def heard(self) -> list[Answer]:
+        return list(self.answers.values())
+
+    async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
+        """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
+        await self._take(servers, enough)
+        if self.peers.identity.admission.role != Role.MEMBER:
+            return  # No honest server turns another away for overload.
+        patience = Patience(self.peers.host, self.peers.timeout_s)
+        while shed := [key for key, reply in self.replies.items() if is_shed(reply)]:
+            if patience.spent():
+                if len(shed) < TOO_MANY_SHED:
+                    return
+                raise OverloadedError
+            await patience.pause()
+            for key in shed:
+                del self.replies[key]
+            await self._take(shed, enough)
+
+    async def _take(self, servers: Iterable[bytes], enough: Callable[[], object]) -> None:
+        started_at = self.peers.host.now()
+        request = messages.encode(Look(self.holders.stamp, self.index))
+        for key in dict.fromkeys(servers):
+            if key not in self.pending and key not in self.replies:
+                self.send(key, request)
+        await self.signal.until(lambda: not self.expects_more() or enough(), LATE_S)
+        await self.signal.until(lambda: not self.expects_more(), min(self.peers.host.now() - started_at + 0.005, 0.5))
+
+    def newest_recoverable(self) -> Header | None:
+        heard = self.heard
+        return next((header for header in recovery.candidates(heard) if recovery.is_recoverable(heard, header)), None)
+
+    async def disproves(self, header: Header, own_denial: bool) -> bool:
+        """Whether seven witnesses never had a version, so that it was not saved. Waits until that can be told."""
+
+        def denials() -> int:
+            own = self.peers.key
+            others = (self.answers[key] for key in self.counted if key != own)
+            return own_denial + sum(a.floor < header.version and header.version not in a.known for a in others)
+
+        await self.signal.until(
+            lambda: not denials() < WRITE_QUORUM <= denials() + len(self.pending) or not self.expects_more(), LATE_S
+        )
+        return denials() >= WRITE_QUORUM
+
+    def floor_statement(self) -> Header | Notice | None:
+        """The signed statement that shows the newest version to be saved."""
+        statements: list[Header | Claim | Notice] = []
+        for key, answer in self.answers.items():
+            report = self.replies[key]
+            statements += answer.known.values()
+            if isinstance(report, Report) and report.notice:
+                statements.append(self.peers.verified(report.notice))
+        return max((s for s in statements if not isinstance(s, Claim)), key=lambda s: s.saved, default=None)
+
+    def fetcher(self, header: Header) -> Fetcher:
+        return Fetcher(self.peers, header, self.sources(header))

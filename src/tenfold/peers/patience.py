@@ -1,0 +1,34 @@
+"""How long an operation goes on trying."""
+
+import asyncio
+
+from tenfold.net.host import Host
+
+_FIRST_PAUSE_S = 0.01
+
+
+class Patience:
+    """A deadline that progress pushes back, with growing pauses between attempts. One retry is always allowed."""
+
+    def __init__(self, host: Host, timeout_s: float) -> None:
+        self._host = host
+        self._timeout_s = timeout_s
+        self.renew()
+
+    def renew(self) -> None:
+        self._deadline = self._host.now() + self._timeout_s
+        self._pause_s = _FIRST_PAUSE_S
+        self._failures = 0
+
+    def excuse(self, waited_s: float) -> None:
+        """Time spent behind this device's other operations was not spent on an outage."""
+        self._deadline += waited_s
+
+    def spent(self) -> bool:
+        """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
+        self._failures += 1
+        return self._failures > 1 and self._host.now() >= self._deadline
+
+    async def pause(self) -> None:
+        await asyncio.sleep(self._pause_s * self._host.random.uniform(0.5, 1.5))
+        self._pause_s = min(2 * self._pause_s, 0.5)

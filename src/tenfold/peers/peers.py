@@ -1,0 +1,67 @@
+"""A device's or a server's reach into the grid: its links, who holds what, and the statements it has verified."""
+
+import asyncio
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Claim, Header, Notice, parse_statement
+from tenfold.net.host import Host
+from tenfold.net.link import QUIET_REQUESTS, Link, Links
+from tenfold.peers.groups import Groups
+from tenfold.peers.retries import Retries
+from tenfold.protocol.membership.roster import Identity, Roster
+from tenfold.protocol.wire.messages import Message
+
+DEFAULT_TIMEOUT_S = 10.0
+_REMEMBERED_STATEMENTS = 1024
+
+
+class Peers:
+    """`timeout_s` is how long an operation goes on trying while it makes no progress."""
+
+    def __init__(
+        self, host: Host, identity: Identity, roster: Roster, roster_raw: bytes, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        self.host = host
+        self.identity = identity
+        self.key = identity.signer.key
+        self.timeout_s = timeout_s
+        self.retries = Retries(host)
+        self.links = Links(host, identity)
+        self.groups = Groups(host, self.links, roster, roster_raw)
+        self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
+        """Held while a version is on its way. Further saves wait here: a server with a long queue seems silent."""
+        self._links: dict[bytes, Link] = {}
+        self._revision = self.groups.book.revision
+        self._verified: dict[bytes, Header | Claim | Notice] = {}
+        self._verified_before: dict[bytes, Header | Claim | Notice] = {}
+
+    def link(self, key: bytes) -> Link:
+        if self._revision is not self.groups.book.revision:
+            self._links, self._revision = {}, self.groups.book.revision
+        return self._links.get(key) or self._links.setdefault(key, self.groups.link(key))
+
+    async def ask(self, key: bytes, request: Message, timeout_s: float) -> Message | None:
+        return await self.link(key).ask(request, timeout_s)
+
+    def verified(self, raw: bytes, index: bytes | None = None) -> Header | Claim | Notice:
+        """Parse a statement and check its signature, and that it is about the file at `index` if that is given."""
+        statement = self._verified.get(raw)
+        if statement is None:
+            statement = self._verified_before.get(raw)
+            if statement is None:
+                statement = parse_statement(raw)
+                statement.verify(statement.index)
+            self.trust(statement)
+        if index is not None and statement.index != index:
+            raise Refusal(Reason.WRONG_KEY, f"the {statement.tag} is for another file")
+        return statement
+
+    def trust(self, statement: Header | Claim | Notice) -> None:
+        """Remember a statement whose signature is known to be good."""
+        if len(self._verified) >= _REMEMBERED_STATEMENTS:
+            self._verified_before, self._verified = self._verified, {}
+        self._verified[statement.raw] = statement
+
+    def close(self) -> None:
+        self.groups.close()
+        self.links.close()

@@ -1,0 +1,105 @@
+"""Asking a group's council and holders for their views. Devices and servers do it alike."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+
+from tenfold.errors import TenfoldError
+from tenfold.format.refusal import Refusal
+from tenfold.peers.canvass import Canvass
+from tenfold.peers.contacts import Contacts
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import View
+from tenfold.protocol.membership.warrants import believe
+from tenfold.protocol.wire.group_messages import Poll, Seen
+from tenfold.protocol.wire.message import Message
+
+POLL_TIMEOUT_S = 4.0
+
+Answers = dict[bytes, Seen]
+
+
+class Known:
+    """The highest view of one group that has been believed here."""
+
+    def __init__(self, contacts: Contacts, group: Group, view: View) -> None:
+        self.contacts = contacts
+        self.group = group
+        self.view = view
+        self.refreshing: asyncio.Task[None] | None = None
+        self.pushed_at = -math.inf
+
+    def believe(self, offered: View) -> None:
+        if (view := believe(self.view, offered, self.group, self.contacts.book.roster)) is not self.view:
+            self.rise(view)
+
+    def rise(self, view: View) -> None:
+        self.view = view
+
+    def is_polled(self, answers: Answers) -> bool:
+        return quorum.is_polled(self.view, {key: seen.informed for key, seen in answers.items()})
+
+    async def poll(
+        self,
+        enough: Callable[[Answers], bool],
+        *,
+        push: bool = False,
+        mend: bool = False,
+        patience_s: float = 0.0,
+        awaited: Iterable[bytes] | None = None,
+    ) -> Answers:
+        """Ask everyone whom the view names, as it rises. Each answer's `view` is filled in.
+
+        Once there are enough answers, wait up to `patience_s` more for the `awaited` servers, or for all.
+        With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
+        """
+        return await _Polling(self, Canvass(enough, patience_s, awaited), push=push, mend=mend).run()
+
+
+class _Polling:
+    def __init__(self, known: Known, canvass: Canvass[Seen], *, push: bool, mend: bool) -> None:
+        self._known = known
+        self._contacts = known.contacts
+        self._canvass = canvass
+        self._push = push
+        self._mend = mend
+        self._first = known.view
+
+    async def run(self) -> Answers:
+        self._ask(self._first.everyone)
+        # Those whom the view names may all be gone, if it is old.
+        self._ask(self._contacts.book.roster.placement.councillors(self._known.group))
+        return await self._canvass.result(POLL_TIMEOUT_S)
+
+    def _request(self, push: bool) -> Poll:
+        view = self._known.view
+        return Poll(self._known.group, self._contacts.book.roster.serial, view.mark, view if push else None)
+
+    def _ask(self, keys: Iterable[bytes]) -> None:
+        request = self._request(self._push)
+        for key in self._canvass.expect(keys):
+            self._contacts.send(key, request, partial(self._on_reply, key, self._known.view))
+
+    def _on_reply(self, key: bytes, sent: View, reply: Message | None) -> None:
+        """A late answer can still raise the view."""
+        seen = reply if isinstance(reply, Seen) and self._take(key, sent, reply) else None
+        if self._known.view is not self._first and not self._canvass.closed:
+            self._ask(self._known.view.everyone)
+        self._canvass.record(key, seen)
+
+    def _take(self, key: bytes, sent: View, seen: Seen) -> bool:
+        self._contacts.compare(key, seen.roster, seen.addresses)
+        if seen.bits > self._known.group.bits:
+            return False
+        if not seen.view:
+            seen.view = sent
+            return True
+        try:
+            self._known.believe(seen.view)
+        except (Refusal, TenfoldError):  # a server's disk may fail to keep it
+            return False
+        if self._mend and seen.bits == self._known.group.bits and not seen.view.includes(sent):
+            self._contacts.send(key, self._request(push=True), lambda _: None)
+        return True

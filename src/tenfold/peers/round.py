@@ -1,0 +1,136 @@
+"""One request to each of a file's holders, and the count of their replies."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from tenfold.base.waiting import Signal
+from tenfold.errors import RefusedError
+from tenfold.format.refusal import Reason
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership import eras, quorum
+from tenfold.protocol.membership.view import Standing
+from tenfold.protocol.wire.messages import Message, Refused
+
+LATE_S = 3.0
+"""A server that has not answered by now is treated like one that cannot be reached."""
+
+_LASTING_REFUSALS = {
+    Reason.OVER_QUOTA: "the file's owner is over quota",
+    Reason.DISK_FULL: "the servers' disks are full",
+    Reason.NOT_ADMITTED: "the cooperative has not admitted this device, or has revoked it",
+    Reason.BAD_DEED: "the file's owner is not an admitted member",
+    Reason.UNKNOWN_FORMAT: "the servers run a release of Tenfold that does not understand this one",
+}
+
+
+TOO_MANY_SHED = LIARS + 1
+
+
+def is_shed(reply: Message | None) -> bool:
+    return isinstance(reply, Refused) and reply.reason == Reason.OVERLOADED
+
+
+class Round:
+    """A witness counts only in its own slot, and only with those that know of no higher bid for that slot."""
+
+    def __init__(self, peers: Peers, index: bytes) -> None:
+        self.peers = peers
+        self.index = index
+        self.holders = peers.groups.holders(index)
+        self.pending: dict[bytes, int] = {}
+        """How many replies each server owes. One that has bid for a second slot is asked for both."""
+        self.replies: dict[bytes, Message] = {}
+        self.counted: dict[bytes, Standing] = {}
+        """The largest set of witnesses that said yes under one view."""
+        self.complete = False
+        """Seven are counted."""
+        self.shed = 0
+        """How many servers refused because they are overloaded."""
+        self.signal = Signal()
+        self.started_at = peers.host.now()
+        self._asked_with = peers.groups.view(index)
+        self._by_view: dict[int, dict[bytes, Standing]] = {}
+
+    def expect(self, key: bytes) -> None:
+        self.pending[key] = self.pending.get(key, 0) + 1
+
+    def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
+        self.expect(key)
+        self.peers.link(key).send(request, partial(self.receive, key), patient=patient)
+
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        if owed := self.pending.pop(key) - 1:
+            self.pending[key] = owed
+        reply = reply or self.peers.link(key).rejection
+        if reply:
+            self.replies[key] = reply
+            self.shed += is_shed(reply)
+            agrees = self.agrees(key, reply)
+            standing: Standing | None = getattr(reply, "standing", None)
+            if standing:
+                self.peers.groups.learn(self.index, key, standing)
+                if agrees and standing.witness and standing.slot >= 0 and self.holders.servers[standing.slot] == key:
+                    view = self._by_view.setdefault(standing.stamp, {})
+                    view[key] = standing
+                    if len(view) > len(self.counted):
+                        self.counted = view
+                    if len(self._by_view) > 1:
+                        self._count_across_views()
+                    self.complete = len(self.counted) >= WRITE_QUORUM
+        self.signal.check()
+
+    def _count_across_views(self) -> None:
+        """Bids for other slots do not matter. If they did, one holder that kept bidding would stop every save."""
+        known, counted = self.peers.groups.view(self.index), {}
+        for stamp, standings in self._by_view.items():
+            for key, standing in standings.items():
+                own = standing.view or self._asked_with
+                if own.stamp == stamp and quorum.counts_in(known, own, standing.slot):
+                    counted[key] = replace(standing, stamp=known.stamp, view=known)
+        if len(counted) > len(self.counted):
+            self.counted = counted
+
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        """Take a reply in, and say whether it is the yes that this round asks for."""
+        return False
+
+    @property
+    def least_sequence(self) -> int:
+        """The witnesses vouch for no version below this number."""
+        return eras.least_sequence(self._asked_with, self.counted.values())
+
+    @property
+    def hopeless(self) -> bool:
+        return len(self.counted) + len(self.pending) < WRITE_QUORUM or self.misaddressed
+
+    @property
+    def misaddressed(self) -> bool:
+        """Some of those asked have been replaced, most likely because they no longer answer."""
+        return (
+            not self.complete
+            and len(self.replies) >= READ_QUORUM
+            and self.peers.groups.holders(self.index).servers != self.holders.servers
+        )
+
+    def expects_more(self) -> bool:
+        return any(self.peers.link(key).silent_s() < LATE_S for key in self.pending)
+
+    def elapsed_s(self) -> float:
+        return self.peers.host.now() - self.started_at
+
+    async def linger(self) -> None:
+        """Give the remaining servers about as long again as the others took."""
+        await self.signal.until(lambda: self.complete or not self.pending, self.elapsed_s() + 0.005)
+
+    def lasting_refusal(self) -> RefusedError | None:
+        """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""
+        refusals = [r for r in self.replies.values() if isinstance(r, Refused) and r.reason in _LASTING_REFUSALS]
+        if len(refusals) <= LIARS:
+            return None
+        reasons = [refusal.reason for refusal in refusals]
+        reason = Reason(max(reasons, key=reasons.count))
+        error = RefusedError(_LASTING_REFUSALS[reason])
+        error.reason = reason
+        return error

@@ -1,0 +1,107 @@
+"""The servers that can supply one version: finding them, ranking them, and asking them to keep it."""
+
+import asyncio
+from collections.abc import Callable, Container, Sequence
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.statements import Header
+from tenfold.net.link import Link
+from tenfold.peers.peers import Peers
+from tenfold.peers.round import LATE_S, Round
+from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.wire.messages import Message, Pin, Pinned
+
+PIN_EVERY_S = 10.0
+_RANK_HOLDS_S = 0.25
+_QUICK_SOURCES = 5
+
+
+def cost(link: Link) -> float:
+    """About how long this server would take to answer."""
+    return link.down * LATE_S + link.silent_s() + link.round_trip_s * (1 + link.backlog)
+
+
+class Suppliers:
+    def __init__(self, peers: Peers, header: Header, sources: list[Source]) -> None:
+        self.peers = peers
+        self.header = header
+        self.sources = sources
+        self.let_down: dict[bytes, None] = {}
+        """Servers that were asked for a part of this version and did not deliver it."""
+        self.hedge_s = 0.002
+        """How much later than usual a small reply may be before another server is asked as well."""
+        self.thrifty = False
+        """Never ask more servers at once than are needed."""
+        self.presumed = False
+        """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
+        self._ranked_until = 0.0
+        self._pinned_at = -PIN_EVERY_S
+        self._searching: asyncio.Lock | None = None
+        self._vain_searches = 0
+
+    @property
+    def recoverable(self) -> bool:
+        return distinct_shares(self.sources) >= NEEDED_SHARES
+
+    def add_sources(self, sources: list[Source]) -> None:
+        self.sources = list(dict.fromkeys(self.sources + sources))
+
+    def take_acknowledgers(self, sources: list[Source]) -> None:
+        """Those that answered first are near and idle. Among them, those used last time have the version ready."""
+        used = self.sources[:NEEDED_SHARES]
+        self.sources = (
+            sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used) + sources[_QUICK_SOURCES:]
+        )
+        self._ranked_until = self.peers.host.now() + _RANK_HOLDS_S
+
+    def is_ranked(self) -> bool:
+        return not self.let_down and self.peers.host.now() <= self._ranked_until
+
+    def by_cost(self, sources: list[Source]) -> list[Source]:
+        return sorted(sources, key=lambda source: cost(self.peers.link(source[0])) + (source[0] in self.let_down))
+
+    def keep_pinned(self) -> None:
+        """Ask the holders to keep this version readable. Call it often during a long read; it paces itself."""
+        if self.peers.host.now() - self._pinned_at >= PIN_EVERY_S:
+            self._pin([*self.peers.groups.holders(self.header.index).servers, *(key for key, _ in self.sources)])
+
+    async def find_sources(self, *, hurry: bool = False, beyond: Container[Source] = ()) -> None:
+        """Ask around until three shares are known besides those in `beyond`: the holders, then other servers."""
+
+        def enough() -> bool:
+            return distinct_shares(source for source in self.sources if source not in beyond) >= NEEDED_SHARES
+
+        # Many fetches fail together when a version goes, and one search answers them all.
+        self._searching = self._searching or asyncio.Lock()
+        behind, vain = self._searching.locked(), self._vain_searches
+        async with self._searching:
+            if self._vain_searches == vain and not (behind and enough()):
+                await self._search(enough, hurry=hurry)
+                self._vain_searches += not (hurry or enough())
+
+    async def _search(self, enough: Callable[[], bool], *, hurry: bool) -> None:
+        holders = self._pin(self.peers.groups.holders(self.header.index).servers)
+        await holders.signal.until(
+            lambda: enough() or not holders.expects_more() or (hurry and len(holders.replies) >= WRITE_QUORUM), LATE_S
+        )
+        if not (hurry or enough()):
+            others = self._pin(self.peers.groups.stand_ins(self.header.index))
+            await others.signal.until(lambda: enough() or not others.expects_more(), LATE_S)
+
+    def _pin(self, servers: Sequence[bytes]) -> Round:
+        self._pinned_at = self.peers.host.now()
+        pinning = _Pinning(self)
+        for key in dict.fromkeys(servers):
+            pinning.send(key, Pin(self.header.index, self.header.id))
+        return pinning
+
+
+class _Pinning(Round):
+    def __init__(self, suppliers: Suppliers) -> None:
+        super().__init__(suppliers.peers, suppliers.header.index)
+        self._suppliers = suppliers
+
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        if isinstance(reply, Pinned):
+            self._suppliers.add_sources([(key, share) for share in reply.shares])
+        return False

@@ -1,0 +1,53 @@
+"""The order of repair: the file with the fewest shares first.
+
+Several servers often lack the same files. If all took them in one order, the first file would have ten shares while
+the last still had six. So each file puts those that lack it in an order of its own, which all of them can work out,
+and each server ranks a file by the shares that it will have once the servers ahead have done their part.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.protocol.file.reading import WRITE_QUORUM
+
+WAITED_FOR = 0
+"""The rank of a file whose save needs this server. Lower goes first."""
+SAVABLE = 2 * WRITE_QUORUM - 1
+"""Below this rank, a file needs the share before it can be saved to."""
+LAST_SHARE = 2 * (TOTAL_SHARES - 1)
+ROUTINE = LAST_SHARE + 1
+"""The rank of work that adds no share or cannot succeed, such as copying ahead of a planned move."""
+RANKS = ROUTINE + 1
+FEW_FILES = 32
+"""A holder that lacks more than this many is rebuilding, and has not just missed some saves."""
+
+
+def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
+    """`live` counts the file's shares within reach. `rebuilding` has the share numbers that servers are fetching."""
+    if not NEEDED_SHARES <= live < TOTAL_SHARES:
+        return ROUTINE
+    ahead = sum(_turn(index, other) < _turn(index, share) for other in rebuilding)
+    # Shares that are only expected count for a little less than shares that exist.
+    return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
+
+
+def estimate(files: int, lacking: Sequence[int]) -> list[int]:
+    """A group's files by their number of shares, given only how many each of its ten slots lacks.
+
+    Rebuilding servers spread their work evenly. The others are taken to lack the same files, which is the worst case.
+    """
+    counts = [0] * (TOTAL_SHARES + 1)
+    if files:
+        lacking = [min(count, files) for count in lacking]
+        lost, uneven = divmod(sum(count for count in lacking if count > FEW_FILES), files)
+        levels = sorted((uneven, *(count for count in lacking if count <= FEW_FILES)), reverse=True)
+        for more_lost, (above, below) in enumerate(pairwise([files, *levels, 0])):
+            if above > below:
+                counts[TOTAL_SHARES - lost - more_lost] += above - below
+    return counts
+
+
+def _turn(index: bytes, share: int) -> tuple[int, int]:
+    """An index is a hash, and its last bytes play no part in placement."""
+    return index[-1 - share], share

@@ -1,0 +1,69 @@
+"""Which version repair restores, and how healthy it is. Data proves itself, so no rule here counts witnesses."""
+
+from collections.abc import Iterable, Sequence
+
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources
+
+
+def floor_of(answers: Sequence[Answer]) -> Version:
+    return max((answer.floor for answer in answers), default=NO_VERSION)
+
+
+def candidates(answers: Sequence[Answer]) -> list[Header]:
+    """The versions that a read could still return, newest first."""
+    floor = floor_of(answers)
+    known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
+    return [known[version] for version in sorted(known, reverse=True)]
+
+
+def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
+    """An empty version is all in its header, but one that few hold may be a failed edit, and must not be spread."""
+    if not header.chunks and header.version == floor_of(answers):
+        return True
+    return distinct_shares(sources(answers, header.version)) >= NEEDED_SHARES
+
+
+def outlasts_liars(offers: Iterable[Source]) -> bool:
+    """Whether three shares are left if three servers' are false or rotten."""
+    return len(placed(offers)) >= NEEDED_SHARES + LIARS
+
+
+def is_sound(answers: Sequence[Answer], header: Header) -> bool:
+    """Whether repair may ignore all older versions."""
+    return header.version == floor_of(answers) or outlasts_liars(sources(answers, header.version))
+
+
+def can_keep(answer: Answer | None, header: Header) -> bool:
+    """A server that has a newer version must refuse this one."""
+    return answer is not None and all(held.version <= header.version for held, _ in answer.copies)
+
+
+def placed(offers: Iterable[Source]) -> dict[int, bytes]:
+    """The most distinct shares that can be counted with at most one for each server: share number to server."""
+    shares_of: dict[bytes, list[int]] = {}
+    for server, share in offers:
+        shares_of.setdefault(server, []).append(share)
+    owners: dict[int, bytes] = {}
+
+    def seat(server: bytes, tried: set[int]) -> bool:
+        for share in sorted(shares_of[server], key=lambda share: share in owners):
+            if share not in tried:
+                tried.add(share)
+                if share not in owners or seat(owners[share], tried):
+                    owners[share] = server
+                    return True
+        return False
+
+    for server in shares_of:
+        seat(server, set())
+    return owners
+
+
+def replacement(header: Header, share: int, holder: Answer) -> Header | None:
+    """What a share's holder has that makes another server's copy needless: the same, or a later one that is saved."""
+    for held, number in reversed(holder.copies):
+        if number == share and (held.id == header.id or header.version < holder.floor <= held.version):
+            return held
+    return None

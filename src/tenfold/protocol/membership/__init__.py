@@ -1,0 +1,1 @@
+"""The rules for which servers hold a file, and whose word counts."""

@@ -1,0 +1,36 @@
+"""Why a group that has lost seven disks can take new files, and still never shows an old version of the others.
+
+The three that are left may have missed any save, so nobody can catch up from them. The group begins a new *era*.
+
+1. A joiner finds the group *bereft*: every holder knows of its bid or is revoked, and fewer than four have their disks.
+   Whatever its slot acknowledged, it did so in the era of that moment or before.
+2. It takes a tenure of a later era, for which four endorsers poll and see the same. Then it may adopt from those left.
+3. Every new tenure carries the era on. Any four witnesses include one that joined since, so every quorum shows it.
+4. Each era has its own range of sequence numbers. A device neither reads, builds on, nor confirms a version below it.
+
+So a file of an earlier era is unavailable until its writer saves it anew, under a number above all that were lost.
+"""
+
+from collections.abc import Container, Iterable, Mapping
+
+from tenfold.protocol.file.reading import LIARS, READ_QUORUM
+from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.view import Standing, View
+from tenfold.protocol.wire.group_messages import Seen
+
+ERA_SEQUENCES = 1 << 53
+"""Numbers follow the clock in microseconds, of which this is 285 years."""
+
+
+def is_bereft(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+    """A founder that has yet to bid has no disk to show either, but it has lost nothing."""
+    own_views = (answers[key].view if key in answers else None for key in view.servers)
+    if any(own and not own.bids[slot].run for slot, own in enumerate(own_views)):
+        return False
+    return len(quorum.holders_among(view, answers)) < READ_QUORUM and quorum.is_roll_called(view, answers, revoked)
+
+
+def least_sequence(asked_with: View, counted: Iterable[Standing] = ()) -> int:
+    """Where the era of these witnesses begins. Their views may be too new to believe, so liars have to be outvoted."""
+    eras = sorted(standing.view.era for standing in counted if standing.view)
+    return max([asked_with.era, *eras[:-LIARS]]) * ERA_SEQUENCES

@@ -1,0 +1,150 @@
+"""Which servers a file prefers.
+
+Storage indexes fall into groups by their first bits, and groups and servers are points on one ring. A group ranks
+the servers by distance divided by capacity. So a server's part of the data follows its capacity, a new server
+changes no ranking except by entering it, and a server only ever deals with its neighbours.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Annotated, Self
+
+import msgspec
+
+from tenfold.format.chunks import TOTAL_SHARES
+
+if TYPE_CHECKING:
+    from tenfold.protocol.membership.roster import ServerEntry
+
+BUCKET_BITS = 16
+COUNCIL_SIZE = 21
+ZONE_SHARES = 3
+ZONE_COUNCILLORS = 7
+
+_RING = 1 << 64
+_GOLDEN = 0x9E3779B97F4A7C15
+"""Multiples of the golden ratio spread evenly round a ring, however many of them are taken."""
+
+
+def bucket_of(index: bytes) -> int:
+    """A bucket is the first bits of a storage index: the finest unit of placement and of digests."""
+    return int.from_bytes(index[:2])
+
+
+def prefix_of(index: bytes, bits: int) -> int:
+    return (index[0] << 8 | index[1]) >> (BUCKET_BITS - bits)
+
+
+class Group(msgspec.Struct, frozen=True, order=True, array_like=True, gc=False):
+    """The storage indexes whose first `bits` bits are `prefix`."""
+
+    bits: Annotated[int, msgspec.Meta(ge=0, le=BUCKET_BITS)]
+    prefix: Annotated[int, msgspec.Meta(ge=0)]
+
+    def __post_init__(self) -> None:
+        if self.prefix >> self.bits:
+            raise ValueError("a group's prefix is longer than its bits")
+
+    def __str__(self) -> str:
+        return f"{self.prefix}/{1 << self.bits}"
+
+    @classmethod
+    def of(cls, index: bytes, bits: int) -> Self:
+        return cls(bits, prefix_of(index, bits))
+
+    @property
+    def lo(self) -> int:
+        """The first of its buckets."""
+        return self.prefix << (BUCKET_BITS - self.bits)
+
+    @property
+    def hi(self) -> int:
+        return (self.prefix + 1) << (BUCKET_BITS - self.bits)
+
+    def holds(self, index: bytes) -> bool:
+        return self.lo <= bucket_of(index) < self.hi
+
+    def covers(self, other: "Group") -> bool:
+        return self.lo <= other.lo and other.hi <= self.hi
+
+    def at(self, bits: int) -> list["Group"]:
+        """The groups of that many bits which overlap this one."""
+        shift = BUCKET_BITS - bits
+        return [Group(bits, prefix) for prefix in range(self.lo >> shift, ((self.hi - 1) >> shift) + 1)]
+
+
+def bits_for(servers: int) -> int:
+    """One or two groups for each server. Ten servers all hold everything, so one group will do."""
+    return 0 if servers <= TOTAL_SHARES else min(BUCKET_BITS, (servers - 1).bit_length())
+
+
+def free_spot(servers: Iterable["ServerEntry"]) -> int:
+    """The spot for the next server to be admitted: the lowest that is not in use, which keeps the ring even."""
+    used = {server.spot for server in servers if not server.retired}
+    return next(spot for spot in range(len(used) + 1) if spot not in used)
+
+
+def spread(ranked: Sequence["ServerEntry"], count: int, per_zone: int) -> list["ServerEntry"]:
+    """The first `count` servers with at most `per_zone` in one zone, or with as few more as it takes."""
+    while True:
+        chosen = []
+        zones: dict[str | bytes, int] = {}
+        for server in ranked:
+            zone = server.zone or server.key
+            zones[zone] = zones.get(zone, 0) + 1
+            if zones[zone] <= per_zone:
+                chosen.append(server)
+                if len(chosen) == count:
+                    return chosen
+        if len(chosen) == len(ranked):
+            return chosen
+        per_zone += 1
+
+
+class Placement:
+    def __init__(self, servers: Sequence["ServerEntry"], bits: int) -> None:
+        self.bits = bits
+        self.servers = servers
+        self._councils: dict[Group, tuple[ServerEntry, ...]] = {}
+
+    def council(self, group: Group) -> tuple["ServerEntry", ...]:
+        """The group's ten preferred servers, and then up to eleven stand-ins, best first."""
+        council = self._councils.get(group)
+        if not council:
+            ranked = sorted(self.servers, key=lambda server: _remoteness(server, group))
+            preferred = spread(ranked, TOTAL_SHARES, ZONE_SHARES)
+            keys = {server.key for server in preferred}
+            rest = [server for server in ranked if server.key not in keys]
+            council = self._councils[group] = tuple(spread(preferred + rest, COUNCIL_SIZE, ZONE_COUNCILLORS))
+        return council
+
+    def councillors(self, group: Group) -> tuple[bytes, ...]:
+        """The council's keys, in the same order."""
+        return tuple(server.key for server in self.council(group))
+
+    def preferred(self, group: Group) -> tuple["ServerEntry", ...]:
+        return self.council(group)[:TOTAL_SHARES]
+
+    def groups_of(self, key: bytes) -> Iterator[Group]:
+        """The groups that prefer a server."""
+        server = next((server for server in self.servers if server.key == key), None)
+        if not server:
+            return
+        rivals: Sequence[ServerEntry] = ()
+        for group in Group(0, 0).at(self.bits):
+            # Ten others that fit the zones and are all nearer rule it out, which saves ranking the whole grid.
+            own = _remoteness(server, group)
+            if rivals and all(_remoteness(rival, group) < own for rival in rivals):
+                continue
+            rivals = self.preferred(group)
+            if server in rivals:
+                yield group
+
+
+def buckets_away(server: "ServerEntry", group: Group) -> int:
+    """How far round the ring it is from a server to the start of a group."""
+    return int(_remoteness(server, group) * max(server.capacity_bytes, 1)) // (_RING >> BUCKET_BITS)
+
+
+def _remoteness(server: "ServerEntry", group: Group) -> float:
+    distance = (server.spot * _GOLDEN - group.lo * (_RING >> BUCKET_BITS)) % _RING
+    return min(distance, _RING - distance) / max(server.capacity_bytes, 1)

@@ -1,0 +1,76 @@
+"""Why a group's view, and the files that a joining server adopts, can be relied on. No rule here reads a clock.
+
+A server that has not caught up since it started may be running on an old disk. Its answers are used only in
+numbers that outvote three such disks.
+
+1. A change to a view is *published* once a majority of each council, and at least seven, hold it at one moment.
+2. A *poll* hears from enough of each council to meet every such majority.
+3. A server joins by publishing its bid, and then adopting files from four witnesses that know of the bid.
+4. A save needs seven witnesses, none of which knows of a higher bid for another's slot; one stamp shows that. One of
+   them is among those four, so the joiner adopted the save, or its predecessor's word was not among the seven.
+5. A read needs seven such witnesses, or four and a poll that shows none of them replaced.
+"""
+
+from collections.abc import Collection, Container, Iterable, Mapping
+
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership.view import NO_SLOT, Council, View
+from tenfold.protocol.wire.group_messages import Seen
+
+ROLLBACKS = 3
+"""How many of a group's servers may be running on old or empty disks at once."""
+
+
+def majority(council: Council) -> int:
+    """At least seven, so that the four survivors of a ten-server grid can tell that nobody has replaced them."""
+    return max(WRITE_QUORUM, len(council.members) // 2 + 1)
+
+
+def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[bytes]) -> bool:
+    """A revoked server is never asked again, so it cannot be among the ignorant who answer a poll."""
+    return all(
+        sum(member in recorders or member in revoked for member in council.members) >= majority(council)
+        for council in view.councils
+    )
+
+
+def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
+    """`informed` says, for each server that answered, whether it has itself finished a poll since it started."""
+    for council in view.councils:
+        answers = [informed[member] for member in council.members if member in informed]
+        needed = len(council.members) - majority(council) + 1
+        if sum(answers) < needed and len(answers) < needed + ROLLBACKS:
+            return False
+    return True
+
+
+def counts_in(known: View, own: View, slot: int) -> bool:
+    """Whether a witness that answered with its `own` view counts together with all others that pass this test."""
+    return own.bids[slot].rank == known.bids[slot].rank and known.includes(own)
+
+
+def none_replaced(polled: View, answered_with: View, slots: Iterable[int]) -> bool:
+    """Whether the witnesses in these slots still held them when they answered, given the view of a later poll."""
+    return all(polled.holders[slot].rank <= answered_with.bids[slot].tenure.rank for slot in slots)
+
+
+def holders_among(view: View, answers: Mapping[bytes, Seen]) -> dict[bytes, Seen]:
+    """The answers of those whose disks have, or once had, all that their slots in this view acknowledged."""
+    return {key: seen for key, seen in answers.items() if seen.kept != NO_SLOT and view.servers[seen.kept] == key}
+
+
+def is_roll_called(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+    """Whether no holder is left to wait for. A newcomer that answered before it took its slot has not answered."""
+    own_views = (answers[key].view if key in answers else None for key in view.servers)
+    return all(
+        holder.server in revoked or (own and own.holders[slot].rank == holder.rank)
+        for slot, (holder, own) in enumerate(zip(view.holders, own_views, strict=True))
+    )
+
+
+def may_adopt_from(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+    """Whether these servers, between them, know of every save and every claim that was ever complete."""
+    holders = holders_among(view, answers)
+    if sum(seen.witness for seen in holders.values()) >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
+        return True
+    return len(holders) >= READ_QUORUM and is_roll_called(view, answers, revoked)

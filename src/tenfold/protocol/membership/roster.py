@@ -1,0 +1,147 @@
+"""The cooperative's signed list of servers, and the identity with which a member or a server connects."""
+
+from functools import cached_property
+from typing import Annotated, Any, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
+from tenfold.format.deed import Pass
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.membership.placement import Group, Placement, bits_for, buckets_away
+
+FORMAT = 1
+
+Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+
+
+class Identity(msgspec.Struct, frozen=True):
+    signer: Signer
+    admission: Pass
+
+
+class ServerEntry(msgspec.Struct, frozen=True):
+    key: Key
+    """The server's public key, which is also its id."""
+    address: str
+    """HOST:PORT, with an IPv6 host in brackets."""
+    capacity_bytes: int
+    zone: str
+    """Servers that may fail together share a zone. An empty one is shared with nobody."""
+    name: str = ""
+    spot: int = 0
+    """Its place on the ring, from `placement.free_spot`."""
+    retired: bool = False
+    """It hands its shares over and gets no more. It stays listed, because warrants may carry its signature."""
+
+
+class Roster(msgspec.Struct, frozen=True, dict=True):
+    cooperative: Key
+    serial: int
+    """Higher is newer."""
+    servers: tuple[ServerEntry, ...]
+    revoked: tuple[Key, ...] = ()
+    """Members and servers whose passes no longer count."""
+    founders: tuple[ServerEntry, ...] = ()
+    """The servers of the first roster that had ten. Empty up to and including that roster."""
+    least_bits: int = 0
+    """Groups split as the grid grows, and never merge."""
+    quotas: dict[Key, int] = {}
+    """Members whose quota is no longer the one in their pass."""
+    reaches: dict[Key, int] = {}
+    """For each server, a distance in buckets that takes in every group whose council an earlier roster put it on."""
+    ends: dict[Key, int] = {}
+    """For each server that is retired or revoked, the serial of the first roster that said so."""
+
+    @cached_property
+    def by_key(self) -> dict[bytes, ServerEntry]:
+        return {server.key: server for server in self.servers}
+
+    @cached_property
+    def barred(self) -> frozenset[bytes]:
+        return frozenset(self.revoked)
+
+    @cached_property
+    def placement(self) -> Placement:
+        """Retired servers are left out, unless that would leave fewer than ten."""
+        servers = [server for server in self.servers if server.key not in self.barred]
+        active = [server for server in servers if not server.retired]
+        servers = active if len(active) >= TOTAL_SHARES else servers
+        return Placement(servers, max(self.least_bits, bits_for(len(servers))))
+
+    @cached_property
+    def founding(self) -> Placement:
+        return Placement(self.founders, bits_for(len(self.founders))) if self.founders else self.placement
+
+    @property
+    def founded(self) -> bool:
+        """Whether the grid has ever had enough servers to hold a file."""
+        return len(self.founding.servers) >= TOTAL_SHARES
+
+    def amended(self, **changes: Any) -> Self:
+        """The next roster, with these fields changed. Servers accept no other kind."""
+        founders = tuple(self.founding.servers) if self.founded else ()
+        roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
+        dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
+        servers = (*roster.servers, *dropped)
+        ended = (server.key for server in servers if server.retired or server.key in roster.barred)
+        roster = replace(roster, servers=servers, ends={key: self.ends.get(key, roster.serial) for key in ended})
+        if self.founded and roster.placement.servers != self.placement.servers:
+            return replace(roster, reaches=self._reaches_so_far())
+        return roster
+
+    def may_endorse(self, key: bytes, group: Group, generation: int) -> bool:
+        """Whether a server's signature counts in a warrant of that generation, which is a roster's serial."""
+        return generation < self.ends.get(key, self.serial + 1) and self.has_sat(key, group)
+
+    def generation(self, group: Group) -> int:
+        """The first generation for which no retired or revoked server can sign in this group."""
+        if group not in self._generations:
+            self._generations[group] = max(
+                (end for key, end in self.ends.items() if self.has_sat(key, group)), default=0
+            )
+        return self._generations[group]
+
+    @cached_property
+    def _generations(self) -> dict[Group, int]:
+        return {}
+
+    def has_sat(self, key: bytes, group: Group) -> bool:
+        """Whether a server is, or may once have been, on a group's council. Old warrants must stay valid."""
+        server = self.by_key.get(key)
+        return server is not None and (
+            buckets_away(server, group) <= self.reaches.get(key, -1) or server in self.placement.council(group)
+        )
+
+    def _reaches_so_far(self) -> dict[bytes, int]:
+        reaches = dict(self.reaches)
+        for group in Group(0, 0).at(self.placement.bits):
+            for server in self.placement.council(group):
+                reach = buckets_away(server, group) + group.hi - group.lo
+                reaches[server.key] = max(reach, reaches.get(server.key, 0))
+        return reaches
+
+    def continues(self, earlier: "Roster") -> bool:
+        return earlier.by_key.keys() <= self.by_key.keys() and (
+            not earlier.founded
+            or (self.founders == tuple(earlier.founding.servers) and self.placement.bits >= earlier.placement.bits)
+        )
+
+    def sign(self, cooperative: Signer) -> bytes:
+        signed = bytes([FORMAT]) + msgspec.msgpack.encode(self)
+        return signed + cooperative.sign("roster", signed)
+
+    @classmethod
+    def verify(cls, raw: bytes, cooperative_key: bytes) -> Self:
+        signed = raw[:-SIGNATURE_BYTES]
+        verify(cooperative_key, "roster", signed, raw[-SIGNATURE_BYTES:])
+        if signed[:1] != bytes([FORMAT]):
+            raise Refusal(Reason.UNKNOWN_FORMAT, "this roster needs a newer release of Tenfold")
+        return msgspec.msgpack.decode(signed[1:], type=cls)
+
+    def check_admitted(self, admission: Pass) -> None:
+        """Whether a pass, already verified, still counts."""
+        if admission.key in self.barred:
+            raise Refusal(Reason.NOT_ADMITTED, "the cooperative has revoked this key")

@@ -1,0 +1,79 @@
+"""Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council.
+
+Every tenure and council has a *generation*, which is a roster's serial, and a later one outranks all of an earlier one.
+A key signs only for the generations before its server was retired or revoked. So old warrants stay valid, but once a
+group has moved to a new generation, nothing that such keys can sign raises its view.
+"""
+
+import msgspec
+
+from tenfold.format.crypto import Signer, verify
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.membership.view import MAX_COUNCILS, Council, Tenure, Term, View, Warrant
+
+ENDORSERS = LIARS + 1
+
+Subject = tuple[str, object]
+
+
+def about_tenure(slot: int, tenure: Tenure) -> Subject:
+    return "tenure", (slot, tenure.rank)
+
+
+def about_holder(slot: int, tenure: Tenure) -> Subject:
+    return "holder", (slot, tenure.rank)
+
+
+def about_term(slot: int, term: Term) -> Subject:
+    return "term", (slot, term.rank)
+
+
+def about_council(council: Council) -> Subject:
+    return "council", (council.serial, council.members)
+
+
+def endorse(signer: Signer, group: Group, subject: Subject) -> bytes:
+    return signer.sign(subject[0], msgspec.msgpack.encode((group, subject[1])))
+
+
+def check_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> None:
+    verify(key, subject[0], msgspec.msgpack.encode((group, subject[1])), signature)
+
+
+def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
+    """Merge a peer's view into one already believed. Only what is new gets checked."""
+    view = known.merged(offered)
+    if view is known:
+        return known
+    if len(view.councils) > MAX_COUNCILS:
+        raise Refusal(Reason.TOO_LARGE, "the view names too many councils")
+    for slot, (bid, holder) in enumerate(zip(view.bids, view.holders, strict=True)):
+        if holder.rank > bid.tenure.rank:
+            raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
+        if holder != known.holders[slot]:
+            _check(holder.warrant, about_holder(slot, holder), holder.generation, group, roster)
+        if bid.tenure != known.bids[slot].tenure:
+            _check(bid.tenure.warrant, about_tenure(slot, bid.tenure), bid.tenure.generation, group, roster)
+        if bid != known.bids[slot] and _signers(bid.warrant, about_term(slot, bid), group) != {bid.tenure.server}:
+            raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
+    for council in view.councils:
+        if council not in known.councils:
+            _check(council.warrant, about_council(council), council.serial, group, roster)
+    return view
+
+
+def _check(warrant: Warrant | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
+    """A roster does not know who may sign in generations after its own, so those have to wait for the newer one."""
+    if sum(roster.may_endorse(key, group, generation) for key in _signers(warrant, subject, group)) < ENDORSERS:
+        raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no warrant")
+
+
+def _signers(warrant: Warrant | None, subject: Subject, group: Group) -> set[bytes]:
+    if not warrant or not warrant.group.covers(group):
+        return set()
+    for key, signature in warrant.signatures:
+        check_endorsement(key, signature, warrant.group, subject)
+    return {key for key, _ in warrant.signatures}

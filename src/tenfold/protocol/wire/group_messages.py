@@ -1,0 +1,170 @@
+"""Messages about who holds what: views, joins, heartbeats, the roster and addresses."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.addresses import Move
+from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.membership.view import NO_SLOT, Number, Record, Signature, Slot, SlotOrNone, View
+from tenfold.protocol.wire.message import Message
+
+MAX_RANGES = 256
+MAX_FILES = 512
+MAX_MARKS = 4096
+MAX_BEQUESTS = 32
+SHORT_DIGEST_BYTES = 16
+
+Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
+
+
+class Poll(Message):
+    """Store this view, if there is one, and send back yours unless it has this mark. Answered by Seen."""
+
+    group: Group
+    roster: int = 0
+    mark: int = 0
+    view: View | None = None
+
+
+class Seen(Message):
+    """A server's part in a group. The view is on its disk."""
+
+    roster: int
+    addresses: int
+    bits: int
+    boot: int
+    """Random, and new at every start."""
+    mark: int
+    view: View | None
+    informed: bool = False
+    """It has finished a poll of this group since it started."""
+    kept: SlotOrNone = NO_SLOT
+    """The last slot for which its disk caught up."""
+    witness: bool = False
+    """It has caught up since it started, and nobody has taken its slot since, to its knowledge."""
+    aim: SlotOrNone = NO_SLOT
+    """The slot that it is copying or joining for."""
+    leaving: bool = False
+    full: bool = False
+    """It has no room for another group."""
+
+
+class Endorse(Message):
+    """Sign for the sender's tenure of a slot, or with no slot for the council of the roster with this serial."""
+
+    group: Group
+    slot: SlotOrNone
+    number: Number
+    holding: bool = False
+    """Sign that it may hold the slot, for which it has bid, and not only that it may bid."""
+
+
+class Endorsed(Message):
+    signature: Signature
+
+
+class Invite(Message):
+    """Take this slot: at once if its holder is away, or else after copying its shares."""
+
+    group: Group
+    slot: Slot
+    urgent: bool
+
+
+class Reopen(Message):
+    """A member needs this file's group: if it is bereft, begin a new era. Answered by Done, at once."""
+
+    index: Key
+
+
+class Beat(Message):
+    """A heartbeat, and its answer. Has the marks of the views of the groups that the two servers share."""
+
+    roster: int
+    addresses: int
+    boot: int
+    marks: Annotated[list[tuple[Group, int]], msgspec.Meta(max_length=MAX_MARKS)]
+
+
+class News(Message):
+    """Offers a signed roster (or none) and changes of address. The answer has the roster if it is above `serial`."""
+
+    serial: int = 0
+    roster: bytes = b""
+    moves: tuple[Move, ...] = ()
+
+
+class SumRanges(Message):
+    """The digest of the files between each of these buckets and the next. Answered by Sums."""
+
+    edges: Annotated[list[Bucket], msgspec.Meta(min_length=2, max_length=MAX_RANGES + 1)]
+    modulus: Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)] = b""
+    """Digests are long, so each comes as its remainder by this number, or if that is 0 as its hash."""
+
+
+class Sums(Message):
+    boot: int
+    sums: Annotated[
+        list[Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)]], msgspec.Meta(max_length=MAX_RANGES)
+    ]
+
+
+class ListFiles(Message):
+    """What the server knows of the files in these buckets whose indexes are above `after`. Answered by Files."""
+
+    buckets: Annotated[list[Bucket], msgspec.Meta(max_length=MAX_RANGES)]
+    after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
+class Files(Message):
+    boot: int
+    states: Annotated[list[tuple[Key, bytes]], msgspec.Meta(max_length=MAX_FILES)]
+    more: bool
+
+
+class Question(Message):
+    """Did the server ever have this version? Answered by Testimony."""
+
+    index: Key
+    sequence: int
+    version: Key
+
+
+class Past(enum.IntEnum):
+    """What a server's own disk shows of a version."""
+
+    NEVER = 0
+    """It never had a share."""
+    LOST = 1
+    """The disk has been emptied, or the share has rotted."""
+    MAYBE = 2
+    """It has or had a share, or cannot rule that out."""
+
+
+Jury = Annotated[tuple[tuple[Number, Key], ...], msgspec.Meta(min_length=TOTAL_SHARES, max_length=TOTAL_SHARES)]
+"""The ten holders at one time, each after the number of its tenure."""
+
+
+class Bequest(Record, frozen=True):
+    """A server began this tenure doubting a version, which its predecessor in the jury may have acknowledged."""
+
+    slot: Slot
+    tenure: Number
+    jury: Jury
+
+
+class Testimony(Message):
+    stamp: int
+    past: Past
+    held: bool
+    witness_denies: bool
+    """It is a witness, and has not even a doubt of it."""
+    bequests: Annotated[tuple[Bequest, ...], msgspec.Meta(max_length=MAX_BEQUESTS)] = ()
+
+
+GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | SumRanges | ListFiles | Question
+GroupReply = Seen | Endorsed | Beat | News | Sums | Files | Testimony

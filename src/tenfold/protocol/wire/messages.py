@@ -1,0 +1,239 @@
+"""Everything that crosses a connection. docs/protocol.md says what each message means.
+
+A frame's body is one MessagePack array: the message's name, then its fields in order. New fields go at the end,
+with a default; a receiver ignores fields that it does not know.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.membership.view import Slot
+from tenfold.protocol.membership.view import Standing as Standing
+from tenfold.protocol.wire.group_messages import GroupReply, GroupRequest
+from tenfold.protocol.wire.message import Message as Message
+from tenfold.protocol.wire.repair_messages import RepairReply, RepairRequest
+from tenfold.protocol.wire.status_messages import StatusReply, StatusRequest
+
+PROTOCOL = 1
+MAX_FRAME_BYTES = 2 << 20
+MAX_RUN_CHUNKS = 256
+"""The most chunks that one message carries."""
+MAX_NODES = 8192
+MAX_SPANS = 1 << 16
+MAX_TURN_MS = 60_000
+MAX_REQUESTS_PER_CONNECTION = 1024
+WATCH_S = 25.0
+"""The longest that a server sits on a `Watch`."""
+
+Hash = Key
+Share = Slot
+Chunk = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNKS)]
+RunLength = Annotated[int, msgspec.Meta(ge=0, le=MAX_RUN_CHUNKS)]
+Spans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_SPANS)]
+Level = Annotated[int, msgspec.Meta(ge=0, le=20)]
+
+
+class Hello(Message):
+    """A connection's first frame. The signature covers the server's key, so no other server can replay it."""
+
+    protocol: int
+    admission: bytes
+    signature: bytes
+
+
+# ---- Requests. A `stamp` names the sender's view of who holds the file. ----
+
+
+class Look(Message):
+    """Which versions does the server know? Also send `count` chunks of its head from `first`, or its last chunk."""
+
+    stamp: int
+    index: Hash
+    first: Chunk | None = 0
+    count: RunLength = 0
+
+
+class Propose(Message):
+    """Grant this claim, and hold rivals off for `turn_ms` or until its write arrives. Otherwise like Look."""
+
+    stamp: int
+    claim: bytes
+    turn_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TURN_MS)]
+    first: Chunk | None = 0
+    count: RunLength = 0
+
+
+class Withdraw(Message):
+    """This connection's session no longer needs its turn."""
+
+    index: Hash
+    session: bytes
+
+
+class Write(Message):
+    """A new version as a change from a base. `hashes` holds `Change.kept`, then `Change.replaced`."""
+
+    stamp: int
+    header: bytes
+    base: Hash | None
+    share: Share
+    runs: Annotated[list[tuple[Chunk, bytes]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
+    holes: Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS + 1)]
+    hashes: bytes
+    more: bool = False
+    """The session keeps its turn, because another write follows at once."""
+
+
+class Part(Message):
+    """Records for a later Commit. Without any, it reuses those sent from `first` for an earlier version."""
+
+    header: bytes
+    share: Share
+    first: Chunk
+    records: bytes
+    proof: bytes
+
+
+class Commit(Message):
+    """A new version made of a base, these holes, and the parts sent for it."""
+
+    stamp: int
+    header: bytes
+    base: Hash | None
+    share: Share
+    holes: Spans
+
+
+class Announce(Message):
+    notice: bytes
+
+
+class Fetch(Message):
+    """Records of one version with their proof, or with `salts` just the start of each record."""
+
+    index: Hash
+    version: Hash
+    share: Share
+    first: Chunk
+    count: RunLength
+    salts: bool = False
+
+
+class GetHashes(Message):
+    index: Hash
+    version: Hash
+    share: Share
+    nodes: Annotated[list[tuple[Level, Chunk]], msgspec.Meta(max_length=MAX_NODES)]
+
+
+class Pin(Message):
+    """Keep this version readable for a while, and say which shares of it are here."""
+
+    index: Hash
+    version: Hash
+
+
+class Watch(Message):
+    """Answer once the file's state differs from the report that had this mark, or after a while."""
+
+    index: Hash
+    mark: int
+
+
+# ---- Replies ----
+
+
+class Done(Message):
+    pass
+
+
+class Refused(Message):
+    reason: str
+    """A `Reason`, or one from a later release."""
+    detail: str = ""
+    highest: bytes = b""
+    """With STALE, the signed statement that has the highest number."""
+    standing: Standing | None = None
+    """With WRONG_SHARE, so that the sender can learn who holds what."""
+
+
+class Records(Message):
+    first: Chunk
+    records: bytes
+    proof: bytes
+
+
+class Report(Message):
+    """Answers Look and Propose. `data` is from the last of `copies`. A grant shows the state just before it."""
+
+    standing: Standing
+    copies: list[tuple[bytes, Share]]
+    doubts: list[bytes]
+    claim: bytes
+    notice: bytes
+    mark: int
+    granted: bool = False
+    data: Records | None = None
+    receipt: tuple[Hash, int] | None = None
+    """The version that it would have acknowledged when it last granted a claim, and its stamp then."""
+
+
+class Stored(Message):
+    """The share is on disk. Only with `acknowledged` does that count toward a save."""
+
+    standing: Standing
+    acknowledged: bool
+    highest: bytes = b""
+    contended: bool = False
+    """Another session is waiting for its turn."""
+    watched: bool = False
+
+
+class Hashes(Message):
+    hashes: bytes
+
+
+class Pinned(Message):
+    shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
+
+
+Request = (
+    Look
+    | Propose
+    | Withdraw
+    | Write
+    | Part
+    | Commit
+    | Announce
+    | Fetch
+    | GetHashes
+    | Pin
+    | Watch
+    | GroupRequest
+    | RepairRequest
+    | StatusRequest
+)
+Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | RepairReply | StatusReply
+
+encode = msgspec.msgpack.Encoder().encode
+
+
+class _Decoder:
+    def __init__(self, kinds: object) -> None:
+        self._decode = msgspec.msgpack.Decoder(kinds).decode
+
+    def __call__(self, body: bytes) -> Message:
+        try:
+            message: Message = self._decode(body)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise Refusal(Reason.MALFORMED, str(error)[:200]) from None
+        return message
+
+
+decode_hello = _Decoder(Hello)
+decode_request = _Decoder(Request)
+decode_reply = _Decoder(Reply)

@@ -1,0 +1,66 @@
+"""What a server says about itself, and about a member's use of it. Nothing here counts toward a quorum."""
+
+from typing import Annotated
+
+import msgspec
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.membership.view import Number
+from tenfold.protocol.wire.message import Message
+
+Count = Number
+ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_length=TOTAL_SHARES + 1)]
+
+
+class GetStatus(Message):
+    pass
+
+
+class GetUsage(Message):
+    """From a server that checks this member's quota."""
+
+    member: Key
+
+
+class Leave(Message):
+    """Hand every share over. Only the server's own key may ask."""
+
+
+class Reach(Message):
+    """From a server: try to connect to me, at the address that you have for me."""
+
+
+class Reached(Message):
+    address: str
+    answered: bool
+
+
+class Status(Message):
+    ready: bool
+    """It has caught up, and counts toward saves and reads, in all but its `bereft_groups`."""
+    leaving: bool
+    roster: Count
+    uptime_s: Count
+    used_bytes: Count
+    disk_bytes: Count
+    disk_stalled_ms: Count
+    groups: Count
+    connections: Count
+    files_by_shares: ByShares
+    """Item n counts files with n live shares. One holder counts each file, so a grid's totals are plain sums."""
+    repairs_waiting: Count
+    repairs_done: Count
+    repair_bytes: Count
+    scrubbed_bytes: Count
+    damage_found: Count
+    bereft_groups: tuple[Count, ...] = ()
+    """The prefixes of its groups that have lost too many disks. Several servers name each."""
+
+
+class Usage(Message):
+    used_bytes: Count
+
+
+StatusRequest = GetStatus | GetUsage | Leave | Reach
+StatusReply = Status | Usage | Reached

@@ -1,0 +1,1 @@
+"""What one member, and all together, may ask of a server."""

@@ -1,0 +1,80 @@
+"""Whether a member may store more here. Repair obeys these rules only for versions that were never saved.
+
+1. A version is charged to the member in its deed, who must not be revoked.
+2. Deleting and cutting short always pass. So do other edits that make the file no larger, unless unconfirmed
+   versions have piled up on it.
+3. Growth leaves a fifth of the disk free, for repair and for versions that are being replaced.
+4. A server holds one share of a file, so it allows a member one share of their whole quota.
+5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
+   their fair part of a server is therefore also held to what other servers report (see `audit.py`).
+6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
+"""
+
+from collections.abc import Callable
+
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.format.deed import owner_of
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+from tenfold.protocol.wire.status_messages import GetUsage, Usage
+from tenfold.server.limits.audit import Audits
+from tenfold.server.serving.connection import Connection
+from tenfold.store.store import Store
+
+RESERVED_PART = 5
+SPARE_VERSIONS = 8
+
+
+class Quota:
+    def __init__(self, peers: Peers, store: Store, roster: Callable[[], Roster]) -> None:
+        self._store = store
+        self._roster = roster
+        self._audits = Audits(peers, store.usage, roster)
+
+    def admit(self, state: FileState, header: Header, added_chunks: int, staged_chunks: int) -> None:
+        roster, owner, head = self._roster(), owner_of(header.deed), state.head
+        if owner.key in roster.barred:
+            raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
+        limit = roster.quotas.get(owner.key, owner.quota_bytes) * RECORD_BYTES // CHUNK_BYTES
+        if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
+            raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
+        if head and _frees_space(head, header, added_chunks):
+            return
+        if head and owner_of(head.deed).key == owner.key:
+            if header.chunks <= head.chunks and not _piled_up(state, head):
+                return
+            growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        else:
+            growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        if self._store.usage(owner.key) + growth > limit:
+            raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
+        self._audits.check(owner.key, growth, limit)
+        # Parts of an upload that are already on disk count as used, so only the latest is still to come.
+        free = self._store.free_bytes
+        if free - min(added_chunks, MAX_RUN_CHUNKS) * RECORD_BYTES < (self._store.used_bytes + free) // RESERVED_PART:
+            raise Refusal(Reason.DISK_FULL, "what is left of this disk is kept for repair")
+
+    async def usage(self, peer: Connection, request: GetUsage) -> Usage:
+        if peer.admission.key != request.member and peer.admission.key not in self._roster().by_key:
+            raise Refusal(Reason.NOT_ADMITTED, "only servers may ask what another member stores")
+        return Usage(self._store.usage(request.member))
+
+    async def close(self) -> None:
+        await self._audits.close()
+
+
+def _frees_space(head: Header, header: Header, added_chunks: int) -> bool:
+    """Cutting a file short rewrites at most its last chunk."""
+    return (header.deleted and not head.deleted) or (header.chunks < head.chunks and added_chunks <= 1)
+
+
+def _piled_up(state: FileState, head: Header) -> bool:
+    """Whether the file's versions take more than three times the file, and a few small ones."""
+    if len(state.copies) <= 2:
+        return False
+    spare = SPARE_VERSIONS * (FILE_OVERHEAD_BYTES + RECORD_BYTES)
+    return sum(state.charges().values()) > 3 * head.chunks * RECORD_BYTES + spare

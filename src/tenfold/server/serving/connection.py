@@ -1,0 +1,256 @@
+"""One member's or server's connection: who it is, and its requests in flight."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any
+
+from tenfold.base.tasks import stop
+from tenfold.format import crypto
+from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.channel import Channel
+from tenfold.net.host import Host
+from tenfold.protocol.membership.roster import Roster
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Message, Refused
+from tenfold.server.limits.overload import Overload, is_small
+from tenfold.server.limits.pacing import Pacer
+from tenfold.server.limits.pool import Pool
+from tenfold.server.serving.eager import Eager
+from tenfold.store.errors import DamagedError, DiskFullError, StoreError
+
+log = logging.getLogger(__name__)
+
+Handler = Callable[["Connection", Any], Awaitable[Message]]
+
+MAX_CONNECTIONS = 8192
+MAX_STRANGERS = 1024
+"""Connections that have not yet shown a pass. The oldest makes way for a new one."""
+MAX_REQUESTS = 16384
+MAX_REQUEST_BYTES = 128 << 20
+MAX_UNSENT_BYTES = 32 << 20
+MAX_BULK_READS = 32
+MAX_BULK_READS_PER_CONNECTION = 8
+_DRAINED_BYTES = 2 << 20
+_DRAIN_POLL_S = 0.02
+_DRAIN_POLLS = 3000
+HELLO_S = 15.0
+_HELLO_BYTES = 1024
+_FAREWELL_S = 1.0
+
+
+@dataclass(slots=True)
+class _Turn:
+    """The requests that one turn of the event loop has read."""
+
+    began_at: float
+    """They had all arrived by about then. Serving the first ones is part of the others' wait."""
+    has_tasks: bool = False
+    """Some have yet to start, and later ones must not overtake them."""
+
+
+class Connections:
+    """Every open connection, and the limits that they share."""
+
+    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster]) -> None:
+        self.now = host.now
+        self.overload = Overload(host)
+        self.pacer = Pacer(host.now)
+        self.key = key
+        self.roster = roster
+        self.handlers: dict[type[Message], Handler] = {}
+        self.admitted: dict[Connection, None] = {}
+        self.strangers: dict[Connection, None] = {}
+        self.tasks: dict[asyncio.Task[None], None] = {}
+        self.eager = Eager()
+        self.turn: _Turn | None = None
+        self.places = Pool(MAX_CONNECTIONS)
+        self.requests = Pool(MAX_REQUESTS)
+        self.request_bytes = Pool(MAX_REQUEST_BYTES)
+        self.bulk_reads = asyncio.Semaphore(MAX_BULK_READS)
+        self.member_request_at = -math.inf
+        """On the event loop's clock. Repair gives way to members."""
+
+    def accept(self, channel: Channel) -> "Connection":
+        if len(self.strangers) >= MAX_STRANGERS:
+            oldest = next(iter(self.strangers))
+            del self.strangers[oldest]
+            oldest.channel.close()
+        connection = Connection(self, channel)
+        self.strangers[connection] = None
+        return connection
+
+    def drop_revoked(self) -> None:
+        for connection in list(self.admitted):
+            try:
+                self.roster().check_admitted(connection.admission)
+            except Refusal as refusal:
+                connection.turn_away(refusal)
+
+    async def close(self) -> None:
+        for connection in (*self.admitted, *self.strangers):
+            connection.channel.close()
+        await stop(self.tasks)
+        await self.eager.close()
+
+
+class Connection:
+    admission: Pass
+    """Set before any handler runs."""
+
+    def __init__(self, connections: Connections, channel: Channel) -> None:
+        self.channel = channel
+        self.closed = False
+        self.when_closed: dict[object, Callable[[], None]] = {}
+        """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
+        self._all = connections
+        self._requests = 0
+        self._waited_until = -math.inf
+        self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
+        self._loop = asyncio.get_running_loop()
+        self._timer = self._loop.call_later(HELLO_S, channel.close)
+        channel.limit_frames(_HELLO_BYTES)
+
+    def waited(self) -> None:
+        """A request has been waiting for this server to catch up, which is no sign of overload."""
+        self._waited_until = self._all.now()
+
+    def on_frame(self, number: int, body: bytes) -> None:
+        everyone = self._all
+        if self not in everyone.admitted:
+            if self in everyone.strangers and not self.closed:
+                self._greet(body)
+        elif (
+            self._requests >= MAX_REQUESTS_PER_CONNECTION
+            or not everyone.requests.has_room(self.admission.key)
+            or not everyone.request_bytes.has_room(self.admission.key, len(body))
+        ):
+            self.channel.send(number, messages.encode(Refused(Reason.BUSY, "too many requests are in flight")))
+        else:
+            self._take(number, body)
+
+    def _take(self, number: int, body: bytes) -> None:
+        everyone = self._all
+        try:
+            request = messages.decode_request(body)
+        except Refusal as refusal:
+            self._reply(number, Refused(refusal.reason, refusal.detail))
+            return
+        self._requests += 1
+        everyone.requests.take(self.admission.key)
+        everyone.request_bytes.take(self.admission.key, len(body))
+        if self.admission.role == Role.MEMBER:
+            everyone.member_request_at = self._loop.time()
+        turn = everyone.turn
+        if not turn:
+            turn = everyone.turn = _Turn(everyone.now())
+            self._loop.call_soon(setattr, everyone, "turn", None)
+        work = self._serve(number, request, len(body), turn.began_at)
+        if is_small(request):
+            everyone.eager.start(work, at_once=not turn.has_tasks)
+        else:
+            turn.has_tasks = True
+            task = self._loop.create_task(work)
+            everyone.tasks[task] = None
+            task.add_done_callback(everyone.tasks.pop)
+
+    def on_close(self) -> None:
+        self.closed = True
+        self._timer.cancel()
+        self._all.admitted.pop(self, None)
+        self._all.strangers.pop(self, None)
+        while self.when_closed:
+            self.when_closed.popitem()[1]()
+
+    @contextlib.asynccontextmanager
+    async def room_for_bulk(self) -> AsyncIterator[None]:
+        """Hold this while making a large reply. It waits until the peer has read most of the earlier ones."""
+        async with self._bulk_reads:
+            for _ in range(_DRAIN_POLLS):
+                if self.closed:
+                    break
+                if self.channel.unsent_bytes() <= _DRAINED_BYTES:
+                    async with self._all.bulk_reads:
+                        yield
+                    return
+                await asyncio.sleep(_DRAIN_POLL_S)
+            self.channel.close()
+            raise Refusal(Reason.BUSY, "earlier replies have not been read")
+
+    def turn_away(self, refusal: Refusal) -> None:
+        """Say why, and give the peer a moment to hear it."""
+        self.closed = True
+        self._all.admitted.pop(self, None)
+        self.channel.send(0, messages.encode(Refused(refusal.reason, refusal.detail)))
+        self._timer.cancel()
+        self._timer = self._loop.call_later(_FAREWELL_S, self.channel.close)
+
+    def _greet(self, body: bytes) -> None:
+        everyone = self._all
+        try:
+            self.admission = self._check_hello(body)
+            if not everyone.places.has_room(self.admission.key):
+                raise Refusal(Reason.BUSY, "too many connections")
+        except Refusal as refusal:
+            self.turn_away(refusal)
+        else:
+            self._timer.cancel()
+            del everyone.strangers[self]
+            everyone.admitted[self] = None
+            everyone.places.take(self.admission.key)
+            self.when_closed[self] = lambda: everyone.places.take(self.admission.key, -1)
+        # Even one that is turned away, whose first request would otherwise cut off the reason.
+        self.channel.limit_frames(MAX_FRAME_BYTES)
+
+    def _check_hello(self, body: bytes) -> Pass:
+        hello = messages.decode_hello(body)
+        if not isinstance(hello, messages.Hello) or hello.protocol != messages.PROTOCOL:
+            raise Refusal(Reason.UNKNOWN_FORMAT, f"this server speaks protocol {messages.PROTOCOL}")
+        roster = self._all.roster()
+        admission = Pass.parse(hello.admission)
+        try:
+            admission.verify(roster.cooperative)
+            crypto.verify(admission.key, "hello", self._all.key, hello.signature)
+        except Refusal as refusal:
+            raise Refusal(Reason.NOT_ADMITTED, refusal.detail) from None
+        roster.check_admitted(admission)
+        return admission
+
+    async def _serve(self, number: int, request: Message, request_bytes: int, arrived_at: float) -> None:
+        reply: Message
+        try:
+            handler = self._all.handlers.get(type(request))
+            if not handler:
+                raise Refusal(Reason.MALFORMED, "this server does not take that request")
+            if self.admission.role == Role.MEMBER:
+                self._all.overload.admit(request, self)
+                if delay_s := self._all.pacer.delay_s(request, self):
+                    await asyncio.sleep(delay_s)
+            reply = await handler(self, request)
+            self._all.overload.answered(request, self, max(arrived_at, self._waited_until))
+        except Refusal as refusal:
+            reply = Refused(refusal.reason, refusal.detail)
+        except DiskFullError as error:
+            reply = Refused(Reason.DISK_FULL, str(error))
+        except DamagedError:
+            reply = Refused(Reason.DAMAGED)
+        except StoreError:
+            reply = Refused(Reason.FAILED)  # The store has stopped and said why.
+        except Exception:
+            log.exception("a request failed")
+            reply = Refused(Reason.FAILED)
+        finally:
+            self._requests -= 1
+            self._all.requests.take(self.admission.key, -1)
+            self._all.request_bytes.take(self.admission.key, -request_bytes)
+        self._reply(number, reply)
+
+    def _reply(self, number: int, reply: Message) -> None:
+        if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
+            self.channel.close()
+        else:
+            self.channel.send(number, messages.encode(reply))

@@ -1,0 +1,98 @@
+"""Taking rival claims one at a time, lowest number first, so that each gets to write before the next overtakes it.
+
+This only ever delays a claim. Whether one is granted is for `protocol/file/accept.py` alone.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Claim
+from tenfold.server.serving.connection import Connection
+
+MAX_WAITING = 1024
+WAIT_S = 2.0
+"""A claim that has waited this long is answered anyway, so that its sender can tell a queue from an outage."""
+
+
+@dataclass(slots=True)
+class _Ticket:
+    claim: Claim
+    peer: Connection
+    turn_s: float
+    called: asyncio.Future[bool]
+    timer: asyncio.TimerHandle | None = None
+
+
+@dataclass(slots=True)
+class _Line:
+    current: _Ticket | None = None
+    waiting: dict[bytes, _Ticket] = field(default_factory=dict)
+
+    def ticket_of(self, session: bytes) -> _Ticket | None:
+        return self.current if self.current and self.current.claim.session == session else self.waiting.get(session)
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._lines: dict[bytes, _Line] = {}
+
+    async def take(self, peer: Connection, claim: Claim, turn_s: float) -> bool:
+        """Wait for this claim's turn. False if it has not come yet, or is no longer wanted."""
+        loop = asyncio.get_running_loop()
+        ticket = _Ticket(claim, peer, turn_s, loop.create_future())
+        line = self._lines.setdefault(claim.index, _Line())
+        if len(line.waiting) >= MAX_WAITING:
+            raise Refusal(Reason.BUSY, "too many devices are waiting to edit this file")
+        self._remove(line, claim.session)
+        line.waiting[claim.session] = ticket
+        ticket.timer = loop.call_later(WAIT_S, self.end, claim.index, claim.session)
+        peer.when_closed[claim.index, claim.session] = lambda: self.end(claim.index, claim.session)
+        self._call_next(claim.index, line)
+        return await ticket.called
+
+    def is_contended(self, index: bytes, session: bytes) -> bool:
+        line = self._lines.get(index)
+        return bool(line and (line.waiting or (line.current and line.current.claim.session != session)))
+
+    def withdraw(self, peer: Connection, index: bytes, session: bytes) -> None:
+        """Every reader can see a file's sessions, so only the member who took a turn may give it up."""
+        line = self._lines.get(index)
+        if line and (ticket := line.ticket_of(session)) and ticket.peer.admission.key == peer.admission.key:
+            self.end(index, session)
+
+    def end(self, index: bytes, session: bytes, up_to: int | None = None) -> None:
+        """The session has written under `up_to`, or has given up."""
+        line = self._lines.get(index)
+        if not line:
+            return
+        ticket = line.ticket_of(session)
+        if ticket and (up_to is None or ticket.claim.sequence <= up_to):
+            self._remove(line, session)
+            self._call_next(index, line)
+
+    def _remove(self, line: _Line, session: bytes) -> None:
+        ticket = line.waiting.pop(session, None)
+        if line.current and line.current.claim.session == session:
+            ticket, line.current = line.current, None
+        if ticket:
+            ticket.peer.when_closed.pop((ticket.claim.index, session), None)
+            if ticket.timer:
+                ticket.timer.cancel()
+            if not ticket.called.done():
+                ticket.called.set_result(False)
+
+    def _call_next(self, index: bytes, line: _Line) -> None:
+        if line.current:
+            return
+        if not line.waiting:
+            del self._lines[index]
+            return
+        ticket = line.current = min(line.waiting.values(), key=lambda ticket: ticket.claim.sequence)
+        session = ticket.claim.session
+        del line.waiting[session]
+        if ticket.timer:
+            ticket.timer.cancel()
+        ticket.timer = asyncio.get_running_loop().call_later(ticket.turn_s, self.end, index, session)
+        if not ticket.called.done():
+            ticket.called.set_result(True)

@@ -1,0 +1,78 @@
+"""The uploads under way at one server: how many there may be, and when an idle one is dropped."""
+
+import asyncio
+from typing import NamedTuple
+
+from tenfold.format.deed import owner_of
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.server.limits.pool import Pool
+from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.staging import Staging
+
+MAX_UPLOADS = 1024
+IDLE_S = 120.0
+
+
+class _Key(NamedTuple):
+    file: bytes
+    session: bytes
+    share: int
+    sender: bytes
+    """Any holder or reader has headers with which to disturb another's upload."""
+
+
+def _key(sender: bytes, header: Header, share: int) -> _Key:
+    return _Key(header.index, header.session, share, sender)
+
+
+class Uploads:
+    def __init__(self, shares: Shares) -> None:
+        self._shares = shares
+        self._under_way: dict[_Key, tuple[Staging, asyncio.TimerHandle]] = {}
+        self._places = Pool(MAX_UPLOADS)
+
+    def find(self, sender: bytes, header: Header, share: int) -> Staging | None:
+        """The session's upload, which may still be aimed at an earlier version."""
+        upload = self._under_way.get(_key(sender, header, share))
+        return upload[0] if upload else None
+
+    def open(self, sender: bytes, header: Header, share: int) -> Staging:
+        """The session's upload, aimed at this version and begun if need be."""
+        key = _key(sender, header, share)
+        if key in self._under_way:
+            staging, timer = self._under_way[key]
+            timer.cancel()
+            staging.aim(header)
+        elif self._places.has_room(sender):
+            self._places.take(sender)
+            staging = Staging(self._shares, header, share)
+        else:
+            raise Refusal(Reason.BUSY, "too many uploads are under way")
+        self._under_way[key] = staging, asyncio.get_running_loop().call_later(IDLE_S, self._end, key)
+        return staging
+
+    def staged_chunks(self, sender: bytes, owner: bytes) -> int:
+        sent = (staging for key, (staging, _) in self._under_way.items() if key.sender == sender)
+        return sum(staging.staged_chunks for staging in sent if owner_of(staging.header.deed).key == owner)
+
+    def quiet_s(self, header: Header, share: int) -> float:
+        """How long ago this version's writer last sent a part."""
+        wanted = header.index, header.session, share
+        ends = [
+            timer.when() for key, (_, timer) in self._under_way.items() if (key.file, key.session, key.share) == wanted
+        ]
+        return IDLE_S - (max(ends) - asyncio.get_running_loop().time() if ends else 0.0)
+
+    def end(self, sender: bytes, header: Header, share: int) -> None:
+        self._end(_key(sender, header, share))
+
+    def close(self) -> None:
+        for key in list(self._under_way):
+            self._end(key)
+
+    def _end(self, key: _Key) -> None:
+        if upload := self._under_way.pop(key, None):
+            self._places.take(key.sender, -1)
+            upload[1].cancel()
+            upload[0].close()
