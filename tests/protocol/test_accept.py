@@ -4,6 +4,8 @@ import contextlib
 import itertools
 import random
 
+import msgspec
+
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
@@ -158,3 +160,10 @@ def test_a_grant_leaves_a_receipt_only_for_what_a_witness_would_have_acknowledge
     late = holding(header, state=accept.with_claim(FileState(), claim(5)))
     assert accept.with_grant(late, claim(9), witness).receipt is None
     assert accept.with_notice(granted, notice(version(5))).receipt is None
+
+
+def test_missing_chunks_are_stored_and_a_state_of_format_1_has_none():
+    state = FileState((Copy(version(5), SHARE, 0), Copy(version(6), SHARE, 1, ((0, 3), (7, 1)))))
+    assert FileState.decode(state.encode()) == state
+    format_1 = msgspec.msgpack.encode(msgspec.msgpack.decode(state.encode())[:6])
+    assert [copy.missing for copy in FileState.decode(format_1).copies] == [(), ()]

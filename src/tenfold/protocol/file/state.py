@@ -9,6 +9,7 @@ import msgspec
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_VERSION, Claim, Header, Notice, Version, parse_statement
+from tenfold.format.tree import Span
 
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
@@ -23,12 +24,14 @@ def fingerprint_of(gist: bytes) -> int:
 
 
 class Copy(msgspec.Struct, frozen=True, gc=False):
-    """One whole share of one version."""
+    """One share of one version. Every record in it has been validated, but it may be incomplete."""
 
     header: Header
     share: int
     added_chunks: int
     """How many of its chunks it does not have in common with its base."""
+    missing: tuple[Span, ...] = ()
+    """Chunks that have no sound record here, in order: they rotted, or this server has only taken a change."""
 
 
 Receipt = tuple[bytes, int]
@@ -42,6 +45,8 @@ class _Stored(msgspec.Struct, array_like=True):
     notice: bytes
     high: Version
     receipt: Receipt | None = None
+    missing: list[tuple[Span, ...]] = []
+    """For each copy. Empty if all are complete."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -123,15 +128,17 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         copies = [(copy.header.raw, copy.share, copy.added_chunks) for copy in self.copies]
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts]
-        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt))
+        missing = [copy.missing for copy in self.copies]
+        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, missing if any(missing) else []))
 
     @classmethod
     def decode(cls, raw: bytes) -> Self:
         """Undo `encode`. The caller vouches for the bytes: no signature is checked."""
         stored = _decode(raw)
         notice = parse_statement(stored.notice) if stored.notice else None
+        copies = zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True)
         return cls(
-            tuple(Copy(Header.parse(header), share, added) for header, share, added in stored.copies),
+            tuple(Copy(Header.parse(header), share, added, missing) for (header, share, added), missing in copies),
             tuple(Header.parse(header) for header in stored.doubts),
             Claim.parse(stored.claim) if stored.claim else None,
             None if isinstance(notice, Claim) else notice,
