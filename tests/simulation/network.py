@@ -10,6 +10,28 @@ from tests.simulation.loop import Loop
 
 EPOCH_US = 1_800_000_000_000_000
 RETRANSMIT_S = 0.2
+QUEUE_S = 0.1
+"""How much a line's router buffers. TCP holds the rest back, each connection by itself."""
+PACKET_OVERHEAD = 1.05
+FRAME_OVERHEAD_BYTES = 80
+
+
+class Line:
+    """One direction of a machine's line, which its busy connections share evenly."""
+
+    def __init__(self, mbit_s):
+        self._bytes_s = mbit_s * 1e6 / 8
+        self._free_at = 0.0
+        self._busy_until = {}
+
+    def carry(self, end, size, now):
+        """When the last byte of a frame will have passed."""
+        busy = self._busy_until = {other: at for other, at in self._busy_until.items() if at > now}
+        alone_s = (size + FRAME_OVERHEAD_BYTES) * PACKET_OVERHEAD / self._bytes_s
+        self._free_at = max(self._free_at, now) + alone_s
+        start = busy.pop(end, now + QUEUE_S)
+        busy[end] = done = min(self._free_at, start + alone_s * (len(busy) + 1))
+        return done
 
 
 class Network:
@@ -62,6 +84,8 @@ class Machine:
         self.address = f"{name}:1"
         self.latency_s = 0.0005
         """One way, to the middle of the network."""
+        self.downlink = self.uplink = None
+        """`Line`s, or None for no limit."""
         self.skew_s = 0.0
         self.powered = True
         self.host = None
@@ -74,6 +98,9 @@ class Machine:
     @property
     def up(self):
         return self.host is not None
+
+    def set_line(self, down_mbit_s, up_mbit_s):
+        self.downlink, self.uplink = Line(down_mbit_s), Line(up_mbit_s)
 
     def boot(self):
         self.host = SimHost(self)
@@ -102,6 +129,13 @@ class Machine:
     def run(self, coro):
         """Run a coroutine inside this machine's process."""
         return self.host.loop.run(coro)
+
+
+def settle_at_home(server, rng):
+    """Give a server a distance and a line like those of the volunteers that the benchmarks model."""
+    (trips_s,) = rng.choices(((0.02, 0.06), (0.08, 0.12), (0.25, 0.25)), (70, 25, 5))
+    server.latency_s = rng.uniform(*trips_s) / 2
+    server.set_line(*rng.choices(((25, 5), (100, 20), (300, 100)), (20, 50, 30))[0])
 
 
 class SimHost(Host):
@@ -210,8 +244,12 @@ class End:
         if self._stalled is not None:
             self._stalled.append((callback, args))
             return
-        chance = network.random.random
-        time_s = network.scheduler.now + local.latency_s + remote.latency_s + chance() * network.jitter_s
+        chance, now = network.random.random, network.scheduler.now
+        time_s = now
+        for line in local.uplink, remote.downlink:
+            if line:
+                time_s = max(time_s, line.carry(self, len(args[1]) if args else 0, now))
+        time_s += local.latency_s + remote.latency_s + chance() * network.jitter_s
         if network.loss and chance() < network.loss:
             time_s += RETRANSMIT_S * 2 ** int(3 * chance() ** 3)
         if time_s > self._arrives_at:

@@ -13,12 +13,15 @@ from tests.simulation.cramped import cramp
 from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
+from tests.simulation.network import settle_at_home
 from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
 
 LONGEST_CALL_S = 600.0
 CRAMPED = 0.2
 MILD = 0.15
+AT_HOME_TRIP_S = 0.1
+"""Schedules of this pace have home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
 def run_schedule(seed, only=None):
@@ -39,7 +42,7 @@ class Schedule:
             self.server_count = 16
         self.mild = not only and rng.random() < MILD
         """Seven holders stay well, so every call must succeed."""
-        self.trip_s = rng.choice((0.001, 0.004, 0.04))
+        self.trip_s = rng.choice((0.001, 0.004, 0.04, AT_HOME_TRIP_S))
         large = rng.random() < 0.03
         self.workload = Workload(
             rng,
@@ -54,7 +57,7 @@ class Schedule:
     async def run(self):
         world, rng = self.world, self.random
         StormWatch(world)
-        world.network.jitter_s = self.trip_s / 2
+        world.network.jitter_s = min(self.trip_s / 2, 0.02)
         if cramped := not self.mild and rng.random() < CRAMPED:
             cramp(world)
         await world.add_servers(self.server_count)
@@ -66,7 +69,9 @@ class Schedule:
             machine.latency_s = self.trip_s * rng.choice((0.1, 0.25, 0.25, 0.25, 1)) * rng.uniform(0.5, 1.5)
             machine.skew_s = rng.choice((0, 0, 0, 0.01, 100, 1e8)) * rng.uniform(-1, 1)
         for server in world.servers:
-            server.drive.latency_s = rng.choice((0.0002, self.trip_s))
+            server.drive.latency_s = rng.choice((0.0002, min(self.trip_s, 0.04)))
+        if self.trip_s == AT_HOME_TRIP_S:
+            self._go_home(devices)
         files = [
             await devices[0].create(self.workload.data())
             for _ in range(rng.choice((1, 2, 5) if cramped else (1, 1, 1, 2)))
@@ -98,6 +103,13 @@ class Schedule:
             world.found += needless_failures(world.history, {server.name for server in liars or faults.forgetful})
         await world.converge()
         await self._check_watchers()
+
+    def _go_home(self, devices):
+        for server in self.world.servers:
+            settle_at_home(server, self.random)
+        for device in devices:
+            device.latency_s = 0.001
+            device.set_line(100, 20)
 
     async def _round(self, devices, faults):
         rng = self.random
