@@ -5,13 +5,15 @@ from unittest import mock
 from tenfold.format.chunks import CHUNK_BYTES
 
 _RUN_CHUNKS = 2
+_SPLITTING_RUNS = "write.draft", "write.multipart", "read.snapshot", "local.source"
+_SPLITTING_WINDOWS = "local.source", "read.reader", "read.readahead"
 LIMITS = (
     {
-        **{f"client.{module}.MAX_RUN_CHUNKS": _RUN_CHUNKS for module in ("draft", "multipart", "snapshot", "source")},
-        **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in ("source", "reader", "readahead")},
+        **{f"client.{module}.MAX_RUN_CHUNKS": _RUN_CHUNKS for module in _SPLITTING_RUNS},
+        **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in _SPLITTING_WINDOWS},
     },
     {"client.read.snapshot._CACHED_CHUNKS": 1, "peers.fetch._MAX_CACHED_NODES": 4, "peers.fetch._NODES_PER_REQUEST": 2},
-    {f"{module}.INLINE_CHUNKS": 0 for module in ("client.fetch", "client.snapshot")},
+    {f"{module}.INLINE_CHUNKS": 0 for module in ("peers.fetch", "client.read.snapshot")},
     {"protocol.file.editors.ALWAYS_KEPT": 1, "protocol.file.editors.RECENT_US": 0},
     {"net.link.FAR_S": 0},
     {"store.files.CACHED_FILES": 1, "store.pages.CACHED_PAGES": 2},
