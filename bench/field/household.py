@@ -1,0 +1,94 @@
+"""One household's device. It carries out the pickled jobs on its standard input, through the public API alone."""
+
+import asyncio
+import contextvars
+import logging
+import pickle
+import sys
+import time
+
+import tenfold
+from bench.contents import noise
+from bench.field.workload import File, Operation
+
+_current: contextvars.ContextVar[Operation] = contextvars.ContextVar("operation")
+
+
+class _Steps(logging.Handler):
+    """A device logs each step of a save at the debug level."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if operation := _current.get(None):
+            operation.steps.append((record.getMessage(), time.monotonic() - operation.began))
+
+
+async def make(home: str, files: list[File]) -> list[str]:
+    async def one(file: File) -> str:
+        async with few:
+            if file.kind != "directory":
+                return str((await grid.create(noise(file.seed, 0, file.size))).cap)
+            cap = (await grid.create(directory=True)).cap
+            await asyncio.gather(*((grid.path(cap) / f"first {n}").symlink("elsewhere") for n in range(file.size)))
+            return str(cap)
+
+    few = asyncio.Semaphore(2)
+    async with tenfold.connect(home, timeout_s=60) as grid:
+        return await asyncio.gather(*map(one, files))
+
+
+async def perform(grid: tenfold.Grid, file: File, operation: Operation) -> object:
+    cap = file.cap if operation.write_cap else str((await grid.path(file.cap).cap()).read_cap())
+    if file.kind == "directory" and operation.saves:
+        await (grid.path(cap) / operation.seed.hex()).symlink("elsewhere")
+    elif file.kind == "directory":
+        return [entry.name for entry in await grid.path(cap).entries()]
+    elif not operation.saves:
+        return await (await grid.open(cap)).read(operation.offset, operation.length if file.kind == "large" else None)
+    else:
+        opened, data = await grid.open(cap), operation.write().data()
+        if file.kind == "large":
+            await opened.write(operation.offset, data)
+        else:
+            await (opened.append if file.kind == "ledger" else opened.replace)(data)
+    return None
+
+
+async def run(home: str, files: list[File], operations: list[Operation], start: float) -> list[Operation]:
+    async def timed(grid: tenfold.Grid, operation: Operation) -> None:
+        try:
+            operation.answer = await perform(grid, files[operation.file], operation)
+            operation.ended = time.monotonic()
+        except tenfold.TenfoldError as error:
+            operation.error = f"{type(error).__name__}: {error}"
+
+    async def one(operation: Operation) -> None:
+        operation.began = start + operation.at_s
+        await asyncio.sleep(operation.began - time.monotonic())
+        _current.set(operation)
+        if operation.unconnected:
+            async with tenfold.connect(home) as fresh:
+                await timed(fresh, operation)
+        else:
+            await timed(grid, operation)
+
+    async with tenfold.connect(home) as grid:
+        # A connected device has been at work for a while. These files are not touched again.
+        for file in files[-WARMING_FILES:]:
+            await (await grid.open((await grid.path(file.cap).cap()).read_cap())).stat()
+        await asyncio.gather(*map(one, operations))
+    return operations
+
+
+async def read_whole(home: str, files: list[File]) -> list[object]:
+    async with tenfold.connect(home, timeout_s=60) as grid:
+        return [await perform(grid, file, Operation(0, 0, 0, False, 0, file.size)) for file in files]
+
+
+WARMING_FILES = 25
+
+if __name__ == "__main__":
+    steps = logging.getLogger("tenfold.client")
+    steps.setLevel(logging.DEBUG)
+    steps.addHandler(_Steps())
+    job, *arguments = pickle.load(sys.stdin.buffer)
+    pickle.dump(asyncio.run({"make": make, "run": run, "read_whole": read_whole}[job](*arguments)), sys.stdout.buffer)

@@ -1,0 +1,93 @@
+"""The main job: a mixed load through a peak that doubles, with a server away, beside the floor of the same run."""
+
+import dataclasses
+import math
+import pickle
+import random
+import signal
+import statistics
+import time
+from collections import Counter
+from pathlib import Path
+
+from bench.field import floor, load
+from bench.field.site import field
+from bench.field.workload import Mix, plan_files, plan_operations
+from bench.figures import summary
+
+
+def add_options(parser):
+    parser.add_argument("--households", type=int, default=60)
+    parser.add_argument("--rate", type=float, default=100, help="saves a second, and as many reads")
+    parser.add_argument("--seconds", type=float, default=90, help="the middle third has twice the rate")
+    parser.add_argument("--away", type=int, default=1, help="servers that hang throughout")
+    parser.add_argument("--keep", type=Path, help="pickle every wait into this file, for bench.field.plot")
+    for setting in dataclasses.fields(Mix):
+        parser.add_argument(f"--{setting.name.replace('_', '-')}", type=setting.type, default=setting.default)
+
+
+def rows(files, operations):
+    """The operations that each row of the results is about."""
+    connected = [o for o in operations if not o.unconnected]
+    saves = [o for o in connected if o.saves and o.length <= 64 << 10]
+    known = [o for o in saves if o.known and o.length <= 4096 and files[o.file].kind in ("large", "ledger")]
+    return {
+        "save": saves,
+        "known place": known,
+        "known place, first save": [o for o in known if o.first],
+        "unconnected save": [o for o in operations if o.saves and o.unconnected and o.length <= 64 << 10],
+        "read": [o for o in connected if not o.saves],
+        "directory change": [o for o in saves if files[o.file].kind == "directory"],
+        "document": [o for o in saves if files[o.file].kind == "document"],
+        "two writers": [o for o in saves if len(files[o.file].writers) > 1],
+        "large save": [o for o in connected if o.saves and o.length > 64 << 10],
+    }
+
+
+def against(floor_figures, operations):
+    figures = summary(operation.wait_s for operation in operations)
+    shown = {name: figures.get(name) for name in ("count", "confirmed", "p50_ms", "p90_ms", "p99_ms")}
+    ratios = {f"p{p}_x": (figures.get(f"p{p}_ms") or math.inf) / floor_figures[f"p{p}_ms"] for p in (50, 99)}
+    return {name: value and round(value, 4 if name == "confirmed" else 2) for name, value in (shown | ratios).items()}
+
+
+def measure(options):
+    rng, third = random.Random(options.seed), options.seconds / 3
+    mix = Mix(**{setting.name: getattr(options, setting.name) for setting in dataclasses.fields(Mix)})
+    with field(options, options.households) as made:
+        files = plan_files(rng, mix, made.households)
+        planned = plan_operations(
+            rng, mix, files, made.households, lambda at_s: options.rate * (1 + (third < at_s < 2 * third)), 3 * third
+        )
+        made.found_cooperative()
+        load.fill(made, files)
+        time.sleep(10)
+        floor_waits = floor.measure(made, options.rate, third)
+        away = [made.running[n] for n in rng.sample(made.servers, options.away)]
+        for server in away:
+            server.send_signal(signal.SIGSTOP)
+        disks = []
+
+        def count_disks(start):
+            for part in range(3):
+                time.sleep(max(0, start + part * third - time.monotonic()))
+                disks.append(made.disk_counts())
+
+        operations = load.run(made, files, planned, count_disks)
+        for server in away:
+            server.send_signal(signal.SIGCONT)
+        load.check(made, files, operations)
+        hard = [n for n in made.servers if made.disk_kinds[n] == "h"] or made.servers
+    for operation in operations:
+        operation.answer = None
+    if options.keep:
+        options.keep.write_bytes(pickle.dumps((floor_waits, files, operations)))
+    floor_figures = summary(floor_waits)
+    results = {"errors": Counter(operation.error for operation in operations if operation.error).most_common(3)}
+    for part, name in enumerate(("hard disks, ordinary", "hard disks, doubled")):
+        results[name] = {
+            what: round(statistics.mean(disks[part + 1][n][at] - disks[part][n][at] for n in hard) / third, 2)
+            for at, what in enumerate(("reads_s", "writes_s", "flushes_s", "busy"))
+        }
+    results["floor"] = {name: round(floor_figures[name], 1) for name in ("p50_ms", "p90_ms", "p99_ms")}
+    return results | {name: against(floor_figures, chosen) for name, chosen in rows(files, operations).items()}

@@ -1,0 +1,167 @@
+"""A cooperative's day, planned beforehand: its files, and who does what to them when."""
+
+import bisect
+import itertools
+import math
+import os
+import random
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+from bench.contents import Write
+
+CHUNK = 4096
+KINDS = {"large": 0.62, "ledger": 0.16, "directory": 0.1, "document": 0.12}
+
+
+@dataclass
+class Mix:
+    files: int = 1500
+    largest: int = 8 << 20
+    """Large files are scaled down, from 128 KiB to this."""
+    skew: float = 0.6
+    """A file's popularity is its rank to the power of minus this."""
+    sitting: float = 5
+    """Edits in a sitting, on average."""
+    pause_s: float = 2
+    near: float = 0.7
+    """The share of edits that fall within 8 KiB of the file's last."""
+    read_first: float = 0.3
+    """The share of sittings that begin by reading the place."""
+    two_writers: float = 0.08
+    unconnected: float = 0.03
+    big: float = 0.02
+    """The share of edits in place that have hundreds of kilobytes."""
+    write_caps: float = 0.5
+    """The share of readers that hold the write cap."""
+
+
+@dataclass(eq=False)
+class File:
+    kind: str
+    size: int
+    """In bytes, or for a directory in names."""
+    writers: list[int]
+    maker: int
+    seed: bytes = field(default_factory=lambda: os.urandom(16))
+    cap: str = ""
+
+
+@dataclass(eq=False)
+class Operation:
+    at_s: float
+    household: int
+    file: int
+    saves: bool
+    offset: int = 0
+    length: int = 0
+    unconnected: bool = False
+    first: bool = False
+    """It is the first save of its sitting."""
+    known: bool = False
+    """The device has read or written this place, and nobody else has saved since."""
+    write_cap: bool = True
+    seed: bytes = field(default_factory=lambda: os.urandom(16))
+    began: float = math.inf
+    ended: float = math.inf
+    answer: object = None
+    error: str = ""
+    steps: list[tuple[str, float]] = field(default_factory=list)
+
+    @property
+    def wait_s(self) -> float:
+        return self.ended - self.began
+
+    def write(self) -> Write:
+        return Write(self.offset, self.length, self.began, self.ended, self.seed)
+
+
+def between(rng: random.Random, low: float, high: float) -> int:
+    """As many small as large, on a scale of powers."""
+    return int(math.exp(rng.uniform(math.log(low), math.log(high))))
+
+
+def plan_files(rng: random.Random, mix: Mix, households: range) -> list[File]:
+    files = []
+    for kind in rng.choices(list(KINDS), list(KINDS.values()), k=mix.files):
+        ordinary = between(rng, 128 << 10, mix.largest if rng.random() < 0.1 else 512 << 10)
+        sizes = {"large": ordinary, "ledger": between(rng, 1000, 200_000), "document": between(rng, 1000, 64_000)}
+        writers = rng.sample(households, 2 if rng.random() < mix.two_writers else 1)
+        maker = writers[0] if rng.random() < 0.5 else rng.choice(households)
+        files.append(File(kind, sizes.get(kind) or between(rng, 1, 60), writers, maker))
+    return files
+
+
+def arrivals(rng: random.Random, rate: Callable[[float], float], start_s: float, stop_s: float) -> Iterator[float]:
+    while (start_s := start_s + rng.expovariate(rate(start_s))) < stop_s:
+        yield start_s
+
+
+def plan_operations(
+    rng: random.Random, mix: Mix, files: list[File], households: range, rate: Callable[[float], float], seconds: float
+) -> list[Operation]:
+    """`rate` gives the saves a second at each time, and there are as many reads."""
+    popularity = list(itertools.accumulate((rank + 3) ** -mix.skew for rank in range(len(files))))
+    operations, places = [], {}
+
+    def pick() -> int:
+        return bisect.bisect(popularity, rng.random() * popularity[-1])
+
+    for at_s in arrivals(rng, lambda at_s: rate(at_s) / mix.sitting, -2 * mix.sitting * mix.pause_s, seconds):
+        operations += _sitting(rng, mix, files, pick(), at_s, places)
+    for at_s in arrivals(rng, lambda at_s: rate(at_s) * (1 - mix.read_first / mix.sitting), 0, seconds):
+        file = files[number := pick()]
+        read = Operation(at_s, rng.choice(households), number, False, write_cap=rng.random() < mix.write_caps)
+        if file.kind == "large":
+            read.length = between(rng, 4000, 64_000)
+            read.offset = rng.randrange(file.size - read.length)
+        operations.append(read)
+    operations = sorted((o for o in operations if 0 <= o.at_s < seconds), key=lambda operation: operation.at_s)
+    for operation in operations:
+        operation.unconnected = rng.random() < mix.unconnected
+    _follow_files(files, operations)
+    return operations
+
+
+def _sitting(
+    rng: random.Random, mix: Mix, files: list[File], number: int, at_s: float, places: dict[int, int]
+) -> Iterator[Operation]:
+    file = files[number]
+    household, first = rng.choice(file.writers), True
+    while first or rng.random() > 1 / mix.sitting:
+        save = Operation(at_s, household, number, True, first=first)
+        if file.kind == "large":
+            save.length = between(rng, 100_000, 400_000) if rng.random() < mix.big else between(rng, 100, 8000)
+            save.length = min(save.length, file.size)
+            near = number in places and rng.random() < mix.near
+            place = places[number] + rng.randint(-8192, 8192) if near else rng.randrange(file.size)
+            save.offset = places[number] = max(0, min(place, file.size - save.length))
+        elif file.kind == "ledger":
+            save.length = between(rng, 40, 2000)
+        elif file.kind == "document":
+            save.length = min(65_000, int(file.size * rng.uniform(0.9, 1.1)))
+        if first and rng.random() < mix.read_first:
+            start = max(0, save.offset - 8192)
+            yield Operation(at_s - 1 - rng.expovariate(1), household, number, False, start, 24_000)
+        yield save
+        at_s, first = at_s + rng.expovariate(1 / mix.pause_s), False
+
+
+def _follow_files(files: list[File], operations: list[Operation]) -> None:
+    """Aim reads of ledgers at their tails, and mark the saves at places that their device knows."""
+    sizes = [file.size for file in files]
+    seen: list[dict[int, set[int]]] = [{} for _ in files]
+    for operation in operations:
+        number, kind = operation.file, files[operation.file].kind
+        if kind == "ledger" and operation.saves:
+            sizes[number] += operation.length
+        elif kind == "ledger":
+            operation.offset = max(0, sizes[number] - 4000)
+        stop = operation.offset + operation.length
+        chunks = set(range(operation.offset // CHUNK, -(-stop // CHUNK))) if kind == "large" else {0}
+        own = seen[number].setdefault(operation.household, set())
+        operation.known = chunks <= own
+        if not operation.unconnected:
+            own |= chunks
+        if operation.saves:
+            seen[number] = {} if operation.unconnected else {operation.household: own}
