@@ -24,6 +24,9 @@ class _Middle:
             body = _bytes(self._host.on_request(self._number, request), body)
         self._channel.send(number, body)
 
+    def on_open(self, round_trip_s):
+        self._receiver.on_open(round_trip_s)
+
     def on_frame(self, number, body):
         reply = self._host.on_reply(self._number, self._requests.pop(number, None), messages.decode_reply(body))
         self._receiver.on_frame(number, _bytes(reply, body))

@@ -21,6 +21,7 @@ from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import (
     MAX_FRAME_BYTES,
     MAX_REQUESTS_PER_CONNECTION,
+    PROTOCOL,
     Hello,
     Look,
     Refused,
@@ -73,17 +74,20 @@ async def test_nothing_is_sent_to_a_server_with_the_wrong_key(raw, unused_tcp_po
             assert await link.ask(LOOK, 60) == messages.Done()
 
 
-@pytest.mark.parametrize("trick", ["own pass", "another's pass", "replayed hello", "no hello", "later protocol"])
+@pytest.mark.parametrize(
+    "trick", ["own pass", "another's pass", "replayed hello", "no hello", "earlier protocol", "later protocol"]
+)
 async def test_a_stranger_is_turned_away_and_served_nothing(raw, trick):
     server, elsewhere = raw.device.roster.servers[:2]
     admission, member = raw.identity.admission.raw, raw.identity.signer
     own_pass = Pass.issue(STRANGER, Role.MEMBER, STRANGER.key).raw
     first, reason = {
-        "own pass": (Hello(1, own_pass, STRANGER.sign("hello", server.key)), "not-admitted"),
-        "another's pass": (Hello(1, admission, STRANGER.sign("hello", server.key)), "not-admitted"),
-        "replayed hello": (Hello(1, admission, member.sign("hello", elsewhere.key)), "not-admitted"),
+        "own pass": (Hello(PROTOCOL, own_pass, STRANGER.sign("hello", server.key)), "not-admitted"),
+        "another's pass": (Hello(PROTOCOL, admission, STRANGER.sign("hello", server.key)), "not-admitted"),
+        "replayed hello": (Hello(PROTOCOL, admission, member.sign("hello", elsewhere.key)), "not-admitted"),
         "no hello": (LOOK, "malformed"),
-        "later protocol": (Hello(2, admission, member.sign("hello", server.key)), "unknown-format"),
+        "earlier protocol": (Hello(1, admission, member.sign("hello", server.key)), "unknown-format"),
+        "later protocol": (Hello(PROTOCOL + 1, admission, member.sign("hello", server.key)), "unknown-format"),
     }[trick]
     async with tls_stream(server) as (reader, writer):
         writer.write(frame(0, first) + frame(1, LOOK))

@@ -25,6 +25,9 @@ class Echo:
 
 
 class Inbox(asyncio.Queue):
+    def on_open(self, round_trip_s):
+        pass
+
     def on_frame(self, number, body):
         self.put_nowait((number, body))
 

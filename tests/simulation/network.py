@@ -185,6 +185,7 @@ class End:
         self.peer = peer
         self.dialed = peer is None
         self.closed = False
+        self.arrivals = 0
         self.asked = {}
         """For taps, to match replies with requests."""
         self._network = host.network
@@ -282,12 +283,26 @@ class End:
         early, self._early = self._early, None
         for number, body in early:
             self.send(number, body)
+        if not self.closed:
+            self.receiver.on_open(2 * (self.local.latency_s + self.remote.latency_s))
+
+    def ping(self):
+        if not self.closed:
+            self.transmit(self.peer._pinged)
+
+    def _pinged(self):
+        if not self.closed:
+            self.transmit(self.peer._ponged)
+
+    def _ponged(self):
+        self.arrivals += 1
 
     def receive(self, number, body):
         if len(body) > self._max_bytes:
             self.close()
         elif not (self.closed or self._deaf):
             self.local.received_bytes += len(body)
+            self.arrivals += 1
             self.receiver.on_frame(number, body)
 
     def hang_up(self):

@@ -10,6 +10,11 @@ class Receiver(Protocol):
         """Called once, and never from inside `Host.dial` or a method of the channel."""
 
 
+class Caller(Receiver, Protocol):
+    def on_open(self, round_trip_s: float) -> None:
+        """The server has proved its key. The handshake measured one round trip."""
+
+
 class Channel(Protocol):
     paced: bool
     """Bulk has left the kernel spreading its packets over time, for good."""

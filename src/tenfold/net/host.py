@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 
 from tenfold.base.threads import Threads
 from tenfold.net import tls
-from tenfold.net.channel import Channel, Receiver
+from tenfold.net.channel import Caller, Channel, Receiver
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
@@ -44,7 +44,7 @@ class Host:
         """Run something slow off the event loop."""
         return await self._threads.run(function)
 
-    def dial(self, server: ServerEntry, receiver: Receiver) -> Channel:
+    def dial(self, server: ServerEntry, receiver: Caller) -> Channel:
         """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""
         return tls.dial(server, receiver)
 

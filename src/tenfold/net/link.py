@@ -1,13 +1,13 @@
 """Requests to one server. A link connects on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
-import math
 from collections.abc import Callable
 
 from tenfold.format.refusal import Refusal
 from tenfold.net.channel import Channel
 from tenfold.net.congestion import BULK_BYTES
 from tenfold.net.host import Host
+from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
@@ -29,10 +29,6 @@ REDIAL_S = (0.02, 1.0)
 class Link:
     def __init__(self, host: Host, identity: Identity, server: ServerEntry) -> None:
         self.server = server
-        self.round_trip_s = 0.0
-        """A running mean over prompt requests, but at most twice the last; 0 before the first."""
-        self.least_s = math.inf
-        """The quickest reply on this connection. Unlike the mean, that does not change with the load."""
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
         self.down = False
@@ -44,6 +40,8 @@ class Link:
         self._channel: Channel | None = None
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
         self._number = 0
+        self._round_trip = RoundTrip()
+        self._opened_at: float | None = None
         self._heard_at = 0.0
         self._dial_at = 0.0
         self._redial_s = REDIAL_S[0]
@@ -54,6 +52,30 @@ class Link:
         """The connection is replaced as soon as nothing is awaited on it."""
         self._replaced = 0
         """How many such connections have yet to report that they are closed."""
+
+    @property
+    def connected(self) -> bool:
+        """Whether a request would leave at once. If not, it first waits two round trips for the handshakes."""
+        return self._opened_at is not None
+
+    @property
+    def round_trip_s(self) -> float:
+        """A running mean over the handshake and prompt requests, without the time to connect; 0 before the first."""
+        return self._round_trip.mean_s
+
+    @property
+    def least_s(self) -> float:
+        """The quickest round trip on the latest connection. Unlike the mean, it does not change with the load."""
+        return self._round_trip.least_s
+
+    def overdue_s(self) -> float:
+        """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
+        return self._round_trip.overdue_s() + (0 if self.connected else 2 * self._round_trip.mean_s)
+
+    def connect(self) -> None:
+        """Dial ahead of a request, unless there is a connection."""
+        if not self._channel:
+            self._dial(self._host.now())
 
     @property
     def far(self) -> bool:
@@ -125,6 +147,11 @@ class Link:
         if self._channel:
             self._channel.close()
 
+    def on_open(self, round_trip_s: float) -> None:
+        self._opened_at = self._host.now()
+        self._round_trip = RoundTrip()
+        self._round_trip.add(round_trip_s)
+
     def on_frame(self, number: int, body: bytes) -> None:
         try:
             reply = messages.decode_reply(body)
@@ -145,12 +172,7 @@ class Link:
             self.down, self.rejection, self._redial_s = False, None, REDIAL_S[0]
         if sent_at is not None:
             self.backlog -= 1
-            sample = self._heard_at - sent_at
-            # The first sample includes connecting. A plain mean would keep that for long on a link that is seldom used.
-            mean_s = self.round_trip_s or sample
-            self.round_trip_s = min(mean_s + (sample - mean_s) / 8, 2 * sample)
-            if sample < self.least_s:
-                self.least_s = sample
+            self._round_trip.add(self._heard_at - max(sent_at, self._opened_at or sent_at))
         on_reply(reply)
         if self._renewing:
             self._renew_if_idle()
@@ -160,7 +182,6 @@ class Link:
             self._replaced -= 1
             return
         self._forget_channel()
-        self.least_s = math.inf
         waiting, self._waiting, self.backlog = self._waiting, {}, 0
         if waiting:
             self.down = True
@@ -177,7 +198,7 @@ class Link:
             self._dial(self._host.now())
 
     def _forget_channel(self) -> None:
-        self._channel, self._renewing = None, False
+        self._channel, self._renewing, self._opened_at = None, False, None
         if self._timer:
             self._timer.cancel()
 

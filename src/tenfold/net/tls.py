@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import functools
 import socket
+import time
 from collections.abc import Callable
 
 from tenfold.net import _tls, congestion
 from tenfold.net.certificate import certificate
-from tenfold.net.channel import Channel, Receiver
+from tenfold.net.channel import Caller, Channel, Receiver
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
@@ -53,6 +54,7 @@ class TlsChannel:
         self.usual_congestion = b""
         """The congestion control to go back to for bulk, while another is in use."""
         self.paced = False
+        self.on_open: Callable[[], None] | None = None
         self._unfinished = unfinished
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
@@ -126,6 +128,9 @@ class TlsChannel:
             if isinstance(error, ConnectionError):
                 return
             raise
+        if self.on_open and stream.ready:
+            on_open, self.on_open = self.on_open, None
+            on_open()
         if self._held and stream.ready:
             held, self._held = self._held, []
             for frame in held:
@@ -183,13 +188,15 @@ async def _reach(attempt: socket.socket, where: tuple[object, ...]) -> None:
         raise OSError(error, "cannot connect")
 
 
-async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
+async def _connect(channel: TlsChannel, server: ServerEntry, caller: Caller) -> None:
     for family, where in await _resolve(server.address):
         with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
             attempt = undo.enter_context(socket.socket(family))
             attempt.setblocking(False)
             channel.usual_congestion = congestion.stop_pacing(attempt)
+            began_at = time.perf_counter()
             await _reach(attempt, where)
+            channel.on_open = functools.partial(caller.on_open, time.perf_counter() - began_at)
             undo.pop_all()
             channel.connecting = None
             channel.start(attempt, _client_context(), certificate(server.key))
@@ -197,13 +204,13 @@ async def _connect(channel: TlsChannel, server: ServerEntry) -> None:
     channel.close()
 
 
-def dial(server: ServerEntry, receiver: Receiver) -> Channel:
+def dial(server: ServerEntry, receiver: Caller) -> Channel:
     def ended(task: asyncio.Task[None]) -> None:
         if task.cancelled() or task.exception():
             channel.close()
 
     channel = TlsChannel(receiver)
-    channel.connecting = asyncio.create_task(_connect(channel, server))
+    channel.connecting = asyncio.create_task(_connect(channel, server, receiver))
     channel.connecting.add_done_callback(ended)
     return channel
 

@@ -18,7 +18,7 @@ from tenfold.protocol.wire.message import Message as Message
 from tenfold.protocol.wire.repair_messages import RepairReply, RepairRequest
 from tenfold.protocol.wire.status_messages import StatusReply, StatusRequest
 
-PROTOCOL = 1
+PROTOCOL = 2
 MAX_FRAME_BYTES = 2 << 20
 MAX_RUN_CHUNKS = 256
 """The most chunks that one message carries."""
