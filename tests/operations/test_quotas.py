@@ -8,7 +8,6 @@ import pytest
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason
-from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 from tenfold.protocol.wire.messages import Stored
 from tenfold.protocol.wire.status_messages import GetUsage, Leave, Usage
 from tenfold.server.limits.audit import Finding
@@ -113,7 +112,7 @@ async def test_a_creation_that_fails_leaves_no_data_that_nobody_could_delete(wor
         await world.device().create(world.random.randbytes(FILE_BYTES))
     world.calm()
     await asyncio.sleep(30)
-    assert max(server.server.store.usage(MEMBER) for server in world.servers) == FILE_OVERHEAD_BYTES
+    assert not any(server.server.store.usage(MEMBER) for server in world.servers)
 
 
 @simulated(servers=14, converges=False)

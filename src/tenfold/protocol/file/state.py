@@ -114,10 +114,15 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         return hashlib.sha256(b"".join(dict.fromkeys(parts))).digest()[:GIST_BYTES]
 
     def charges(self) -> dict[bytes, int]:
-        """Bytes of this server's disk, by the member who pays: the oldest copy in full, and what later ones added."""
+        """Bytes of this server's disk, by the member who pays: the oldest copy in full, and what later ones added.
+
+        The header that marks a file deleted is free. `server/limits/quota.py` bounds how fast those can be made.
+        """
         charges: dict[bytes, int] = {}
         shares = set()
         for copy in self.copies:
+            if copy.header.deleted and copy.header.id == self.copies[-1].header.id:
+                continue
             chunks = copy.added_chunks if copy.share in shares else copy.header.chunks
             shares.add(copy.share)
             owner = owner_of(copy.header.deed).key

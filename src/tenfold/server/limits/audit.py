@@ -55,9 +55,13 @@ class Audits:
         self._findings: dict[bytes, Finding] = {}
         self._running: Tasks[bytes] = Tasks()
 
+    @property
+    def fair_part(self) -> float:
+        return self._current_sample().fair_part
+
     def check(self, member: bytes, growth: int, limit: int) -> None:
         """`growth` and `limit` are in bytes of one share."""
-        own, fair_part = self._usage(member), self._current_sample().fair_part
+        own, fair_part = self._usage(member), self.fair_part
         if own + growth <= limit * fair_part:
             return
         finding = self._findings.get(member)
@@ -102,6 +106,6 @@ class Audits:
                 keys = self._peers.host.random.sample(keys, SAMPLE)
                 scale = total / max(1, sum(others[key] for key in keys))
                 scale = max(1.0, scale / ALLOWANCE_FOR_CHANCE)
-            fair_part = TOTAL_SHARES * own / max(1, own + total) if len(others) >= TOTAL_SHARES else 1
+            fair_part = TOTAL_SHARES * max(1, own) / max(1, own + total) if len(others) >= TOTAL_SHARES else 1
             self._sample = Sample(roster.serial, keys, scale, fair_part)
         return self._sample

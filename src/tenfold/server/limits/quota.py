@@ -8,6 +8,8 @@
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
    their fair part of a server is therefore also held to what other servers report (see `audit.py`).
 6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
+7. A deleted file leaves a header behind for ever, which is charged to nobody. So a member who deletes files faster
+   than any honest program, for long enough, has to wait before making more.
 """
 
 from collections.abc import Callable
@@ -27,6 +29,9 @@ from tenfold.store.store import Store
 
 RESERVED_PART = 5
 SPARE_VERSIONS = 8
+DELETIONS_AT_ONCE = 1_000_000
+DELETIONS_PER_S = 5
+"""Both are for the whole grid. Each server allows its part of them."""
 
 
 class Quota:
@@ -34,6 +39,9 @@ class Quota:
         self._store = store
         self._roster = roster
         self._audits = Audits(peers, store.usage, roster)
+        self._now = peers.host.now
+        self._deleting_until: dict[bytes, float] = {}
+        """For each member, when their deletions so far would have ended at the allowed rate."""
 
     def admit(self, state: FileState, header: Header, added_chunks: int, staged_chunks: int) -> None:
         roster, owner, head = self._roster(), owner_of(header.deed), state.head
@@ -42,8 +50,13 @@ class Quota:
         limit = roster.quotas.get(owner.key, owner.quota_bytes) * RECORD_BYTES // CHUNK_BYTES
         if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
             raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
-        if head and _frees_space(head, header, added_chunks):
+        if not head:
+            self._check_deletions(owner.key)
+        if header.deleted and not (head and head.deleted):
+            self._count_deletion(owner.key)
             return
+        if head and header.chunks < head.chunks and added_chunks <= 1:
+            return  # Cutting a file short rewrites at most its last chunk.
         if head and owner_of(head.deed).key == owner.key:
             if header.chunks <= head.chunks and not _piled_up(state, head):
                 return
@@ -66,10 +79,13 @@ class Quota:
     async def close(self) -> None:
         await self._audits.close()
 
+    def _count_deletion(self, member: bytes) -> None:
+        since = max(self._deleting_until.get(member, 0.0), self._now())
+        self._deleting_until[member] = since + 1 / (DELETIONS_PER_S * self._audits.fair_part)
 
-def _frees_space(head: Header, header: Header, added_chunks: int) -> bool:
-    """Cutting a file short rewrites at most its last chunk."""
-    return (header.deleted and not head.deleted) or (header.chunks < head.chunks and added_chunks <= 1)
+    def _check_deletions(self, member: bytes) -> None:
+        if self._deleting_until.get(member, 0.0) - self._now() > DELETIONS_AT_ONCE / DELETIONS_PER_S:
+            raise Refusal(Reason.BUSY, "the owner has been making and deleting files too fast")
 
 
 def _piled_up(state: FileState, head: Header) -> bool:
