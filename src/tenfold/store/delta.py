@@ -4,6 +4,8 @@ from collections.abc import Sequence
 
 import msgspec
 
+from tenfold.format.tree import Node
+
 
 class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Consecutive chunks, in memory."""
@@ -34,3 +36,7 @@ class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):
     runs: Sequence[Run] = ()
     extents: Sequence[Extent] = ()
     holes: Sequence[tuple[int, int]] = ()
+    kept: dict[Node, bytes] = {}
+    """Proved hashes for all the other chunks. Each node keeps whatever the base has beneath it."""
+    grafts: Sequence[tuple[bytes, Node]] = ()
+    """Kept nodes that take what is beneath them from another version instead."""

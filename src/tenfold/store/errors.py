@@ -14,6 +14,11 @@ class ForgottenError(StoreError):
 class DamagedError(TenfoldError):
     """Stored bytes are missing or fail their checksum."""
 
+    def __init__(self, message: str, span: tuple[int, int] = (0, 0)) -> None:
+        super().__init__(message)
+        self.span = span
+        """The chunks that this costs, as (first, count)."""
+
 
 class DiskFullError(RefusedError):
     """The disk, or the part of it that the volunteer gave, is full. Nothing was changed."""

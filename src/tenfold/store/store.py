@@ -1,13 +1,14 @@
 """What a server keeps: each file's state and copies, and a few small values of its own."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Self, TypeVar
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES
 from tenfold.format.tree import Node
-from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.store.arm import Urgency, urgency
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
 from tenfold.store.editor import append_extent
@@ -21,7 +22,7 @@ from tenfold.store.upkeep import Upkeep
 from tenfold.store.versions import BROKEN
 from tenfold.store.volume import Volume
 
-__all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError", "Totals"]
+__all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError", "Totals", "Urgency"]
 
 T = TypeVar("T")
 
@@ -50,6 +51,8 @@ class Store:
         self._tables = parts.tables
         self._upkeep = Upkeep(parts)
         self._stopped = parts.volume.watermark(0)
+        self.lost: set[bytes] = set()
+        """Files whose last state was destroyed."""
         self.fresh = not parts.tables.meta
         """No meta value was found at the start: the folder is new, or has lost something. It may still hold files."""
 
@@ -73,7 +76,7 @@ class Store:
         self._volume.check()
         return (self._files.cached(index) or await self._parts.load(index)).state
 
-    def save(self, index: bytes, state: FileState, delta: Delta | None = None) -> None:
+    def save(self, index: bytes, state: FileState, delta: Delta | None = None, *, lazy: bool = False) -> None:
         """Call straight after `load`. Raises DiskFullError, or KeyError if a copy is gone, and changes nothing."""
         self._volume.check()
         file = self._files.cached(index)
@@ -195,6 +198,22 @@ class Store:
         file = self._files.cached(index)
         copy = file.versions.get((version, share)) if file else None
         return copy is not None and copy.root != BROKEN
+
+    def copy(self, index: bytes, version: bytes, share: int) -> Copy | None:
+        file = self._files.cached(index)
+        copies = file.state.copies if file else ()
+        return next((copy for copy in copies if copy.header.id == version and copy.share == share), None)
+
+    def regain(self, index: bytes) -> None:
+        self.lost.discard(index)
+
+    @contextmanager
+    def working_for(self, level: Urgency) -> Iterator[None]:
+        token = urgency.set(level)
+        try:
+            yield
+        finally:
+            urgency.reset(token)
 
     def pin(self, index: bytes, version: bytes, for_s: float) -> None:
         """Keep a version readable, unless too many are pinned already. A restart forgets pins."""
