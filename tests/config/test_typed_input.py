@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from tenfold.config.codes import decode_code, encode_code
-from tenfold.config.cooperative import Offer
-from tenfold.config.offers import read_offers
+from tenfold.config.cooperative import Applicant, Offer
+from tenfold.config.offers import read_applicants, read_offers
 from tenfold.config.settings import Settings, format_settings, parse_settings, read_settings
 from tenfold.config.units import parse_rate, parse_size, show_size
 from tenfold.errors import BadInputError
@@ -76,6 +76,7 @@ def test_a_cut_or_newer_code_is_named():
         PLAIN.replace("\n", " ; a note\n") + "metrics =\n",
         PLAIN.replace("1.5 TB", "1500gb").replace("20 Mbit/s", "2.5\u00a0MB/s"),
         PLAIN.replace("Mbit/s", "Mbps"),
+        PLAIN.replace("1.5", "1,5"),
     ],
 )
 def test_settings_as_people_save_them(tmp_path, saved):
@@ -86,7 +87,9 @@ def test_settings_as_people_save_them(tmp_path, saved):
 @pytest.mark.parametrize(
     ("saved", "message"),
     [
-        (PLAIN.replace("1.5", "1,5").encode(), "line 3: '1,5 TB' is not a size.*point for decimals"),
+        (PLAIN.replace("1.5 T", "1.500 G").encode(), "line 3: '1.500 GB' .* write 1500 GB or 1.5 GB"),
+        (PLAIN.replace("20 M", "20,000 k").encode(), "line 4: .* write 20000 kbit/s or 20 kbit/s"),
+        (PLAIN.replace("1.5 T", "1 500 G").encode(), "line 3: '1 500 GB' is not a size.*thousands"),
         (PLAIN.replace("1.5 TB", "1500").encode(), "line 3.*give a unit"),
         (PLAIN.replace("Mbit/s", "M").encode(), "line 4.*not a rate"),
         (PLAIN.replace("bandwidth", "bandwith").encode(), "line 4: there is no setting 'bandwith'"),
@@ -123,6 +126,9 @@ def test_a_path_that_would_be_misread_is_refused(path):
         TABLE.replace(",", "\t").replace("ë", "e\u0308"),
         "Our servers,,,\n,,,\n" + TABLE.replace(",", " , ").replace("name", "Name") + ",,,\n\n",
         "".join(f"phone,{line}\n" for line in TABLE.splitlines()),
+        TABLE.replace("zone", "Zone (optional)").replace("name", "Name*").replace("address", "Address [host:port]"),
+        TABLE.replace("zone", "Zones:").replace("disk", "Disk (GB)").replace("500 GB", "500"),
+        TABLE.replace(",", ";").replace("500 GB", "0,500 TB"),
     ],
 )
 def test_tables_as_spreadsheets_save_them(tmp_path, saved):
@@ -136,6 +142,13 @@ def test_tables_as_spreadsheets_save_them(tmp_path, saved):
         (TABLE.partition("\n")[2], "needs a heading row"),
         (TABLE.replace("2 TB", "2,5 TB"), "line 2: it has more cells than the heading"),
         (TABLE.replace("500 GB", ""), "line 3: the disk is missing"),
+        (TABLE.replace("2 TB", "2.000 GB"), "line 2: '2.000 GB' can be read in two ways; write 2000 GB or 2 GB"),
+        (TABLE.replace("2 TB", "1.125 TB"), "line 2: .* write 1125 TB or 1.1250 TB"),
+        (TABLE.replace("zone", "Region"), "line 1: if 'Region' is the zone, name it zone"),
+        (TABLE.replace("zone", ""), "line 1: if '' is the zone"),
+        (TABLE.replace("zone", "zone,Zone (old)"), "line 1: the heading has two columns named zone"),
+        (TABLE.replace("North", '"North'), "line 2: check its quotation marks"),
+        (TABLE.replace("mill", "ZOË'S BARN"), "line 3: an earlier row is named"),
     ],
 )
 def test_bad_tables_are_named(tmp_path, saved, message):
@@ -148,3 +161,11 @@ def test_amounts():
     assert [parse_size(text) for text in ("3TB", "1 GiB", "2 t", "10 bytes")] == [3 * 10**12, 1 << 30, 2 * 10**12, 10]
     assert [parse_rate(text) for text in ("8 Mb/s", "8 MB/s", "8mbit")] == [10**6, 8 * 10**6, 10**6]
     assert [show_size(size) for size in (0, 999, 999_600, 1.5e12)] == ["0 B", "999 B", "1 MB", "1.5 TB"]
+
+
+def test_a_table_of_members(tmp_path):
+    (path := tmp_path / "members.csv").write_text("Name;Mail;Quota (GB)\nZoë;z@example.org;50\nSam;s@example.org;\n")
+    assert read_applicants(path, 10**9) == [Applicant("Zoë", 50 * 10**9), Applicant("Sam", 10**9)]
+    path.write_text("name,space\nZoë,50 GB\n")
+    with pytest.raises(BadInputError, match="line 1: if 'space' is the quota"):
+        read_applicants(path, None)

@@ -1,9 +1,14 @@
 """Members, quotas and revocation, through the commands, on real servers."""
 
+import csv
 import json
 import os
+import re
+import subprocess
 
-from tests.live_grid import LiveGrid, tenfold, wait_for
+import pytest
+
+from tests.live_grid import TENFOLD, LiveGrid, tenfold, wait_for
 
 KIB = 1024
 
@@ -163,3 +168,38 @@ def test_a_name_that_the_locale_cannot_write_is_named_as_the_cause(tmp_path):
     ascii_only = {"LC_ALL": "C", "PYTHONUTF8": "0", "PYTHONCOERCECLOCALE": "0"}
     result = tenfold("coop", "found", "servers.csv", cwd=tmp_path, env=ascii_only, code=2)
     assert result.stderr == b"tenfold: a name cannot be written in ascii; use a UTF-8 locale\n"
+
+
+def test_members_are_invited_from_a_table_all_or_none(shared_grid, tmp_path):
+    (table := tmp_path / "members.csv").write_text(
+        'name,mail,quota\n"Ito, Jun",j@example.org,2 GB\nKai,k@example.org\n'
+    )
+    printed = coop(shared_grid, "invite", "--table", table).text
+    _, jun, kai = csv.reader(printed.splitlines())
+    assert (jun[:3], kai[3]) == (["Ito, Jun", "j@example.org", "2 GB"], coop(shared_grid, "code", "kai").text)
+    assert coop(shared_grid, "code", "--table", table).text == printed
+    tenfold("join", jun[3], "--home", tmp_path / "jun")
+    table.write_text("name\nLou\nKai\n")
+    assert b"already a member named 'Kai'" in coop(shared_grid, "invite", "--table", table, code=2).stderr
+    listed = coop(shared_grid, "list").text
+    assert re.search("Ito, Jun +2 GB.*\nKai +15 GB", listed) and "Lou" not in listed
+
+
+@pytest.mark.parametrize("role", ["server", "member", "keeper"])
+def test_the_name_of_every_new_folder_is_synced(shared_grid, tmp_path, role):
+    rows = "".join(f"s{number},127.0.0.1:{number + 1},1 TB\n" for number in range(10))
+    (tmp_path / "servers.csv").write_text(f"name,address,disk\n{rows}")
+    (top := tmp_path / "top").mkdir()
+    if role == "keeper":
+        command = ["coop", "found", tmp_path / "servers.csv", "--dir", top / "a/b/c"]
+    elif role == "member":
+        command = ["join", coop(shared_grid, "invite", "hal").text, "--home", top / "a/b/c"]
+    else:
+        tenfold("coop", "found", tmp_path / "servers.csv", "--dir", tmp_path / "keeper")
+        invitation = tmp_path / "keeper/invitations/s0.txt"
+        command = ["server", "join", invitation, "--dir", top / "a/b/c", "--data", top / "d/e/f"]
+    tracing = ["strace", "-fy", "-e", "trace=/^mkdir,fsync", "-o", tmp_path / "calls"]
+    subprocess.run([*tracing, *TENFOLD, *command], check=True, capture_output=True)
+    calls = (tmp_path / "calls").read_text()
+    made = list(re.finditer(rf'mkdir.*"({top}.*)/[^/]*".* = 0', calls))
+    assert len(made) >= 3 and all(f"<{folder[1]}>" in calls[folder.end() :] for folder in made), calls

@@ -1,6 +1,8 @@
 """`tenfold doctor` names each fault, and a server that has moved is found again."""
 
 import json
+import re
+import shlex
 import shutil
 import socket
 import subprocess
@@ -98,3 +100,12 @@ def test_systemd_accepts_the_unit_with_awkward_paths(shared_grid, tmp_path):
     assert "100%% Zoë's $$disk\"\n" in unit.read_text()
     verdict = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert (verdict.returncode, "tenfold.service" in verdict.stderr) == (0, False), verdict.stderr
+
+
+def test_the_unit_makes_the_data_folder_on_a_new_disk(shared_grid, tmp_path):
+    folder = shutil.copytree(shared_grid.settings_folder(0), tmp_path / "server")
+    data = tmp_path / "new $disk" / "shares"
+    (folder / "server.conf").write_text(f"data = {data}\nlisten = 127.0.0.1:1\n")
+    (line,) = re.findall(r"^ExecStartPre=\+(.*)", tenfold("server", "unit", "--dir", folder).text, re.MULTILINE)
+    subprocess.run(shlex.split(line.replace("$$", "$")), check=True)
+    assert (data.stat().st_mode & 0o777, data.owner()) == (0o700, folder.owner())

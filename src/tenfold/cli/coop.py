@@ -2,6 +2,7 @@
 
 import argparse
 import re
+import sys
 import textwrap
 from collections.abc import Callable
 from contextlib import closing
@@ -12,18 +13,18 @@ from msgspec.structs import replace
 from tenfold.admin.census import Census
 from tenfold.cli.options import Verbs, add_home, checked
 from tenfold.cli.table import print_table
-from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.config.cooperative import Applicant, Cooperative, Offer
 from tenfold.config.device import load_device
+from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, keep_roster, read_roster
-from tenfold.config.offers import parse_zone, read_offers
+from tenfold.config.offers import DEFAULT_QUOTA_BYTES, parse_zone, read_applicants, read_offers
 from tenfold.config.private import make_private_folder, write_private
 from tenfold.config.settings import parse_disk
+from tenfold.config.table import Table
 from tenfold.config.text import parse_address, parse_name
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
 from tenfold.protocol.membership.addresses import AddressBook
-
-DEFAULT_QUOTA = "15 GB"
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -37,9 +38,16 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
         command.add_argument("name", type=checked(parse_name), metavar="NAME")
         return command
 
+    def name_or_table(verb: str, run: Callable[[argparse.Namespace], None], summary: str) -> argparse.ArgumentParser:
+        command = verbs.add(verb, run, summary)
+        either = command.add_mutually_exclusive_group(required=True)
+        either.add_argument("name", nargs="?", type=checked(parse_name), metavar="NAME")
+        either.add_argument("--table", type=Path, metavar="MEMBERS.csv", help="rows of name,quota; printed with codes")
+        return command
+
     size = checked(parse_disk)
-    invite = named("invite", _invite, "admit a member and print their invitation code")
-    invite.add_argument("--quota", type=size, default=DEFAULT_QUOTA, metavar="SIZE", help="default: %(default)s")
+    invite = name_or_table("invite", _invite, "admit a member, or a table of them, and print their invitation codes")
+    invite.add_argument("--quota", type=size, metavar="SIZE", help=f"default: {show_size(DEFAULT_QUOTA_BYTES)}")
     named("quota", _quota, "change a member's quota").add_argument("quota", type=size, metavar="SIZE")
     named("revoke", _revoke, "shut a member out; their files stay")
     for verb, run, summary in (
@@ -53,7 +61,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     retire = named("retire", _retire, "have a server hand its shares over")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
-    code = named("code", _code, "print an invitation again")
+    code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
 
 
@@ -62,7 +70,10 @@ def _found(arguments: argparse.Namespace) -> None:
     cooperative = Cooperative.found(arguments.dir, offers)
     print(f"Founded in {cooperative.path}. Keep that folder offline, and keep a copy of it.")
     print("Send each volunteer their invitation, privately:")
-    print_table((f"  {offer.name}", _write_invitation(cooperative, offer.name)) for offer in offers)
+    print_table(
+        (f"  {offer.name}", show_size(offer.capacity_bytes), offer.zone, _write_invitation(cooperative, offer.name))
+        for offer in offers
+    )
 
 
 def _admit(arguments: argparse.Namespace) -> None:
@@ -107,14 +118,28 @@ def _recall(arguments: argparse.Namespace) -> None:
 
 
 def _invite(arguments: argparse.Namespace) -> None:
+    if arguments.table:
+        applicants = read_applicants(arguments.table, arguments.quota)
+    else:
+        applicants = [Applicant(arguments.name, arguments.quota or DEFAULT_QUOTA_BYTES)]
     with Cooperative.open(arguments.dir) as cooperative:
-        print(cooperative.invite(arguments.name, arguments.quota).code())
+        cooperative.invite_all(applicants)
+        _print_codes(cooperative.member_invitation, arguments)
 
 
 def _code(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
+        _print_codes(cooperative.server_invitation if arguments.server else cooperative.member_invitation, arguments)
+
+
+def _print_codes(invitation: Callable[[str], Invitation], arguments: argparse.Namespace) -> None:
+    """A table keeps its other columns, such as the addresses to mail the codes to."""
+    if not arguments.table:
         print(invitation(arguments.name).code())
+        return
+    table = Table(arguments.table, ["name"])
+    codes = table.parse(lambda cells: invitation(parse_name(cells["name"])).code())
+    sys.stdout.buffer.write(table.with_column("invitation", codes).encode())
 
 
 def _quota(arguments: argparse.Namespace) -> None:
@@ -146,8 +171,8 @@ def _list(arguments: argparse.Namespace) -> None:
     print_table(servers)
     print()
     members = [("MEMBER", "QUOTA", "")]
-    for member in cooperative.members:
-        quota = show_size(roster.quotas.get(member.key, member.quota_bytes))
+    for member in cooperative.members.values():
+        quota = show_size(cooperative.quota_bytes(member))
         members.append((member.name, quota, "revoked" if member.key in roster.barred else ""))
     print_table(members)
 

@@ -135,11 +135,18 @@ def _unit(arguments: argparse.Namespace) -> None:
     server = load_server(arguments.dir)
     data = server.settings.data.resolve()
     template = (files("tenfold.server") / "tenfold.service").read_text()
-    command = " ".join(map(_quoted, (sys.executable, "-m", "tenfold", "server", "run", "--dir", server.path)))
     unit = template.format(
-        user=server.path.owner(), command=command.replace("$", "$$"), folder=_quoted(server.path), data=_quoted(data)
+        user=server.path.owner(),
+        command=_arguments(sys.executable, "-m", "tenfold", "server", "run", "--dir", server.path),
+        folder=_quoted(server.path),
+        data=_quoted(data),
+        data_argument=_arguments(data),
     )
     print(unit, end="")
+
+
+def _arguments(*words: object) -> str:
+    return " ".join(map(_quoted, words)).replace("$", "$$")
 
 
 def _quoted(word: object) -> str:

@@ -32,6 +32,13 @@ class Offer(msgspec.Struct, frozen=True):
     zone: str
 
 
+class Applicant(msgspec.Struct, frozen=True):
+    """Someone who is to become a member."""
+
+    name: str
+    quota_bytes: int
+
+
 class Member(msgspec.Struct, frozen=True):
     name: str
     key: Key
@@ -53,7 +60,7 @@ class Cooperative:
         self.path = path
         self.roster = roster
         self.roster_raw = raw
-        self.members = members
+        self.members = {member.name.casefold(): member for member in members}
         self._signer = signer
 
     @classmethod
@@ -68,7 +75,7 @@ class Cooperative:
             if (path / KEY_FILE).exists():
                 raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
             cooperative._issue(servers=servers)
-            cooperative._keep_members([])
+            cooperative._keep_members({})
             write_record(path / KEY_FILE, _Secret(signer.seed))
         return cooperative
 
@@ -110,17 +117,28 @@ class Cooperative:
         self._issue(revoked=tuple(key for key in self.roster.revoked if key != server.key))
 
     def invite(self, name: str, quota_bytes: int) -> Invitation:
-        if any(member.name.casefold() == name.casefold() for member in self.members):
-            raise BadInputError(f"there is already a member named {name!r}; 'tenfold coop code' shows their code again")
-        keys = self._keys(Role.MEMBER, name, quota_bytes)
-        self._keep_members([*self.members, Member(name, keys.identity().signer.key, quota_bytes)])
+        self.invite_all([Applicant(name, quota_bytes)])
         return self.member_invitation(name)
 
+    def invite_all(self, applicants: Sequence[Applicant]) -> None:
+        """Admits them all, or none. A member's key follows from the name, so no two may have the same."""
+        members = dict(self.members)
+        for applicant in applicants:
+            name = applicant.name
+            member = Member(name, Signer(self._seed(Role.MEMBER, name)).key, applicant.quota_bytes)
+            if members.setdefault(name.casefold(), member) is not member:
+                raise BadInputError(
+                    f"there is already a member named {name!r}; 'tenfold coop code' shows their code again"
+                )
+        self._keep_members(members)
+
     def member(self, name: str) -> Member:
-        for member in self.members:
-            if member.name.casefold() == name.casefold():
-                return member
+        if member := self.members.get(name.casefold()):
+            return member
         raise BadInputError(f"there is no member named {name!r}")
+
+    def quota_bytes(self, member: Member) -> int:
+        return self.roster.quotas.get(member.key, member.quota_bytes)
 
     def member_invitation(self, name: str) -> Invitation:
         return Invitation.for_member(self._keys(Role.MEMBER, name, self.member(name).quota_bytes), self.roster)
@@ -154,8 +172,8 @@ class Cooperative:
         self.roster_raw = self.roster.sign(self._signer)
         write_private(self.path / ROSTER_FILE, self.roster_raw)
 
-    def _keep_members(self, members: list[Member]) -> None:
-        write_record(self.path / MEMBERS_FILE, _Members(members))
+    def _keep_members(self, members: dict[str, Member]) -> None:
+        write_record(self.path / MEMBERS_FILE, _Members(list(members.values())))
         self.members = members
 
 

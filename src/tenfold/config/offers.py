@@ -1,45 +1,61 @@
-"""The table of a cooperative's first servers, as a spreadsheet saves it."""
+"""The cooperative's two tables: its first servers, and members to invite."""
 
-import csv
-import io
+import re
 from pathlib import Path
 
-from tenfold.config.cooperative import Offer
+from tenfold.config.cooperative import Applicant, Offer
 from tenfold.config.settings import parse_disk
-from tenfold.config.text import parse_address, parse_name, read_text
+from tenfold.config.table import Table
+from tenfold.config.text import parse_address, parse_name
 from tenfold.errors import BadInputError
 
-COLUMNS = ("name", "address", "disk")
-SEPARATORS = ",;\t|"
+DEFAULT_QUOTA_BYTES = 15 * 10**9
+
+_UNIT = re.compile(r"\b[kmgtp]i?b\b")
 
 
 def read_offers(path: Path) -> list[Offer]:
-    """Rows under a heading with `name`, `address`, `disk` and perhaps `zone`. Other columns are ignored."""
-    text = read_text(path)
-    for separator in SEPARATORS:
-        rows = csv.reader(io.StringIO(text, newline=""), delimiter=separator, skipinitialspace=True)
-        try:
-            headings = ([cell.strip().lower() for cell in row] for row in rows)
-            if heading := next((row for row in headings if set(COLUMNS) <= set(row)), None):
-                return [_offer(heading, row) for row in rows if "".join(row).strip()]
-        except (BadInputError, csv.Error) as error:
-            raise BadInputError(f"{path}, line {rows.line_num}: {error}") from None
-    raise BadInputError(f"{path} needs a heading row: name,address,disk,zone")
+    table = Table(path, ["name", "address", "disk"], ["zone"])
+    table.check_not_misnamed("zone", "add an empty column of that name")
+    names: set[str] = set()
+
+    def offer(cells: dict[str, str]) -> Offer:
+        name, address = _new_name(cells["name"], names), parse_address(cells["address"])
+        return Offer(name, address, _size(cells["disk"], table.note("disk")), parse_zone(cells["zone"]))
+
+    return table.parse(offer)
 
 
-def _offer(heading: list[str], row: list[str]) -> Offer:
-    if "".join(row[len(heading) :]).strip():
-        raise BadInputError("it has more cells than the heading; put quotes around a cell with a comma in it")
-    if twice := [column for column in (*COLUMNS, "zone") if heading.count(column) > 1]:
-        raise BadInputError(f"the heading has two columns named {twice[0]}")
-    cells = {column: cell.strip() for column, cell in zip(heading, row, strict=False)}
-    for column in COLUMNS:
-        if not cells.get(column):
-            raise BadInputError(f"the {column} is missing")
-    zone = parse_zone(cells.get("zone", ""))
-    return Offer(parse_name(cells["name"]), parse_address(cells["address"]), parse_disk(cells["disk"]), zone)
+def read_applicants(path: Path, quota_bytes: int | None) -> list[Applicant]:
+    """`quota_bytes` is for those whose row names none."""
+    table = Table(path, ["name"], ["quota"])
+    if not quota_bytes:
+        table.check_not_misnamed("quota", "give everyone's with --quota")
+    names: set[str] = set()
+
+    def applicant(cells: dict[str, str]) -> Applicant:
+        own = cells["quota"] and _size(cells["quota"], table.note("quota"))
+        return Applicant(_new_name(cells["name"], names), own or quota_bytes or DEFAULT_QUOTA_BYTES)
+
+    return table.parse(applicant)
 
 
 def parse_zone(text: str) -> str:
     """`North` and `north` are one zone. An empty one is shared with nobody."""
     return parse_name(text).casefold() if text.strip() else ""
+
+
+def _new_name(cell: str, seen: set[str]) -> str:
+    name = parse_name(cell)
+    if not any(map(str.isalnum, name)):
+        raise BadInputError(f"{name!r} is not a name; remove the row")
+    if name.casefold() in seen:
+        raise BadInputError(f"an earlier row is named {name!r} too; give each a name of its own")
+    seen.add(name.casefold())
+    return name
+
+
+def _size(cell: str, note: str) -> int:
+    """A bare number takes its unit from the heading, as in `Disk (GB)`."""
+    units = _UNIT.findall(note)
+    return parse_disk(f"{cell} {units[0].upper()}" if len(units) == 1 and cell[-1].isdigit() else cell)

@@ -3,15 +3,28 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from tenfold.errors import BadInputError
 
 
+def make_folder(path: Path, mode: int = 0o777) -> None:
+    """Makes a folder and those above it. A folder's name is part of its parent, so each parent is synced.
+
+    The nearest that exists may be the work of a run that was killed before it could sync, so its parent is synced too.
+    """
+    if not path.is_dir():
+        make_folder(path.parent)
+        path.mkdir(mode, exist_ok=True)
+    with suppress(PermissionError):  # A parent that this user cannot read, such as a closed /home.
+        if not os.path.ismount(path):
+            _sync_folder(path.resolve().parent)
+
+
 def make_private_folder(path: Path) -> None:
     """An existing folder with other things in it, such as a home, is never closed to those who use it."""
-    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_folder(path, 0o700)
     if path.stat().st_mode & 0o077:
         if any(path.iterdir()):
             raise BadInputError(f"{path} is open to other users and not empty; name a new folder")

@@ -5,7 +5,8 @@ from decimal import Decimal
 
 from tenfold.errors import BadInputError
 
-AMOUNT = re.compile(r"([0-9]{1,20}(?:\.[0-9]+)?) ?([kmgtp]i?)?(bits?|bytes?|b)?(/s|ps)?", re.IGNORECASE)
+AMOUNT = re.compile(r"([0-9]{1,20}(?:[.,][0-9]+)?) ?([kmgtp]i?)?(bits?|bytes?|b)?(/s|ps)?", re.IGNORECASE)
+THOUSANDS_OR_DECIMALS = re.compile(r"([1-9][0-9]{0,2})[.,]([0-9]{3})")
 PREFIXES = "kmgtp"
 LARGEST = 1 << 62
 
@@ -36,14 +37,18 @@ def show_size(size_bytes: float) -> str:
 
 
 def _amount(match: re.Match[str]) -> int:
+    if doubt := THOUSANDS_OR_DECIMALS.fullmatch(match[1]):
+        unit, decimals = match[0].removeprefix(match[1]), doubt[2].rstrip("0")
+        small = f"{doubt[1]}.{decimals}{'0' * (len(decimals) == 3)}".removesuffix(".")
+        raise BadInputError(f"{match[0]!r} can be read in two ways; write {doubt[1]}{doubt[2]}{unit} or {small}{unit}")
     prefix = (match[2] or "").lower()
     scale = (1024 if prefix.endswith("i") else 1000) ** (PREFIXES.index(prefix[0]) + 1) if prefix else 1
-    amount = int(Decimal(match[1]) * scale)
+    amount = int(Decimal(match[1].replace(",", ".")) * scale)
     if amount > LARGEST:
         raise BadInputError(f"{match[0]!r} is too large")
     return amount
 
 
 def _not_an_amount(text: str, wanted: str) -> BadInputError:
-    hint = "; use a point for decimals, and no thousands separator" if "," in text else ""
+    hint = "; leave out the thousands separators" if re.search(r"\d\D\d{3}\b", text) else ""
     return BadInputError(f"{text!r} is not {wanted}{hint}")

@@ -9,7 +9,7 @@ from pathlib import Path
 from tenfold.admin.census import Census
 from tenfold.base import interrupts
 from tenfold.config.device import load_device
-from tenfold.config.private import locked
+from tenfold.config.private import locked, make_folder
 from tenfold.config.running import running_pid
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
@@ -29,7 +29,7 @@ def up(layout: Layout, count: int, disk_bytes: int) -> list[Status]:
     """Makes the grid, or starts all of one that exists. Returns what the servers say once each is ready."""
     if count < TOTAL_SHARES:
         raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {count}")
-    layout.path.mkdir(parents=True, exist_ok=True)
+    make_folder(layout.path)
     with locked(layout.path):
         if not layout.exists():
             layout.create(count, disk_bytes)
