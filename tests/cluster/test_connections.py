@@ -75,13 +75,16 @@ async def test_nothing_is_sent_to_a_server_with_the_wrong_key(raw, unused_tcp_po
 
 
 @pytest.mark.parametrize(
-    "trick", ["own pass", "another's pass", "replayed hello", "no hello", "earlier protocol", "later protocol"]
+    "trick",
+    ["device key", "own pass", "another's pass", "replayed hello", "no hello", "earlier protocol", "later protocol"],
 )
 async def test_a_stranger_is_turned_away_and_served_nothing(raw, trick):
     server, elsewhere = raw.device.roster.servers[:2]
     admission, member = raw.identity.admission.raw, raw.identity.signer
     own_pass = Pass.issue(STRANGER, Role.MEMBER, STRANGER.key).raw
+    forged = (STRANGER.key, member.sign("hello", server.key))
     first, reason = {
+        "device key": (Hello(PROTOCOL, admission, member.sign("hello", server.key), forged), "not-admitted"),
         "own pass": (Hello(PROTOCOL, own_pass, STRANGER.sign("hello", server.key)), "not-admitted"),
         "another's pass": (Hello(PROTOCOL, admission, STRANGER.sign("hello", server.key)), "not-admitted"),
         "replayed hello": (Hello(PROTOCOL, admission, member.sign("hello", elsewhere.key)), "not-admitted"),

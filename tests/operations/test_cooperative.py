@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from tenfold import TenfoldError, connect
 from tests.live_grid import TENFOLD, LiveGrid, tenfold, wait_for
 
 KIB = 1024
@@ -41,6 +42,37 @@ def test_a_recovery_code_brings_aliases_back_and_an_invitation_does_not(shared_g
     assert tenfold("get", "notes:diary", "--home", tmp_path / "phone").text == "dear diary"
     tenfold("join", ada.code, "--home", tmp_path / "treasurer")
     assert tenfold("get", "notes:diary", "--home", tmp_path / "treasurer", code=None).returncode
+
+
+async def test_a_lost_device_is_shut_out_and_its_member_keeps_files_aliases_and_quota(make_grid, tmp_path):
+    grid = make_grid()
+    ida = Member(grid, "ida", quota="1 MB")
+    ida("alias", "create", "home")
+    ida("put", "-", "home:big", stdin=(big := os.urandom(700 * KIB)))
+    recovery = ida("recovery-code").text
+    tenfold("join", recovery, "--home", lost := tmp_path / "lost")
+    codes = [ida.code]
+    for theft in range(2):
+        async with connect(lost, timeout_s=5) as thief:
+            file = await thief.open("home:big")
+            await file.stat()
+            codes.append(coop(grid, "rekey", "ida").text)
+            publish(grid)
+            with pytest.raises(TenfoldError):  # Its connections were open, so they must have been closed.
+                await file.truncate(0)
+        assert b"tenfold rekey" in tenfold("get", "home:big", "--home", lost, code=4).stderr
+        assert "shut out" in ida("rekey", codes[-1]).text
+        assert ida("rekey", codes[-2], code=None).returncode
+        assert ida("get", "home:big").stdout == big
+        lost = tmp_path / f"replacement-{theft}"
+        tenfold("join", recovery, "--home", lost, code=4)
+        tenfold("join", recovery, "--rekey", coop(grid, "code", "ida").text, "--home", lost)
+    tenfold("join", ida("recovery-code").text, "--home", tmp_path / "phone")
+    tenfold("append", "home:big", "-", "--home", tmp_path / "phone", stdin=b"more")
+    assert b"quota" in ida("put", "-", "home:second", stdin=big, code=4).stderr
+    ida("rm", "home:big")
+    wait_for(lambda: ida("put", "-", "home:second", stdin=big, code=None).returncode == 0)
+    assert b"another member's" in grid.cli("rekey", codes[-1], code=2).stderr
 
 
 def test_joining_wrongly_loses_nothing_and_never_repeats_the_code(shared_grid, tmp_path):

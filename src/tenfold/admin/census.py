@@ -88,5 +88,5 @@ def _news(replies: Sequence[Message | None]) -> list[News]:
     news = [reply for reply in replies if isinstance(reply, News)]
     barred = [reply for reply in replies if isinstance(reply, Refused) and reply.reason == Reason.NOT_ADMITTED]
     if len(barred) > len(news):
-        raise RefusedError("the cooperative has revoked this key")
+        raise RefusedError("the cooperative has revoked this key; see 'tenfold rekey' if it sent you a new one")
     return news

@@ -5,7 +5,7 @@ import re
 import sys
 import textwrap
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import closing, redirect_stdout
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from tenfold.config.table import Table
 from tenfold.config.text import parse_address, parse_name
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, RefusedError
+from tenfold.format.refusal import Refusal
 from tenfold.protocol.membership.addresses import AddressBook
 
 
@@ -49,6 +50,7 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     invite = name_or_table("invite", _invite, "admit a member, or a table of them, and print their invitation codes")
     invite.add_argument("--quota", type=size, metavar="SIZE", help=f"default: {show_size(DEFAULT_QUOTA_BYTES)}")
     named("quota", _quota, "change a member's quota").add_argument("quota", type=size, metavar="SIZE")
+    named("rekey", _rekey, "shut a member's lost device out, and print the new key for their other devices")
     named("revoke", _revoke, "shut a member out; their files stay")
     for verb, run, summary in (
         ("admit", _admit, "admit a server and write its invitation"),
@@ -148,6 +150,15 @@ def _quota(arguments: argparse.Namespace) -> None:
     _say_signed(cooperative)
 
 
+def _rekey(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        cooperative.rekey(arguments.name)
+        print(cooperative.member_invitation(arguments.name).code())
+    with redirect_stdout(sys.stderr):
+        _say_signed(cooperative)
+        print("Send the member this code, by a way that the lost device cannot read.")
+
+
 def _revoke(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.revoke(arguments.name)
@@ -186,8 +197,10 @@ def add_publish(parser: argparse.ArgumentParser) -> None:
 async def _publish(arguments: argparse.Namespace) -> None:
     device = load_device(arguments.home)
     roster, raw = read_roster(arguments.roster, device.roster.cooperative)
-    if device.identity.admission.key in roster.barred:
-        raise BadInputError("this roster revokes this very device; publish it from another member's")
+    try:
+        roster.check_admitted(device.identity.admission, device.identity.device.key if device.identity.device else b"")
+    except Refusal:
+        raise BadInputError("this roster revokes this very device; publish it from another member's") from None
     book = AddressBook(roster, raw)
     with closing(Census(device.identity)) as census:
         count = await census.exchange_news(book, offer=True)

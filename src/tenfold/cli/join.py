@@ -10,32 +10,65 @@ from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
-from tenfold.config.keys import check_unused, read_roster
+from tenfold.config.keys import KEYS_FILE, check_unused, keep_roster, read_roster
+from tenfold.config.records import write_record
 from tenfold.format.deed import Role
-from tenfold.protocol.membership.roster import ServerEntry
+from tenfold.protocol.membership.roster import Roster, ServerEntry
 
 
 def add_join(parser: argparse.ArgumentParser) -> None:
     add_code(parser)
     parser.add_argument("--roster", type=Path, metavar="FILE", help="use this roster, and ask no server for one")
+    parser.add_argument("--rekey", metavar="CODE", help="the new key, if it is newer than the recovery code")
     add_home(parser)
     parser.set_defaults(run=_join)
 
 
 async def _join(arguments: argparse.Namespace) -> None:
-    invitation = read_invitation(arguments, Role.MEMBER)
+    invitation = read_invitation(arguments.code, Role.MEMBER)
+    if arguments.rekey:
+        new = read_invitation([arguments.rekey], Role.MEMBER)
+        invitation = Invitation(invitation.keys.rekeyed(new.keys), new.contacts)
     keys = invitation.keys
     check_unused(arguments.home)
-    if arguments.roster:
-        _, raw = read_roster(arguments.roster, keys.cooperative)
-    else:
-        contacts = [ServerEntry(key, address, 0, "") for key, address in invitation.contacts]
-        with closing(Census(keys.identity())) as census:
-            raw = await census.fetch_roster(contacts, keys.cooperative)
+    raw = read_roster(arguments.roster, keys.cooperative)[1] if arguments.roster else await _fetch_roster(invitation)
     create_device(arguments.home, keys, raw)
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
+    if arguments.rekey:
+        _say_rekeyed(arguments.home)
+
+
+async def _fetch_roster(invitation: Invitation) -> bytes:
+    contacts = [ServerEntry(key, address, 0, "") for key, address in invitation.contacts]
+    with closing(Census(invitation.keys.identity())) as census:
+        return await census.fetch_roster(contacts, invitation.keys.cooperative)
+
+
+def add_rekey(parser: argparse.ArgumentParser) -> None:
+    add_code(parser)
+    add_home(parser)
+    parser.set_defaults(run=_rekey)
+
+
+async def _rekey(arguments: argparse.Namespace) -> None:
+    """The servers are asked first, so that an outdated code cannot take the place of a key that works."""
+    invitation = read_invitation(arguments.code, Role.MEMBER)
+    keys = load_device(arguments.home).keys.rekeyed(invitation.keys)
+    raw = await _fetch_roster(invitation)
+    keep_roster(arguments.home, Roster.verify(raw, keys.cooperative), raw)
+    write_record(arguments.home / KEYS_FILE, keys)
+    _say_rekeyed(arguments.home)
+
+
+def _say_rekeyed(home: Path) -> None:
+    device = load_device(home)
+    if device.identity.admission.key in device.roster.device_keys:
+        print("This device has the new key, and devices without it are shut out.")
+    else:
+        print("This device has the new key, but the lost one still works: the cooperative must publish its roster.")
+    print("Restart any mount or WebDAV server here. Then run 'tenfold recovery-code', and keep what it prints.")
 
 
 def add_recovery_code(parser: argparse.ArgumentParser) -> None:

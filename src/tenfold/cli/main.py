@@ -44,6 +44,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "webdav": ("serving", "serve a directory to file managers"),
     "join": ("join", "set this device up from an invitation or a recovery code"),
     "recovery-code": ("join", "print the code that sets up another device, or replaces a lost one"),
+    "rekey": ("join", "give this device the new key that the cooperative sent after another was lost"),
     "status": ("status", "show how the grid is, in the terminal or as a web page"),
     "doctor": ("doctor", "find what is wrong with a device or a server"),
     "server": ("server", "join, run and look after a volunteer's server"),

@@ -3,6 +3,7 @@
 import argparse
 import os
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 from tenfold.config.codes import is_code
@@ -17,8 +18,8 @@ def add_code(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("code", nargs="+", metavar="CODE", help="the code, a file that holds it, or - to read it")
 
 
-def read_invitation(arguments: argparse.Namespace, role: Role) -> Invitation:
-    text = " ".join(arguments.code)
+def read_invitation(words: Sequence[str], role: Role) -> Invitation:
+    text = " ".join(words)
     if text == "-":
         if sys.stdin.isatty():
             print("Paste the code, then press Enter and Ctrl-D.", file=sys.stderr)

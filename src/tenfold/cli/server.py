@@ -50,7 +50,7 @@ def add_server(parser: argparse.ArgumentParser) -> None:
 
 
 def _join(arguments: argparse.Namespace) -> None:
-    invitation = read_invitation(arguments, Role.SERVER)
+    invitation = read_invitation(arguments.code, Role.SERVER)
     keys = invitation.keys
     entry = Roster.verify(invitation.roster, keys.cooperative).by_key[keys.identity().signer.key]
     values = {"data": str(arguments.data), "listen": default_listen(arguments.address or entry.address)}

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
@@ -141,7 +142,20 @@ class Cooperative:
         return self.roster.quotas.get(member.key, member.quota_bytes)
 
     def member_invitation(self, name: str) -> Invitation:
-        return Invitation.for_member(self._keys(Role.MEMBER, name, self.member(name).quota_bytes), self.roster)
+        member = self.member(name)
+        keys = self._keys(Role.MEMBER, name, member.quota_bytes)
+        if device_key := self.roster.device_keys.get(member.key):
+            seeds = (self._device_seed(member, serial) for serial in range(self.roster.serial, 0, -1))
+            keys = replace(keys, device_seed=next(seed for seed in seeds if Signer(seed).key == device_key))
+        return Invitation.for_member(keys, self.roster)
+
+    def rekey(self, name: str) -> None:
+        """Shuts out every device of the member until it is given their new invitation."""
+        member = self.member(name)
+        if member.key in self.roster.barred:
+            raise BadInputError(f"{member.name!r} was revoked, so no new key would let them in")
+        device_key = Signer(self._device_seed(member, self.roster.serial + 1)).key
+        self._issue(device_keys=self.roster.device_keys | {member.key: device_key})
 
     def set_quota(self, name: str, quota_bytes: int) -> None:
         """Files keep the pass that they were made with, so the roster overrides it."""
@@ -162,6 +176,10 @@ class Cooperative:
     def _seed(self, role: Role, name: str) -> bytes:
         """Derived and not stored, so that a lost invitation can be shown again."""
         return tagged_hash("invited-seed", self._signer.seed + bytes([role]) + name.casefold().encode())
+
+    def _device_seed(self, member: Member, serial: int) -> bytes:
+        """`serial` is that of the roster which first names the key."""
+        return tagged_hash("device-seed", self._signer.seed + member.key + serial.to_bytes(8))
 
     def _keys(self, role: Role, name: str, quota_bytes: int = 0) -> Keys:
         seed = self._seed(role, name)

@@ -21,15 +21,26 @@ _HOW_TO_JOIN = {
 }
 
 
-class Keys(msgspec.Struct, frozen=True):
+class Keys(msgspec.Struct, frozen=True, omit_defaults=True):
     cooperative: Key
     seed: Key
     admission: bytes
     secret: bytes = b""
     """A member's own, made on joining. The cooperative made the seed, so nothing private may derive from that."""
+    device_seed: bytes = b""
+    """From the cooperative, for the devices that a member still has after losing one."""
 
     def identity(self) -> Identity:
-        return Identity(Signer(self.seed), Pass.parse(self.admission))
+        device = Signer(self.device_seed) if self.device_seed else None
+        return Identity(Signer(self.seed), Pass.parse(self.admission), device)
+
+    def rekeyed(self, new: "Keys") -> "Keys":
+        """These keys, with the device key from the cooperative's new code."""
+        if new.seed != self.seed:
+            raise BadInputError("the new key is another member's")
+        if not new.device_seed:
+            raise BadInputError("that code has no new key in it; the cooperative makes one with 'tenfold coop rekey'")
+        return msgspec.structs.replace(self, device_seed=new.device_seed)
 
     def __repr__(self) -> str:
         return "<Keys>"

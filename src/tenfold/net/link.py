@@ -215,7 +215,10 @@ class Link:
         self._channel = self._host.dial(self.server, self)
         self._heard_at = now
         signature = self._identity.signer.sign("hello", self.server.key)
-        self._channel.send(0, messages.encode(Hello(messages.PROTOCOL, self._identity.admission.raw, signature)))
+        device = self._identity.device
+        proof = (device.key, device.sign("hello", self.server.key)) if device else None
+        hello = Hello(messages.PROTOCOL, self._identity.admission.raw, signature, proof)
+        self._channel.send(0, messages.encode(hello))
         self._watch()
         return self._channel
 

@@ -20,6 +20,8 @@ Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 class Identity(msgspec.Struct, frozen=True):
     signer: Signer
     admission: Pass
+    device: Signer | None = None
+    """The member's device key, if the cooperative has given them one. See `Roster.device_keys`."""
 
 
 class ServerEntry(msgspec.Struct, frozen=True):
@@ -54,6 +56,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """For each server, a distance in buckets that takes in every group whose council an earlier roster put it on."""
     ends: dict[Key, int] = {}
     """For each server that is retired or revoked, the serial of the first roster that said so."""
+    device_keys: dict[Key, Key] = {}
+    """Members who have lost a device, and the key that their others must show as well. Files and quota stay put."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
@@ -141,7 +145,9 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             raise Refusal(Reason.UNKNOWN_FORMAT, "this roster needs a newer release of Tenfold")
         return msgspec.msgpack.decode(signed[1:], type=cls)
 
-    def check_admitted(self, admission: Pass) -> None:
-        """Whether a pass, already verified, still counts."""
+    def check_admitted(self, admission: Pass, device_key: bytes) -> None:
+        """Whether a pass and a device key, both already verified, still count."""
         if admission.key in self.barred:
             raise Refusal(Reason.NOT_ADMITTED, "the cooperative has revoked this key")
+        if self.device_keys.get(admission.key, device_key) != device_key:
+            raise Refusal(Reason.NOT_ADMITTED, "this device lacks the member's new key")

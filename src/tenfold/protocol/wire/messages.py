@@ -43,6 +43,8 @@ class Hello(Message):
     protocol: int
     admission: bytes
     signature: bytes
+    device: tuple[Key, bytes] | None = None
+    """A member's device key, and the same signature by that."""
 
 
 # ---- Requests. A `stamp` names the sender's view of who holds the file. ----

@@ -87,7 +87,7 @@ class Connections:
     def drop_revoked(self) -> None:
         for connection in list(self.admitted):
             try:
-                self.roster().check_admitted(connection.admission)
+                self.roster().check_admitted(connection.admission, connection.device_key)
             except Refusal as refusal:
                 connection.turn_away(refusal)
 
@@ -100,6 +100,7 @@ class Connections:
 
 class Connection:
     admission: Pass
+    device_key: bytes
     """Set before any handler runs."""
 
     def __init__(self, connections: Connections, channel: Channel) -> None:
@@ -192,7 +193,7 @@ class Connection:
     def _greet(self, body: bytes) -> None:
         everyone = self._all
         try:
-            self.admission = self._check_hello(body)
+            self.admission, self.device_key = self._check_hello(body)
             if not everyone.places.has_room(self.admission.key):
                 raise Refusal(Reason.BUSY, "too many connections")
         except Refusal as refusal:
@@ -206,7 +207,7 @@ class Connection:
         # Even one that is turned away, whose first request would otherwise cut off the reason.
         self.channel.limit_frames(MAX_FRAME_BYTES)
 
-    def _check_hello(self, body: bytes) -> Pass:
+    def _check_hello(self, body: bytes) -> tuple[Pass, bytes]:
         hello = messages.decode_hello(body)
         if not isinstance(hello, messages.Hello) or hello.protocol != messages.PROTOCOL:
             raise Refusal(Reason.UNKNOWN_FORMAT, f"this server speaks protocol {messages.PROTOCOL}")
@@ -215,10 +216,13 @@ class Connection:
         try:
             admission.verify(roster.cooperative)
             crypto.verify(admission.key, "hello", self._all.key, hello.signature)
+            if hello.device:
+                crypto.verify(hello.device[0], "hello", self._all.key, hello.device[1])
         except Refusal as refusal:
             raise Refusal(Reason.NOT_ADMITTED, refusal.detail) from None
-        roster.check_admitted(admission)
-        return admission
+        device_key = hello.device[0] if hello.device else b""
+        roster.check_admitted(admission, device_key)
+        return admission, device_key
 
     async def _serve(self, number: int, request: Message, request_bytes: int, arrived_at: float) -> None:
         reply: Message
