@@ -1,0 +1,71 @@
+"""A file's state in a few bytes: what servers keep at hand for every file, and compare with each other."""
+
+import hashlib
+import struct
+from typing import NamedTuple, Self
+
+from tenfold.format.statements import NO_VERSION
+from tenfold.protocol.file.state import FileState
+
+GIST_BYTES = 16
+_ID_BYTES = 4
+_PACKED = struct.Struct(f">{GIST_BYTES}sQQ{_ID_BYTES}sB")
+SUMMARY_BYTES = _PACKED.size
+
+
+class Summary(NamedTuple):
+    gist: bytes
+    """Equal on two servers that know of the same versions and claim, whichever shares they hold."""
+    floor: int
+    """The number of the newest version that is known to be saved."""
+    sequence: int
+    """The number of the newest version of which a complete share is held, or 0."""
+    id_start: bytes
+    flags: int
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> Self:
+        return cls(*_PACKED.unpack(packed or bytes(SUMMARY_BYTES)))
+
+
+_EXISTS, _CURRENT, _WANTING = 1, 2, 4
+
+
+def summarize(state: FileState) -> bytes:
+    """A packed `Summary`, or nothing for an unknown file."""
+    if not (state.copies or state.doubts or state.claim or state.notice):
+        return b""
+    floor, newest = state.floor(), state.newest()
+    known = sorted({header.id for header in state.headers() if header.version >= floor})
+    gist = hashlib.sha256(b"".join([floor.id, state.claim.id if state.claim else bytes(32), *known])).digest()
+    complete = [copy.header.version for copy in state.copies if not copy.missing]
+    held = max(complete, default=NO_VERSION)
+    exists = newest is not None and not newest.deleted
+    current = bool(complete) and held >= floor
+    wanting = held < floor or bool(state.doubts) or len(complete) < len(state.copies)
+    flags = _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
+    return _PACKED.pack(gist, floor.sequence, held.sequence, held.id, flags)
+
+
+def exists(summary: bytes) -> bool:
+    """Whether a version is known, and the newest is not a deletion."""
+    return bool(summary and summary[-1] & _EXISTS)
+
+
+def is_current(summary: bytes) -> bool:
+    """Whether the file exists, and a complete share is held of a version that is not known to be superseded."""
+    return bool(summary and summary[-1] & _CURRENT)
+
+
+def is_wanting(summary: bytes) -> bool:
+    """Whether the server knows of a version of which it has no complete share."""
+    return bool(summary and summary[-1] & _WANTING)
+
+
+def is_news(theirs: Summary, state: FileState, share: int) -> bool:
+    """Whether another server has a version that this one may need, or knows a later one to be saved."""
+    floor = state.floor().sequence
+    if theirs.floor > floor:
+        return True
+    held = (copy.header.id for copy in state.copies if copy.share == share and not copy.missing)
+    return theirs.sequence >= max(floor, 1) and not any(version.startswith(theirs.id_start) for version in held)
