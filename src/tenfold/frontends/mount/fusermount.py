@@ -19,30 +19,36 @@ def _program() -> str:
 
 @contextlib.contextmanager
 def mounted(mountpoint: Path, *, read_only: bool) -> Iterator[int]:
-    """The descriptor on which the kernel sends its requests. The helper unmounts even if this process is killed."""
-    options = "fsname=tenfold,subtype=tenfold,default_permissions,auto_unmount," + ("ro" if read_only else "rw")
+    """The descriptor on which the kernel sends its requests."""
+    options = "fsname=tenfold,subtype=tenfold,default_permissions," + ("ro" if read_only else "rw")
     ours, theirs = socket.socketpair()
-    with ours:
-        with theirs:
-            helper = subprocess.Popen(
-                [_program(), "-o", options, "--", mountpoint],
-                env=os.environ | {"_FUSE_COMMFD": str(theirs.fileno())},
-                pass_fds=[theirs.fileno()],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.PIPE,
-            )
-        _, descriptors, _, _ = socket.recv_fds(ours, 1, 1)
-        if not descriptors:
-            raise TenfoldError(f"cannot mount: {helper.communicate()[1].decode(errors='replace').strip()}")
+    with ours, theirs:
+        done = subprocess.run(
+            [_program(), "-o", options, "--", mountpoint],
+            env=os.environ | {"_FUSE_COMMFD": str(theirs.fileno())},
+            pass_fds=[theirs.fileno()],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+        )
+        if done.returncode:
+            raise TenfoldError(f"cannot mount: {done.stderr.decode(errors='replace').strip()}")
+        _, (descriptor,), _, _ = socket.recv_fds(ours, 1, 1)
+    # A shell waits for a word from this process, and unmounts if it ends without one, as it does when it is killed.
+    # The option `auto_unmount` is meant for this, but in some releases it works only for root.
+    command = ["sh", "-c", 'read word || exec "$@"', "sh", *_unmounting(mountpoint)]
+    quiet = subprocess.DEVNULL
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=quiet, stderr=quiet, start_new_session=True) as guard:
         try:
-            yield descriptors[0]
+            yield descriptor
         finally:
-            os.close(descriptors[0])
-            ours.close()
-            helper.communicate()
+            os.close(descriptor)
+        guard.communicate(b"unmounted\n")
 
 
 def detach(mountpoint: Path) -> None:
     """Takes the mount out of the tree, even while programs are using it."""
-    subprocess.run([_program(), "-u", "-z", "--", mountpoint], stdin=subprocess.DEVNULL, capture_output=True)
+    subprocess.run(_unmounting(mountpoint), stdin=subprocess.DEVNULL, capture_output=True)
+
+
+def _unmounting(mountpoint: Path) -> list[str]:
+    return [_program(), "-u", "-z", "--", str(mountpoint)]

@@ -7,6 +7,7 @@ ever compared.
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
@@ -21,6 +22,8 @@ _TRUSTED_S = 8.0
 """For this long after a renewal began, the holder starts changes without asking again."""
 _RENEW_S = 3.0
 _FORMAT = b"TFL\x01"
+_TOKEN_BYTES = len(_FORMAT) + 16
+_MOST_TOKENS = 64
 
 
 def lease_file(grid: Grid, cap: WriteCap) -> File:
@@ -28,18 +31,28 @@ def lease_file(grid: Grid, cap: WriteCap) -> File:
 
 
 class _Taken(Exception):
-    def __init__(self, stat: Stat) -> None:
+    def __init__(self, stat: Stat, tokens: list[bytes]) -> None:
         self.stat = stat
+        self.tokens = tokens
+
+
+async def _tokens(draft: Draft) -> list[bytes]:
+    """The holder's, and then those that it waits for. None if the lease is free."""
+    text = await draft.read(0, _MOST_TOKENS * _TOKEN_BYTES)
+    return [text[at : at + _TOKEN_BYTES] for at in range(0, len(text), _TOKEN_BYTES)]
 
 
 class Lease:
-    def __init__(self, grid: Grid, guarded: File) -> None:
+    def __init__(self, grid: Grid, guarded: File, awaited: Callable[[], list[bytes]]) -> None:
         self.lost = False
+        self.rivals: list[bytes] = []
+        """While another device has it: that one's token, and the tokens that it waits for."""
+        self._awaited = awaited
         self._grid = grid
         self._host = grid.peers.host
         self._guarded = guarded
         self._file = lease_file(grid, guarded.cap.write_cap())
-        self._token = _FORMAT + self._host.random.randbytes(16)
+        self.token = self._new_token()
         self._renewing: asyncio.Task[None] | None = None
         self._renewed_at = 0.0
         self._rival: tuple[Stat, float] | None = None
@@ -60,10 +73,11 @@ class Lease:
         expired = self._rival[0] if self._rival and started_at - self._rival[1] > TERM_S else None
 
         async def take(draft: Draft) -> bool:
-            rival = await draft.read(0, len(self._token)) not in (b"", self._token)
+            tokens = await _tokens(draft)
+            rival = tokens[:1] not in ([], [self.token])
             if rival and draft.base != expired:
-                raise _Taken(draft.base)
-            await draft.write(0, self._token)
+                raise _Taken(draft.base, tokens)
+            await self._write(draft)
             return rival
 
         try:
@@ -76,16 +90,17 @@ class Lease:
                 await self._grid.create(cap=self._file.cap.write_cap())
                 took_over = await self._file.edit(take)
         except _Taken as taken:
+            self.rivals = taken.tokens
             if not self._rival or self._rival[0] != taken.stat:
                 self._rival = taken.stat, self._host.now()
             return False
         except BygoneError:
             # Lost disks have hidden who holds it. A token of nobody's has everyone wait a term, and take over.
-            await self._file.revive(_FORMAT + self._host.random.randbytes(16))
+            await self._file.revive(self._new_token())
             return False
         if took_over:
             await self._guarded.edit(_fence)
-        self.lost, self._rival, self._renewed_at = False, None, started_at
+        self.lost, self.rivals, self._rival, self._renewed_at = False, [], None, started_at
         self._renewing = asyncio.create_task(self._keep())
         return True
 
@@ -100,7 +115,7 @@ class Lease:
         """If that fails, the others wait for the term."""
 
         async def give_back(draft: Draft) -> None:
-            if await draft.read(0, len(self._token)) == self._token:
+            if (await _tokens(draft))[:1] == [self.token]:
                 await draft.truncate(0)
 
         if self._renewing:
@@ -108,6 +123,14 @@ class Lease:
             self._renewing = None
             with contextlib.suppress(TenfoldError):
                 await self._file.edit(give_back)
+                self.token = self._new_token()
+
+    def _new_token(self) -> bytes:
+        return _FORMAT + self._host.random.randbytes(_TOKEN_BYTES - len(_FORMAT))
+
+    async def _write(self, draft: Draft) -> None:
+        await draft.truncate(0)
+        await draft.write(0, b"".join([self.token, *self._awaited()][:_MOST_TOKENS]))
 
     async def _keep(self) -> None:
         while not self.lost:
@@ -117,9 +140,9 @@ class Lease:
 
     async def _renew(self) -> None:
         async def renew(draft: Draft) -> None:
-            if await draft.read(0, len(self._token)) != self._token:
-                raise _Taken(draft.base)
-            await draft.write(0, self._token)
+            if (tokens := await _tokens(draft))[:1] != [self.token]:
+                raise _Taken(draft.base, tokens)
+            await self._write(draft)
 
         started_at = self._host.now()
         try:

@@ -8,10 +8,13 @@ Taking a lock brings the file up to date, and everything in its folder is saved 
 import asyncio
 import contextlib
 import errno
+from dataclasses import replace
 from fcntl import F_UNLCK
+from functools import partial
 
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.companions import Companions
+from tenfold.frontends.mount.deadlocks import Waits
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
@@ -34,17 +37,23 @@ class Locking:
         self._channel = channel
         self._lingering: dict[OpenFile, asyncio.TimerHandle] = {}
         self._changed = asyncio.Event()
+        self._waits = Waits(files.leased)
 
     async def set(self, handle: Handle, lock: Lock, *, wait: bool) -> None:
-        shared = handle.shared
-        if lock.kind == F_UNLCK:
-            self.unlock(handle, lock)
-            return
-        started_at = self._nodes.now()
+        # `flock` lets go of the old lock before it waits, or two readers who both want to write would wait for ever.
+        if lock.kind == F_UNLCK or (lock.flock and handle.shared.ranges.in_the_way(lock)):
+            self.unlock(handle, replace(lock, kind=F_UNLCK))
+        if lock.kind != F_UNLCK:
+            with self._waits.waiting(handle.shared, lock) if wait else contextlib.nullcontext():
+                await self._acquire(handle, lock, wait=wait)
+
+    async def _acquire(self, handle: Handle, lock: Lock, *, wait: bool) -> None:
+        shared, started_at = handle.shared, self._nodes.now()
         while True:
             while shared.ranges.in_the_way(lock):
                 if not wait:
                     raise os_error(errno.EAGAIN)
+                self._refuse_deadlock(shared, lock)
                 await self._changed.wait()
             async with shared.lock_turn:
                 if shared.ranges.in_the_way(lock):
@@ -60,7 +69,13 @@ class Locking:
             abandoned = shared.lease and shared.lease.seems_abandoned
             if not wait and waited_s > _BRIEF_WAIT_S + TERM_S * bool(abandoned):
                 raise os_error(errno.EAGAIN)
+            if wait:
+                self._refuse_deadlock(shared, lock)
             await asyncio.sleep(min(_MAX_POLL_S, 0.02 + waited_s / 8))
+
+    def _refuse_deadlock(self, shared: OpenFile, lock: Lock) -> None:
+        if self._waits.is_deadlock(shared, lock):
+            raise os_error(errno.EDEADLK)
 
     def unlock(self, handle: Handle, lock: Lock) -> None:
         if handle.shared.ranges.locks:
@@ -83,7 +98,7 @@ class Locking:
         async with shared.lease_turn:
             handle.view.check()
             if not shared.lease and node.writable and not shared.unlinked:
-                shared.lease = Lease(self._nodes.grid, handle.view.file)
+                shared.lease = Lease(self._nodes.grid, handle.view.file, partial(self._waits.awaited_by, shared))
             lease = shared.lease
             first = not lease.held if lease else not shared.ranges.locks
             if lease and first and not await lease.take():

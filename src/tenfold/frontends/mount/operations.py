@@ -221,7 +221,8 @@ class Operations:
         await self.files.close(handle)
 
     async def getlk(self, request: Request) -> Reply:
-        lock = self._handle(request).shared.ranges.in_the_way(Lock(*kernel.LOCK_IN.unpack(request.body)))
+        rivals = self._handle(request).shared.ranges.in_the_way(Lock(*kernel.LOCK_IN.unpack(request.body)))
+        lock = rivals[0] if rivals else None
         return kernel.LOCK_OUT.pack(*(lock.first, lock.last, lock.kind, lock.process) if lock else (0, 0, F_UNLCK, 0))
 
     async def setlk(self, request: Request, *, wait: bool = False) -> None:

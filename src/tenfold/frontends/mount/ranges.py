@@ -25,9 +25,9 @@ class Ranges:
     def __init__(self) -> None:
         self.locks: list[Lock] = []
 
-    def in_the_way(self, wanted: Lock) -> Lock | None:
+    def in_the_way(self, wanted: Lock) -> list[Lock]:
         rivals = (lock for lock in self.locks if lock.owner != wanted.owner and lock.overlaps(wanted))
-        return next((lock for lock in rivals if F_WRLCK in (lock.kind, wanted.kind)), None)
+        return [lock for lock in rivals if F_WRLCK in (lock.kind, wanted.kind)]
 
     def set(self, new: Lock) -> None:
         """Takes the place of whatever its owner had in that range."""

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import errno
+import os
 import resource
 from collections.abc import Callable
 from pathlib import Path
@@ -54,6 +56,12 @@ async def _before(event: asyncio.Event, task: asyncio.Task[None]) -> bool:
 
 
 def _checked(mountpoint: Path) -> Path:
+    try:
+        os.statvfs(mountpoint)
+    except OSError as error:
+        if error.errno == errno.ENOTCONN:
+            raise BadInputError(f"a mount has died on {mountpoint}; 'fusermount3 -u' on it clears that") from None
+        raise
     mountpoint = mountpoint.resolve(strict=True)
     if mountpoint.is_mount():
         raise BadInputError(f"something is already mounted on {mountpoint}")
