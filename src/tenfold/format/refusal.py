@@ -1,6 +1,7 @@
 """The typed reasons for turning a peer's input down."""
 
 import enum
+from collections.abc import Sequence
 
 
 class Reason(enum.StrEnum):
@@ -30,7 +31,9 @@ class Reason(enum.StrEnum):
 class Refusal(Exception):
     """Raised on a peer's input. A server sends the reason back; a client stops trusting that reply."""
 
-    def __init__(self, reason: Reason, detail: str = "") -> None:
+    def __init__(self, reason: Reason, detail: str = "", missing: Sequence[tuple[int, int]] = ()) -> None:
         super().__init__(f"{reason}: {detail}" if detail else str(reason))
         self.reason = reason
         self.detail = detail
+        self.missing = list(missing)
+        """With DAMAGED, spans of chunks that the copy lacks."""

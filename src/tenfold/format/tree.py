@@ -5,6 +5,7 @@ Holes, and everything past the end of the file, hash to EMPTY, so a node's hash 
 and not on the file's size. Every proof is a *tiling*: nodes that cover the file once, and fold to its root.
 """
 
+import bisect
 from collections.abc import Iterable, Sequence
 
 from tenfold.format import _tree
@@ -71,6 +72,22 @@ def subtract(spans: Iterable[Span], others: Sequence[Span]) -> list[Span]:
         if first < stop:
             left.append((first, stop - first))
     return left
+
+
+def intersect(spans: Sequence[Span], others: Sequence[Span]) -> list[Span]:
+    """The chunks that are in both. Both are sorted, without overlaps."""
+    return subtract(spans, subtract(spans, others))
+
+
+def clip(spans: Sequence[Span], first: int, count: int) -> list[Span]:
+    """The same for one span, which is quick however many the others are."""
+    stop = first + count
+    near = spans[bisect.bisect_right(spans, first, key=sum) : bisect.bisect_left(spans, (stop, 0))]
+    return [(max(at, first), min(at + length, stop) - max(at, first)) for at, length in near if count > 0]
+
+
+def total(spans: Iterable[Span]) -> int:
+    return sum(count for _, count in spans)
 
 
 def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:

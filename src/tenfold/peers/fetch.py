@@ -1,21 +1,21 @@
 """Fetching verified parts of one version from the servers that have it. Only `opened` needs the read key."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
 from tenfold.base.waiting import together
-from tenfold.format import tree, validate
+from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts, open_records
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.net.host import Host
-from tenfold.peers.gathering import Gathering
+from tenfold.peers.gathering import Gathering, PatchyError, RottenError
 from tenfold.peers.peers import Peers
 from tenfold.peers.suppliers import Suppliers
-from tenfold.protocol.file.reading import Source
+from tenfold.protocol.file.reading import Source, distinct_shares
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Records
 
 T = TypeVar("T")
@@ -24,6 +24,7 @@ INLINE_CHUNKS = 2 * SEGMENT_CHUNKS
 """More than this many chunks are hashed and decoded off the event loop."""
 _NODES_PER_REQUEST = 192
 _MAX_CACHED_NODES = 50_000
+_PIECES_AT_ONCE = 8
 
 
 async def compute(host: Host, count: int, work: Callable[[], T]) -> T:
@@ -36,6 +37,12 @@ def records_in(reply: Message | None, length: int) -> Records:
     if not isinstance(reply, Records) or len(reply.records) != length:
         raise Refusal(Reason.NOT_HELD)
     return reply
+
+
+def _rejoined(pieces: list[list[tuple[int, bytes]]]) -> list[tuple[int, bytes]]:
+    """Consecutive pieces, each from any three shares, as the records of the first three."""
+    coded = chunks.encode(b"".join([chunks.decode(*shares) for shares in pieces]))
+    return [(share, chunks.records(coded, share)) for share in range(NEEDED_SHARES)]
 
 
 class Fetcher(Suppliers):
@@ -52,18 +59,26 @@ class Fetcher(Suppliers):
 
     async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
-        return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+
+        async def gather(first: int, count: int) -> list[tuple[int, bytes]]:
+            return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+
+        pieces = await self._piecewise(gather, first, count)
+        return pieces[0] if len(pieces) == 1 else await compute(self.peers.host, count, partial(_rejoined, pieces))
 
     async def opened(self, first: int, count: int, read_key: bytes) -> bytes | None:
-        """The plaintext of many chunks, by one job for a thread. None if a reply is bad: `records` finds which."""
+        """The plaintext of many chunks, by one job for a thread. None if that takes more care, as `records` does."""
 
         async def take(share: int, reply: Message) -> Records:
             return records_in(reply, count * RECORD_BYTES)
 
-        if self._misled:
+        if self._misled or self._is_patchy(first, count):
             return None
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
-        replies = await Gathering(self, request, take, NEEDED_SHARES, count).result()
+        try:
+            replies = await Gathering(self, request, take, NEEDED_SHARES, count, (first, count)).result()
+        except PatchyError:
+            return None
         shares = tuple((share, reply.records) for share, reply in replies)
         try:
             plaintext, leaves = await self.peers.host.offload(partial(open_records, read_key, first, shares))
@@ -88,19 +103,36 @@ class Fetcher(Suppliers):
             return reply.records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
-        return Gathering(self, request, check, NEEDED_SHARES, count)
+        return Gathering(self, request, check, NEEDED_SHARES, count, (first, count))
+
+    def _is_patchy(self, first: int, count: int) -> bool:
+        if not self.gaps:
+            return False
+        whole = (source for source in self.sources if not self.lacks(source, (first, count)))
+        return distinct_shares(whole) < NEEDED_SHARES and len(self.pieces((first, count))) > 1
+
+    async def _piecewise(self, gather: Callable[[int, int], Awaitable[T]], first: int, count: int) -> list[T]:
+        """Gather some chunks at once if three servers have them all, and otherwise each piece from those that do."""
+        if not self._is_patchy(first, count):
+            with suppress(PatchyError):
+                return [await gather(first, count)]
+        jobs = (self._piecewise(gather, *piece) for piece in self.pieces((first, count)))
+        return [result for results in await together(jobs, _PIECES_AT_ONCE) for result in results]
 
     async def salts(self, first: int, count: int) -> bytes:
         """The salts of some chunks. They are not proved; a wrong one only makes its chunk look changed.
 
         Share 0 has them as they are, but only three servers that validate theirs show that a chunk is worth keeping.
         """
+        return b"".join(await self._piecewise(self._gather_salts, first, count))
 
+    async def _gather_salts(self, first: int, count: int) -> bytes:
         async def check(share: int, reply: Message) -> bytes:
             return records_in(reply, count * SALT_BYTES).records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count, salts=True)
-        return decode_salts(*await Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS).result())
+        gathering = Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS, (first, count))
+        return decode_salts(*await gathering.result())
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
@@ -133,6 +165,13 @@ class Fetcher(Suppliers):
             return tiling
 
         request = partial(GetHashes, self.header.index, self.header.id, nodes=wanted)
-        [(_, tiling)] = await Gathering(self, request, check, 1, len(nodes) // 2).result()
+        try:
+            [(_, tiling)] = await Gathering(self, request, check, 1, len(nodes) // 2).result()
+        except RottenError:
+            if len(nodes) == 1:
+                raise
+            # Whoever has a sound record has the hashes above it, but no one server need have them all.
+            half = len(nodes) // 2
+            return await self._tiling(nodes[half:]) | await self._tiling(nodes[:half])
         self.remember(tiling)
         return tiling

@@ -9,6 +9,7 @@ from tenfold.base.waiting import Signal
 from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.tree import Span
 from tenfold.net.link import Link
 from tenfold.peers.round import LATE_S, TOO_MANY_SHED, is_shed
 from tenfold.peers.suppliers import Suppliers
@@ -36,6 +37,10 @@ class RottenError(FetchError):
         super().__init__(message)
 
 
+class PatchyError(RottenError):
+    """Too few servers have all of these chunks, but they lack different ones. Ask for `Suppliers.pieces` of them."""
+
+
 class ShedFetchError(FetchError, OverloadedError):
     pass
 
@@ -54,7 +59,8 @@ def spares(link: Link, count: int) -> int:
 class Gathering(Generic[T]):
     """Good replies for `needed` distinct shares. One more server is asked for each failure or overdue reply.
 
-    The first requests leave at once. `count` is about how many chunks' work one reply is.
+    The first requests leave at once. `count` is about how many chunks' work one reply is, and `span` has the chunks
+    whose records it takes.
     """
 
     def __init__(
@@ -64,7 +70,9 @@ class Gathering(Generic[T]):
         check: Callable[[int, Message], Awaitable[T]],
         needed: int,
         count: int,
+        span: Span = (0, 0),
     ) -> None:
+        self._span = span
         self._suppliers = suppliers
         self._peers = peers = suppliers.peers
         self._request = request
@@ -77,12 +85,11 @@ class Gathering(Generic[T]):
         self._inbox: deque[tuple[Source, Message | None]] = deque()
         self._signal = Signal()
         self._shed = self._disowned = self._spare = 0
-        self._rotten = False
+        self._lacking: list[bytes] = []
         if suppliers.sources and not suppliers.thrifty:
             self._spare = min(needed, spares(peers.link(suppliers.sources[0][0]), count))
-        self._ask(
-            suppliers.sources if suppliers.is_ranked() and not self._bulk else suppliers.by_cost(suppliers.sources)
-        )
+        ranked = suppliers.is_ranked() and not self._bulk
+        self._ask(suppliers.sources if ranked else suppliers.by_cost(suppliers.sources, span))
 
     async def result(self) -> list[tuple[int, T]]:
         suppliers, peers, good = self._suppliers, self._peers, self._good
@@ -90,11 +97,12 @@ class Gathering(Generic[T]):
         searched = False
         while len(good) < self._needed:
             if len(good) + len(self._awaited) < self._needed + self._spare:
-                self._ask(suppliers.by_cost(self._unasked()))
+                self._ask(suppliers.by_cost(self._unasked(), self._span))
             overdue = peers.host.now() > deadline
             coming = {*good, *(share for _, share in self._awaited)}
             if overdue or len(coming) < self._needed:
                 unasked = self._unasked()
+                self._raise_if_patchy()
                 if len(coming) < self._needed and not unasked and not searched:
                     known = len(suppliers.sources)
                     await suppliers.find_sources(beyond={source for source in self._asked if source[1] not in coming})
@@ -104,7 +112,8 @@ class Gathering(Generic[T]):
                     continue
                 if overdue or len(coming.union(share for _, share in unasked)) < self._needed:
                     suppliers.let_down |= {key: None for key, _ in self._awaited if overdue}
-                    if self._rotten:
+                    if self._lacking:
+                        suppliers.let_down |= dict.fromkeys(self._lacking)
                         raise RottenError
                     raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
             usual_s = min([LATE_S, *(peers.link(key).round_trip_s for key, _ in self._awaited)])
@@ -113,12 +122,18 @@ class Gathering(Generic[T]):
             ):
                 if self._unasked():
                     self._spare += 1
-                elif not searched:
+                    continue
+                self._raise_if_patchy()
+                if not searched:
                     suppliers.keep_pinned()
             while self._inbox and len(good) < self._needed:
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _raise_if_patchy(self) -> None:
+        if self._lacking and len(self._suppliers.pieces(self._span)) > 1:
+            raise PatchyError
 
     def _unasked(self) -> list[Source]:
         return [
@@ -153,7 +168,11 @@ class Gathering(Generic[T]):
             self._shed += is_shed(reply)
             if self._shed >= TOO_MANY_SHED:
                 raise ShedFetchError
-            self._rotten |= reply.reason == Reason.DAMAGED
+            if reply.reason == Reason.DAMAGED:
+                self._lacking.append(source[0])
+                if self._span[1]:
+                    self._suppliers.note_gaps(source, reply.missing, self._span)
+                return False
             self._disowned += reply.reason == Reason.NOT_HELD
             if self._suppliers.presumed and self._disowned > LIARS:
                 raise GoneError("the servers no longer hold that version")

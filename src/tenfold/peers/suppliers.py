@@ -2,9 +2,12 @@
 
 import asyncio
 from collections.abc import Callable, Container, Sequence
+from itertools import pairwise
 
+from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import Header
+from tenfold.format.tree import Span
 from tenfold.net.link import Link
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import LATE_S, Round
@@ -28,6 +31,8 @@ class Suppliers:
         self.sources = sources
         self.let_down: dict[bytes, None] = {}
         """Servers that were asked for a part of this version and did not deliver it."""
+        self.gaps: dict[Source, list[Span]] = {}
+        """The chunks that incomplete copies were last said to lack. That only says whom to ask first."""
         self.hedge_s = 0.002
         """How much later than usual a small reply may be before another server is asked as well."""
         self.thrifty = False
@@ -55,10 +60,28 @@ class Suppliers:
         self._ranked_until = self.peers.host.now() + _RANK_HOLDS_S
 
     def is_ranked(self) -> bool:
-        return not self.let_down and self.peers.host.now() <= self._ranked_until
+        return not (self.let_down or self.gaps) and self.peers.host.now() <= self._ranked_until
 
-    def by_cost(self, sources: list[Source]) -> list[Source]:
-        return sorted(sources, key=lambda source: cost(self.peers.link(source[0])) + (source[0] in self.let_down))
+    def by_cost(self, sources: list[Source], span: Span) -> list[Source]:
+        def rank(source: Source) -> tuple[bool, float]:
+            return self.lacks(source, span), cost(self.peers.link(source[0])) + (source[0] in self.let_down)
+
+        return sorted(sources, key=rank)
+
+    def lacks(self, source: Source, span: Span) -> bool:
+        return source in self.gaps and bool(tree.clip(self.gaps[source], *span))
+
+    def note_gaps(self, source: Source, missing: Sequence[Span], asked: Span) -> None:
+        """A source has refused some chunks as damaged. Unless it says which, it is taken to lack them all."""
+        gaps = tree.merge(missing)
+        self.gaps[source] = gaps if tree.clip(gaps, *asked) else [asked]
+
+    def pieces(self, span: Span) -> list[Span]:
+        """The span, cut so that each source has all of a piece or none of it."""
+        cuts = {span[0], sum(span)}
+        for gaps in self.gaps.values():
+            cuts.update(edge for first, count in tree.clip(gaps, *span) for edge in (first, first + count))
+        return [(first, stop - first) for first, stop in pairwise(sorted(cuts))]
 
     def keep_pinned(self) -> None:
         """Ask the holders to keep this version readable. Call it often during a long read; it paces itself."""

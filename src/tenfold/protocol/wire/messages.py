@@ -88,6 +88,8 @@ class Write(Message):
     hashes: bytes
     more: bool = False
     """The session keeps its turn, because another write follows at once."""
+    base_header: bytes = b""
+    """For a server that may lack the base. If that is saved, the server takes the change and fetches the rest later."""
 
 
 class Part(Message):
@@ -108,6 +110,8 @@ class Commit(Message):
     base: Hash | None
     share: Share
     holes: Spans
+    base_header: bytes = b""
+    """As in a Write."""
 
 
 class Announce(Message):
@@ -161,6 +165,8 @@ class Refused(Message):
     """With STALE, the signed statement that has the highest number."""
     standing: Standing | None = None
     """With WRONG_SHARE, so that the sender can learn who holds what."""
+    missing: Spans = msgspec.field(default_factory=list)
+    """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
 
 
 class Records(Message):
@@ -182,6 +188,8 @@ class Report(Message):
     data: Records | None = None
     receipt: tuple[Hash, int] | None = None
     """The version that it would have acknowledged when it last granted a claim, and its stamp then."""
+    incomplete: bool = False
+    """The last of `copies` lacks some chunks, so other servers are likelier to have what is needed."""
 
 
 class Stored(Message):
@@ -201,6 +209,8 @@ class Hashes(Message):
 
 class Pinned(Message):
     shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
+    missing: Annotated[list[Spans], msgspec.Meta(max_length=TOTAL_SHARES)] = msgspec.field(default_factory=list)
+    """For each of those, the chunks that the server knows it to lack."""
 
 
 Request = (

@@ -237,7 +237,7 @@ class Connection:
             reply = await handler(self, request)
             self._all.overload.answered(request, self, max(arrived_at, self._waited_until))
         except Refusal as refusal:
-            reply = Refused(refusal.reason, refusal.detail)
+            reply = Refused(refusal.reason, refusal.detail, missing=refusal.missing)
         except DiskFullError as error:
             reply = Refused(Reason.DISK_FULL, str(error))
         except DamagedError:
