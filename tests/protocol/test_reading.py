@@ -2,9 +2,11 @@
 
 import random
 
+from msgspec.structs import replace
+
 from tenfold.format.statements import parse_statement
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.reading import Answer, Verdict, choose, forced_floor, is_settled
+from tenfold.protocol.file.reading import Answer, Verdict, choose, forced_floor, is_acknowledged
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import Report
 from tests.protocol.versions import claim, notice, version
@@ -28,8 +30,10 @@ def answers(text):
     return [answer(server, one) for server, one in enumerate(text.split())]
 
 
-def chosen(text, more=False, **options):
-    choice = choose(answers(text), more=more, **options)
+def chosen(text, more=False, later="", **options):
+    """`later` has the servers' second answers."""
+    again = [replace(second, again=True) for second in answers(later)]
+    choice = choose(answers(text) + again, more=more, **options)
     return choice.header if choice.verdict is Verdict.FOUND else choice.verdict
 
 
@@ -43,40 +47,57 @@ def test_four_are_settled_for_only_when_no_more_will_come():
 
 
 def test_one_witness_of_four_keeps_an_older_version_from_being_returned():
-    assert chosen("1 1 1 12") == chosen("1 1 1 1d") == Verdict.SHORT
+    assert chosen("1 1 1 12", overdue=True) == chosen("1 1 1 1d", overdue=True) == Verdict.SHORT
 
 
-def test_a_version_is_passed_over_on_seven_denials_or_on_four_when_the_rest_are_late():
-    assert chosen("1 1 1 1 1 1 1 12", more=True) == chosen("1 1 1 1 12") == V1
-    assert chosen("1 1 1 1 1 1 12", more=True) == Verdict.WAIT
+def test_a_version_is_passed_over_on_seven_denials_and_never_on_fewer():
+    for writing in False, True:
+        assert chosen("1 1 1 1 1 1 1 12", more=True, writing=writing) == V1
+        assert chosen("1 1 1 1 1 1 1 12 12 12", writing=writing) == V1
+        assert chosen("1 1 1 1 1 1 12", more=True, writing=writing) == Verdict.ASK_AGAIN
+        assert chosen("1 1 1 1 1 1 12", overdue=True, writing=writing) == Verdict.SHORT
+        assert chosen("1 1 1 1 1 1 12", later="1 1 1 1 1 1 12", writing=writing) == Verdict.SHORT
+
+
+def test_a_writer_gives_up_its_own_unconfirmed_version_if_that_cannot_be_had():
+    assert chosen("1 1 1 1 1 12 12", writing=True, unconfirmed={V2.id}) == V1
+    assert chosen("1 1 1 1 12 12 12", writing=True, unconfirmed={V2.id}) == V2
 
 
 def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():
-    assert chosen("1 1 1 1 1 1 1 1 2s") == Verdict.SHORT
-    assert chosen("1 1 1 1 1 1 1 1 1s") == chosen("1 1 1 1 1 1 1", floor=V2.version) == Verdict.UNAVAILABLE
+    assert chosen("1 1 1 1 1 1 1 1 2s", overdue=True) == Verdict.SHORT
+    assert chosen("1 1 1 1 1 1 1 1 1s", overdue=True) == Verdict.UNAVAILABLE
+    assert chosen("1 1 1 1 1 1 1", floor=V2.version, overdue=True) == Verdict.UNAVAILABLE
 
 
 def test_shares_count_from_any_server_but_only_if_they_are_distinct():
     assert chosen("1 1 1 12 2x 2x") == V2
     same_share = [*answers("1 1 1 12"), answer(3, "2x"), answer(3, "2x")]
-    assert choose(same_share, more=False).verdict is Verdict.SHORT
+    assert choose(same_share, more=False, overdue=True).verdict is Verdict.SHORT
 
 
-def test_a_writer_does_not_build_on_what_seven_deny():
-    assert chosen("1 1 1 1 1 1 1 12 12 12") == V2
-    assert chosen("1 1 1 1 1 1 1 12 12 12", writing=True) == V1
+def test_with_seven_witnesses_a_reader_takes_only_a_version_that_stays():
+    assert chosen("1 1 1 12 12 12 12", writing=True) == V2
+    assert chosen("1 1 1 12 12 12 12") == chosen("12c 12c 12c 12c 12c 12c 12c") == Verdict.ASK_AGAIN
+    assert chosen("1 1 1 12 12 12 12", later="12 12 12") == chosen("1 1 1 12 12 12 12", later="2s") == V2
+    assert chosen("1 1 1 12 12 12 12", overdue=True) == V2
+    assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNAVAILABLE
+
+
+def test_a_version_that_arrives_after_the_first_answers_does_not_hold_a_reader_up():
+    assert chosen("1 1 1 12 12 12 12", later="2s3 12 123 123 123") == V2
 
 
 def test_a_file_is_absent_only_if_nothing_shows_it_saved():
     assert chosen("- - - -") == Verdict.ABSENT
-    assert chosen("- - - s") == Verdict.UNAVAILABLE
+    assert chosen("- - - s", overdue=True) == Verdict.UNAVAILABLE
 
 
-def test_a_version_is_settled_if_known_saved_or_unrivalled_on_seven():
-    assert is_settled(answers("12 12 12 12 12 12 12"), V2, V1.version)
-    assert is_settled(answers("2s 12c 12c 1"), V2, V2.version)
+def test_a_version_is_acknowledged_if_unrivalled_on_seven():
+    assert is_acknowledged(answers("12 12 12 12 12 12 12"), V2)
+    assert not is_acknowledged(answers("12 12 12 12") * 2, V2)
     for last in "1", "12c", "123", "12x":
-        assert not is_settled(answers(f"12 12 12 12 12 12 {last}"), V2, V1.version)
+        assert not is_acknowledged(answers(f"12 12 12 12 12 12 {last}"), V2)
 
 
 def test_receipts_settle_a_version_only_if_seven_witnesses_give_one_stamp():
@@ -85,7 +106,7 @@ def test_receipts_settle_a_version_only_if_seven_witnesses_give_one_stamp():
         for claimed in heard[:5]:
             claimed.receipt = V2.id, 0
         heard[6].receipt = receipt
-        return is_settled(heard, V2, V1.version)
+        return is_acknowledged(heard, V2)
 
     assert is_settled_with("12c", (V2.id, 0))
     assert not is_settled_with("12c", (V2.id, 1))
@@ -107,7 +128,10 @@ def test_a_saved_version_is_never_passed_over_whoever_answers_and_seven_outvote_
         liars = rng.choice([0, 3])
         texts = [rng.choice(ignorant if server < 3 + liars else known) for server in range(10)]
         heard = [made[server, texts[server]] for server in rng.sample(range(10), rng.randint(0, 10))]
-        choice = choose(heard, more=bool(liars) or rng.random() < 0.5, writing=rng.random() < 0.5)
+        # Six that are all ignorant or lying would hide the save without a trace. One that knows of it is enough.
+        informed = any(V2.version in one.known for one in heard)
+        more = (bool(liars) and not informed) or rng.random() < 0.5
+        choice = choose(heard, more=more, overdue=not more and rng.random() < 0.5, writing=rng.random() < 0.5)
         assert choice.verdict is not Verdict.ABSENT
         assert choice.header in (None, V2, V3)
         found += choice.verdict is Verdict.FOUND
@@ -120,4 +144,4 @@ def test_a_floor_that_makes_room_drops_older_versions_but_settles_none(monkeypat
     monkeypatch.setattr(accept, "MAX_HEADERS_BYTES", 2000)
     floor = forced_floor(piled, V3)
     assert V1.version < floor < V2.version
-    assert not is_settled(piled, V2, floor)
+    assert choose(piled[3:] * 2, more=False, floor=floor).verdict is Verdict.ASK_AGAIN

@@ -101,5 +101,5 @@ async def test_the_rules_give_one_answer_for_every_placement(world):
         )
 
     for pattern in itertools.product(ARRIVALS[:3], repeat=10):
-        choice = reading.choose([answer(*place) for place in enumerate(pattern)], more=False)
-        assert (choice.verdict, choice.header) == (reading.Verdict.FOUND, headers.get(newest_with(pattern), base))
+        choice = reading.choose([answer(*place) for place in enumerate(pattern)], more=False, overdue=True)
+        assert (choice.verdict, choice.header) == (reading.Verdict.FOUND, headers.get(newest_with(pattern, 4), base))

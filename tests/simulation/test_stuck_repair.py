@@ -4,6 +4,9 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import OutcomeUnknownError, UnavailableError
+from tenfold.protocol.file.reading import LIARS
+from tests.simulation.machines import outcome
 from tenfold.protocol.wire.group_messages import Invite, Poll
 from tenfold.protocol.wire.messages import Done, Fetch, Look, Records, Refused, Write
 from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
@@ -214,6 +217,10 @@ async def test_a_writer_stops_building_on_a_version_that_the_other_servers_canno
     for server in hand.holders[holders:]:
         server.latency_s = 0.02
     writer = await world.device().open(file.cap)
+    if holders > LIARS:  # With two liars among the five that deny it, this would be a save.
+        assert isinstance(await outcome(writer.append(b" and more")), UnavailableError | OutcomeUnknownError)
+        assert isinstance(await outcome(writer.read()), UnavailableError)
+        await writer.replace(b"saved")
     await writer.append(b" and more")
     assert await writer.read() == b"saved and more"
 

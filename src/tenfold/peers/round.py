@@ -15,6 +15,8 @@ from tenfold.protocol.wire.messages import Message, Refused
 
 LATE_S = 3.0
 """A server that has not answered by now is treated like one that cannot be reached."""
+MOMENT_S = 0.005
+"""Added to waits that follow from a round trip, which on loopback is less than a timer's error."""
 
 _LASTING_REFUSALS = {
     Reason.OVER_QUOTA: "the file's owner is over quota",
@@ -122,7 +124,7 @@ class Round:
 
     async def linger(self) -> None:
         """Give the remaining servers about as long again as the others took."""
-        await self.signal.until(lambda: self.complete or not self.pending, self.elapsed_s() + 0.005)
+        await self.signal.until(lambda: self.complete or not self.pending, self.elapsed_s() + MOMENT_S)
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

@@ -1,16 +1,16 @@
 """Asking a file's holders which version is current. `protocol/file/reading.py` makes the decision."""
 
 from collections.abc import Callable, Container
+from functools import partial
 
 from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import NO_VERSION, Header, Statement, Version
-from tenfold.peers.fetch import Fetcher
+from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.peers.gathering import spares
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import LATE_S, TOO_MANY_SHED, Round
-from tenfold.peers.suppliers import cost
+from tenfold.peers.round import LATE_S, MOMENT_S, TOO_MANY_SHED, Round
+from tenfold.peers.suppliers import Suppliers, cost
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import READ_QUORUM, Answer, Choice, Source, Verdict
 from tenfold.protocol.wire import messages
@@ -30,78 +30,87 @@ class Survey(Round):
     def __init__(self, peers: Peers, index: bytes, let_down: Container[tuple[bytes, bytes]] = ()) -> None:
         super().__init__(peers, index)
         self.answers: dict[bytes, Answer] = {}
+        """Each server's first answer."""
         self.choice = Choice(Verdict.WAIT)
         self.unconfirmed = False
         self.passed_over: list[Header] = []
         """The versions of which some copy was offered and left out, because of `let_down`."""
         self._let_down = let_down
-        self._floor = NO_VERSION
         self._too_new: set[bytes] = set()
-        self._found: Fetcher | None = None
+        self._hints: dict[bytes, Hint] = {}
+        self._reports: list[Report] = []
+        self._later: list[Answer] = []
+        self._asked_again: set[bytes] = set()
+        """Those that still owe a later answer."""
 
     def look(self, hint: Hint = NO_HINT) -> None:
-        self.ask(lambda first, count: Look(self.holders.stamp, self.index, first, count), hint)
+        self.ask(partial(Look, self.holders.stamp, self.index), hint)
 
-    def ask(self, request: Callable[[int | None, int], Message], hint: Hint, *, patient: bool = False) -> None:
+    def ask(self, request: Callable[..., Message], hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
         plain = with_data = messages.encode(request(*NO_HINT))
         servers = list(dict.fromkeys(self.holders.servers))
-        senders = 0
         if hint[1]:
             with_data = messages.encode(request(*hint))
             servers.sort(key=lambda key: cost(self.peers.link(key)))
             senders = NEEDED_SHARES + max(1, spares(self.peers.link(servers[0]), hint[1]))
-        for rank, key in enumerate(servers):
-            self.send(key, with_data if rank < senders else plain, patient=patient)
+            self._hints = dict.fromkeys(servers[:senders], hint)
+        for key in servers:
+            self.send(key, with_data if key in self._hints else plain, patient=patient)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
-        if not isinstance(reply, Report):
+        if not (isinstance(reply, Report) and (answer := self._answer(key, reply))):
             return False
-        try:
-            answer = self.answers[key] = Answer.of(key, False, reply, self._verified)
-        except Refusal as refusal:
-            if refusal.reason == Reason.UNKNOWN_FORMAT:
-                self._too_new.add(key)
-            return False
-        if self._let_down:
-            self.passed_over += [header for header, _ in answer.copies if (key, header.id) in self._let_down]
-            answer.copies = [copy for copy in answer.copies if (key, copy[0].id) not in self._let_down]
+        self.answers[key] = answer
         return reply.granted or not self.writing
 
-    async def decide(self, floor: Version) -> Header | None:
-        """The version to use, or None; `choice` then says why."""
-        self._floor = floor
-        header = await self._decide()
-        self.choice = reading.within_era(self.choice, self.least_sequence)
-        return None if self.choice.verdict is Verdict.BYGONE else header
+    async def decide(
+        self, floor: Version, *, unconfirmed: Container[bytes] = (), returned: Version = NO_VERSION
+    ) -> Header | None:
+        """The version to use, or None; `choice` then says why.
 
-    async def _decide(self) -> Header | None:
-        if not await self.signal.until(self._ripe, LATE_S - self.elapsed_s()):
-            self._choose(more=False)
-        if self.misaddressed and self.choice.verdict is Verdict.WAIT:
-            await self.linger()
-            if not self._decided() and not self.complete:
+        One that an earlier read has `returned` is not waited for again, since it will not come to stay by waiting.
+        """
+        overdue = searched = False
+        pause_s = 0.0
+
+        def verdict() -> Verdict:
+            more = not overdue and (self.expects_more() or self._owes(self._asked_again))
+            if self.shed >= TOO_MANY_SHED:
                 self.choice = Choice(Verdict.UNAVAILABLE)
-                return None
-        if self.shed >= TOO_MANY_SHED:
-            self.choice = Choice(Verdict.UNAVAILABLE)
-            return None
-        blocking = self.choice.header if self.choice.verdict is Verdict.WAIT else None
-        # The usual obstacle is a version that is on its way to the holders. Asking again beats waiting for late ones.
-        if blocking and not await self.signal.until(self._decided, self.elapsed_s()):
-            if await self._seek(blocking, hurry=True):
-                return blocking
-            if not await self.signal.until(self._decided, LATE_S - self.elapsed_s()):
-                self._choose(more=False)
-        header = self.choice.header
-        if not self.complete and (
-            len(self.counted) < READ_QUORUM or not await self.peers.groups.confirm(self.index, dict(self.counted))
-        ):
+            elif self.complete or not more:
+                choose = partial(reading.choose, self._heard(), more=more, floor=floor, writing=self.writing)
+                self.choice = choose(overdue=overdue, unconfirmed=unconfirmed)
+                if self.choice.verdict is Verdict.ASK_AGAIN and self.choice.header:
+                    self.choice = choose(overdue=True) if self.choice.header.version == returned else self.choice
+            return self.choice.verdict
+
+        while True:
+            left_s = LATE_S - self.elapsed_s()
+            match verdict():
+                case Verdict.WAIT if self.misaddressed:
+                    await self.linger()
+                    if verdict() is Verdict.WAIT:
+                        self.choice = Choice(Verdict.UNAVAILABLE)
+                        return None
+                case Verdict.WAIT:
+                    overdue = not await self.signal.until(
+                        lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
+                    )
+                case Verdict.ASK_AGAIN:
+                    self._ask_again()
+                    pause_s = min(2 * pause_s or self.elapsed_s() + MOMENT_S, LATE_S / 8)
+                    await self.signal.until(lambda: verdict() is not Verdict.ASK_AGAIN, min(pause_s, left_s))
+                    overdue = left_s <= pause_s
+                case Verdict.SHORT if self.choice.header and not searched:
+                    searched = True
+                    await self._search(self.choice.header)
+                case _:
+                    break
+        if not (self.complete or self.shed >= TOO_MANY_SHED or await self._are_current()):
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
-            return None
-        if self.choice.verdict is Verdict.SHORT and header and not await self._seek(header, hurry=False):
-            return None
-        return header
+        self.choice = reading.within_era(self.choice, self.least_sequence)
+        return self.choice.header if self.choice.verdict is Verdict.FOUND else None
 
     def lasting_refusal(self) -> RefusedError | None:
         if len(self._too_new) > reading.LIARS:
@@ -109,61 +118,74 @@ class Survey(Round):
         return super().lasting_refusal()
 
     def sources(self, header: Header) -> list[Source]:
-        if self._found and self._found.header.id == header.id:
-            return self._found.sources
-        return reading.sources(list(self.answers.values()), header.version)
+        return list(dict.fromkeys(reading.sources(self._heard(), header.version)))
 
     async def offers(self, header: Header) -> list[tuple[int, messages.Records]]:
         """The hinted records that came with the answers, unchecked, each with its share number."""
-        offers = self._offers(header)
-        if 0 < len(offers) < NEEDED_SHARES and self.pending:
-            await self.signal.until(
-                lambda: not self.pending or len(self._offers(header)) >= NEEDED_SHARES, self.elapsed_s()
-            )
-            offers = self._offers(header)
-        return offers
+
+        def is_over() -> bool:
+            coming = sum(key in self.pending or key in self._asked_again for key in self._hints)
+            return not len(offers := self._offers(header)) < NEEDED_SHARES <= len(offers) + coming
+
+        await self.signal.until(is_over, self.elapsed_s())
+        return self._offers(header)
 
     def is_settled(self, header: Header) -> bool:
-        self._mark_counted()
-        return reading.is_settled(list(self.answers.values()), header, self.choice.floor)
+        """Whether every later version will descend from this one."""
+        return header.version == self.choice.floor or reading.is_acknowledged(self._heard(), header)
 
     def highest(self) -> int:
         return max((answer.highest() for answer in self.answers.values()), default=0)
 
     def _offers(self, header: Header) -> list[tuple[int, messages.Records]]:
-        return [
-            (report.copies[-1][1], report.data)
-            for report in self.replies.values()
-            if isinstance(report, Report) and report.data and report.copies and report.copies[-1][0] == header.raw
-        ]
+        offers = (report for report in self._reports if report.copies and report.copies[-1][0] == header.raw)
+        return list({report.copies[-1][1]: report.data for report in offers if report.data}.items())
 
-    def _verified(self, raw: bytes) -> Statement:
-        return self.peers.verified(raw, self.index)
+    def _answer(self, key: bytes, report: Report) -> Answer | None:
+        try:
+            answer = Answer.of(key, False, report, lambda raw: self.peers.verified(raw, self.index))
+        except Refusal as refusal:
+            if refusal.reason == Reason.UNKNOWN_FORMAT:
+                self._too_new.add(key)
+            return None
+        if self._let_down:
+            self.passed_over += [header for header, _ in answer.copies if (key, header.id) in self._let_down]
+            answer.copies = [copy for copy in answer.copies if (key, copy[0].id) not in self._let_down]
+        if report.data:
+            self._reports.append(report)
+        return answer
 
-    def _mark_counted(self) -> None:
+    def _heard(self) -> list[Answer]:
         for key, answer in self.answers.items():
             answer.counts = key in self.counted
+        return [*self.answers.values(), *self._later]
 
-    def _choose(self, *, more: bool) -> None:
-        self._mark_counted()
-        self.choice = reading.choose(list(self.answers.values()), more=more, floor=self._floor, writing=self.writing)
+    def _ask_again(self) -> None:
+        def take(key: bytes, reply: Message | None) -> None:
+            self._asked_again.remove(key)
+            if isinstance(reply, Report) and (answer := self._answer(key, reply)):
+                first = self.answers[key]
+                answer.again = True
+                answer.counts = first.counts and reply.standing.witness and answer.stamp == first.stamp
+                self._later.append(answer)
+            self.signal.check()
 
-    def _decided(self) -> bool:
-        more = self.expects_more()
-        if self.complete or not more:
-            self._choose(more=more)
-        return self.choice.verdict is not Verdict.WAIT
+        for key in [key for key in self.answers if key not in self._asked_again]:
+            self._asked_again.add(key)
+            request = Look(self.holders.stamp, self.index, *self._hints.get(key, NO_HINT))
+            self.peers.link(key).send(request, partial(take, key))
 
-    def _ripe(self) -> bool:
-        return self.shed >= TOO_MANY_SHED or self._decided() or self.choice.header is not None or self.misaddressed
+    def _owes(self, servers: set[bytes]) -> bool:
+        return any(self.peers.link(key).silent_s() < LATE_S for key in servers)
 
-    async def _seek(self, header: Header, *, hurry: bool) -> bool:
-        """Look beyond the answers for three shares: versions just stored or just superseded, and spare copies."""
-        fetcher = Fetcher(self.peers, header, self.sources(header))
-        await fetcher.find_sources(hurry=hurry)
-        fetcher.sources = [source for source in fetcher.sources if (source[0], header.id) not in self._let_down]
-        if not (reading.is_spread(fetcher.sources) if hurry else fetcher.recoverable):
-            return False
-        self._found = fetcher
-        self.choice = Choice(Verdict.FOUND, header, self.choice.floor)
-        return True
+    async def _search(self, header: Header) -> None:
+        """Look beyond the holders' answers for shares: versions that were only just superseded, and spare copies."""
+        suppliers = Suppliers(self.peers, header, self.sources(header))
+        await suppliers.find_sources()
+        for key, share in suppliers.sources:
+            if (key, header.id) not in self._let_down:
+                self._later.append(Answer(key, False, [(header, share)], {}, NO_VERSION, 0, again=True))
+
+    async def _are_current(self) -> bool:
+        """Fewer than seven witnesses might all have been replaced."""
+        return len(self.counted) >= READ_QUORUM and await self.peers.groups.confirm(self.index, dict(self.counted))

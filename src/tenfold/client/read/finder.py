@@ -20,6 +20,7 @@ from tenfold.protocol.wire.messages import WATCH_S, Report, Watch
 
 _WATCH_PATIENCE_S = WATCH_S + 5.0
 _DOUBT_S = 0.5
+TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered hold what may be its current version"
 
 
 def check_exists(header: Header) -> None:
@@ -45,6 +46,7 @@ class Finder:
         """What the last choice of a version did not count on."""
         self._failure: FetchError | None = None
         self._floors = floors
+        self._returned = NO_VERSION
 
     @property
     def floor(self) -> Version:
@@ -104,8 +106,9 @@ class Finder:
             survey = self.survey()
             floor = self.floor
             survey.look(hint)
-            header = await survey.decide(floor)
+            header = await survey.decide(floor, returned=self._returned)
             if header:
+                self._returned = header.version
                 return await self.snapshot_of(survey, header), survey
             if survey.choice.verdict is Verdict.ABSENT:
                 raise absent_error()
@@ -139,7 +142,7 @@ class Finder:
                     raise
                 await self.peers.retries.wait()
                 continue
-            header = await self._newest_settled(survey, snapshot.header)
+            header = self._newest_settled(survey, snapshot.header)
             wary = True
             if header and header.version > last:
                 wary = False
@@ -148,9 +151,7 @@ class Finder:
                 yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
             await self._changed(survey, wary=wary)
 
-    async def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
-        if not survey.is_settled(header):
-            await survey.signal.until(lambda: not survey.pending or survey.is_settled(header), survey.elapsed_s())
+    def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
         if survey.is_settled(header):
             return header
         known = {version: older for answer in survey.answers.values() for version, older in answer.known.items()}
@@ -181,4 +182,4 @@ def unavailable(survey: Survey) -> UnavailableError:
         return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
     if survey.unconfirmed:
         return UnavailableError("the file is unavailable: too few servers answered to show that it is current")
-    return FetchError("the file is unavailable: the servers that answered hold too few shares of its current version")
+    return FetchError(TOO_FEW_SHARES)

@@ -1,9 +1,10 @@
 """What is left to do after a save has returned: reach the last three holders, and tell all that it was saved.
 
-The next header says so too, so a notice goes out only after a pause in the edits. It lets servers drop older versions.
+One holder's word is then enough to keep a reader from an older version, and servers can drop those.
 """
 
 import asyncio
+from collections import deque
 from functools import partial
 
 from tenfold.base.waiting import abandon
@@ -17,8 +18,8 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Announce
 
-NOTICE_AFTER_S = 3.0
-_NOTICE_SOON_S = 0.02
+NOTICE_GAP_S = 0.02
+"""The least time between two notices for one file. Saves that follow closer tell of each other in their headers."""
 _CLOSE_WAIT_S = 1.0
 _MAX_STRAGGLERS = 3
 """Each keeps its spool on this device's disk. A holder that is given up on fetches the version from the others."""
@@ -27,18 +28,16 @@ _MAX_STRAGGLERS = 3
 class Announcer:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
-        self._due: dict[bytes, tuple[Signer, Header, float]] = {}
-        self._timers: dict[bytes, asyncio.TimerHandle] = {}
+        self._due: dict[bytes, tuple[Signer, Header]] = {}
+        self._gaps: dict[bytes, asyncio.TimerHandle] = {}
+        self._sent: deque[Round] = deque(maxlen=256)
         self._stragglers: dict[asyncio.Task[None], float] = {}
 
-    def saved(self, signer: Signer, header: Header, *, soon: bool) -> None:
-        loop = asyncio.get_running_loop()
-        delay_s = _NOTICE_SOON_S if soon else NOTICE_AFTER_S
-        self._due[header.index] = signer, header, loop.time() + delay_s
-        if soon and header.index in self._timers:
-            self._timers.pop(header.index).cancel()
-        if header.index not in self._timers:
-            self._timers[header.index] = loop.call_later(delay_s, self._when_due, header.index)
+    def saved(self, signer: Signer, header: Header) -> None:
+        """The notice leaves before this returns, unless the file's last one has only just left."""
+        self._due[header.index] = signer, header
+        if header.index not in self._gaps:
+            self._announce(header.index)
 
     def stop(self, delivery: Delivery | None) -> None:
         if delivery:
@@ -60,40 +59,34 @@ class Announcer:
         if self._stragglers:
             await asyncio.wait(list(self._stragglers), timeout=_CLOSE_WAIT_S / 4 + max(self._stragglers.values()) / 4)
             abandon(list(self._stragglers))
-        deadline = self._peers.host.now() + _CLOSE_WAIT_S
-        while self._due and self._peers.host.now() < deadline:
-            rounds = [self._announce(index) for index in list(self._due)[:256]]
-            for sent in rounds:
-                await sent.signal.until(partial(_heard, sent), deadline - self._peers.host.now())
-            if len(rounds[-1].replies) >= WRITE_QUORUM:
-                deadline = self._peers.host.now() + _CLOSE_WAIT_S
-            if not self._due:
-                await rounds[-1].linger()
-        for timer in self._timers.values():
+        for index in list(self._due):
+            self._gaps[index].cancel()
+            self._announce(index)
+        for timer in self._gaps.values():
             timer.cancel()
+        deadline = self._peers.host.now() + _CLOSE_WAIT_S
+        for sent in list(self._sent):
+            await sent.signal.until(partial(_heard, sent), deadline - self._peers.host.now())
+        if self._sent and self._sent[-1].elapsed_s() < _CLOSE_WAIT_S:
+            await self._sent[-1].linger()
 
     def _end(self, delivery: Delivery | None, spool: Spool) -> None:
         self.stop(delivery)
         spool.close()
 
-    def _when_due(self, index: bytes) -> None:
-        loop = asyncio.get_running_loop()
-        early_s = self._due[index][2] - loop.time()
-        if early_s > _NOTICE_SOON_S / 2:
-            self._timers[index] = loop.call_later(early_s, self._when_due, index)
-        else:
-            self._announce(index)
-
-    def _announce(self, index: bytes) -> Round:
-        self._timers.pop(index).cancel()
-        signer, header, _ = self._due.pop(index)
+    def _announce(self, index: bytes) -> None:
+        if index not in self._due:
+            del self._gaps[index]
+            return
+        self._gaps[index] = asyncio.get_running_loop().call_later(NOTICE_GAP_S, self._announce, index)
+        signer, header = self._due.pop(index)
         notice = Notice.sign(signer, header.version)
         self._peers.trust(notice)
         request = messages.encode(Announce(notice.raw))
         sent = Round(self._peers, index)
         for key in sent.holders.servers:
             sent.send(key, request)
-        return sent
+        self._sent.append(sent)
 
 
 async def _until_sent(delivery: Delivery) -> None:

@@ -2,21 +2,22 @@
 
 import asyncio
 import math
+from collections import deque
 
 from msgspec.structs import replace
 
 from tenfold.client.read.finder import Finder, absent_error, check_exists
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.edits import Edit
-from tenfold.errors import BygoneError, OverloadedError, RefusedError, UnavailableError
+from tenfold.errors import BygoneError, OverloadedError, UnavailableError
 from tenfold.format.crypto import Signer
-from tenfold.format.statements import MAX_SEQUENCE, Claim
+from tenfold.format.statements import Claim
 from tenfold.peers.round import LATE_S, TOO_MANY_SHED
 from tenfold.peers.survey import Survey
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.editors import STANDING_US
+from tenfold.protocol.file.numbers import Numbers
 from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor
-from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Propose, Report, Withdraw
 
@@ -52,11 +53,6 @@ class _Proposal(Survey):
 
 
 class Claims:
-    """Numbers follow the clock in microseconds, so a first claim is usually high enough, and rivals queue fairly.
-
-    A clock that is behind is moved up to the highest number seen. A wrong clock costs a round trip, never safety.
-    """
-
     def __init__(self, finder: Finder, signer: Signer, session: bytes) -> None:
         self._finder = finder
         self._peers = finder.peers
@@ -64,8 +60,9 @@ class Claims:
         self._session = session
         self.standing: tuple[Snapshot | None, int] | None = None
         """A base, and the number above it that an earlier save claimed."""
-        self._highest = 0
-        self._ahead_us = 0
+        self.unconfirmed: deque[bytes] = deque(maxlen=64)
+        """The ids of this session's attempts that failed."""
+        self.numbers = Numbers()
         self._waiting_with = 0
         self._round_trip_s = 0.0
         self._refused_in_s = 0.0
@@ -79,9 +76,8 @@ class Claims:
         self._pause: asyncio.TimerHandle | None = None
 
     def note(self, sequence: int) -> None:
-        """A number that has been used or promised."""
-        self._highest = max(self._highest, sequence)
-        self._ahead_us = max(self._ahead_us, sequence - self._clock_us())
+        """A number that another session has used or promised."""
+        self.numbers.seen(sequence, self._peers.host.now())
 
     def expects_rival(self) -> bool:
         """Whether another session may well get in before a fetch and a write, going by how long ago one last did."""
@@ -127,13 +123,13 @@ class Claims:
             if proposal.disputed():
                 # Unless something higher has been granted, this claim is only queued, and keeps its place.
                 self._waiting_with = claim.sequence
-                if self._highest + PROMISED >= claim.sequence:
+                if self.numbers.highest + PROMISED >= claim.sequence:
                     self._refused_in_s = min(proposal.elapsed_s(), self._refused_in_s or LATE_S)
                 raise Contended
             raise UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
         self._granted_at = self._peers.host.now()
         proposal.started_at = self._granted_at - round_trip_s
-        header = await proposal.decide(floor)
+        header = await proposal.decide(floor, unconfirmed=self.unconfirmed)
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Contended
@@ -190,18 +186,9 @@ class Claims:
         for key in holding:
             self._peers.link(key).send(request, lambda reply: None)
 
-    def _clock_us(self) -> int:
-        """A clock that is centuries ahead must not reach the numbers of the next era."""
-        return min(self._peers.host.wall_us(), ERA_SEQUENCES // 2)
-
     def _next_number(self, lead_s: float) -> int:
         waiting_with, self._waiting_with = self._waiting_with, 0
-        if waiting_with > self._highest + PROMISED:
+        if waiting_with > self.numbers.highest + PROMISED:
             return waiting_with
         host = self._peers.host
-        # The lead keeps the claim of a distant device from being out of date when it arrives.
-        number = max(self._highest, self._clock_us() + self._ahead_us) + int(lead_s * 1e6)
-        number += PROMISED + host.random.randint(1, 64)
-        if number > MAX_SEQUENCE:
-            raise RefusedError("the file has used up its sequence numbers")
-        return number
+        return self.numbers.next(host.now(), host.wall_us(), int(lead_s * 1e6) + host.random.randint(1, 64))

@@ -101,7 +101,7 @@ class Saver(EditQueue):
         delivery = Delivery(self._peers, header)
         for share, key in enumerate(delivery.holders.servers):
             delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
-        self._announcer.saved(self._author.signer, header, soon=True)
+        self._announcer.saved(self._author.signer, header)
         await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
 
     async def _save_batch(self, batch: Batch) -> None:
@@ -214,7 +214,7 @@ class Saver(EditQueue):
             return False  # A deletion gets no next save, so this is the only chance to have it known as saved.
         if base and base.header.version == self._finder.floor:
             # The unused claim keeps watchers from seeing for themselves that the base is settled.
-            self._announcer.saved(self._author.signer, base.header, soon=True)
+            self._announcer.saved(self._author.signer, base.header)
         return True
 
     async def _deliver(
@@ -231,7 +231,7 @@ class Saver(EditQueue):
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
             self._note_attempt(batch, attempt.base, header, results)
-            self._claims.note(sequence)
+            self._claims.numbers.used(sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
             order = range(TOTAL_SHARES) if attempt.near else sending_order(self._finder.links())
             upload.send(delivery, order, first.progress, more=more)
@@ -243,13 +243,14 @@ class Saver(EditQueue):
                 self._lead(batch, successor)
             saved = await self._is_saved(batch, delivery)
         if not saved:
+            self._claims.unconfirmed.append(header.id)
             self._raise_failure(save, attempt, delivery, patience)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._note_saved(attempt, delivery, successor)
         return successor.stat
 
     def _note_saved(self, attempt: _Attempt, delivery: Delivery, saved: Snapshot) -> None:
-        header, base = saved.header, attempt.base
+        header = saved.header
         self._unconfirmed = False
         self._finder.note_saved(header.version)
         self._finder.latest, self._finder.latest_at_us = saved, self._peers.host.wall_us()
@@ -258,8 +259,7 @@ class Saver(EditQueue):
             self._claims.standing = saved, attempt.sequence + 1
         if not attempt.near:
             unpace_one(self._finder.links())
-        frees_space = bool(delivery.tasks) or bool(base and header.chunks < base.header.chunks)
-        self._announcer.saved(self._author.signer, header, soon=frees_space or delivery.watched)
+        self._announcer.saved(self._author.signer, header)
 
     def _may_lead(self, batch: Batch) -> bool:
         small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES

@@ -32,7 +32,6 @@ class Delivery(Round):
         self.highest = 0
         """The highest signed number among the rivals that overtook this version, or 0."""
         self.contended = False
-        self.watched = False
         self.tasks: list[asyncio.Task[None]] = []
         self.progressed_at = self.started_at
         self.silence_s = LATE_S
@@ -41,7 +40,6 @@ class Delivery(Round):
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Stored):
             self.contended |= reply.contended
-            self.watched |= reply.watched
             if reply.acknowledged:
                 return True
         if isinstance(reply, Stored | Refused) and reply.highest:

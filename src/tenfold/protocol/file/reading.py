@@ -1,23 +1,30 @@
 """Why a reader, or a writer choosing its base, trusts one version.
 
-Once a version is saved, at most three witnesses are ignorant of it. So among four or more witnesses, take the
-versions that they name, newest first:
+Seven of a file's ten holders have acknowledged a saved version. The other three may never have heard of it, and three
+of the seven may be liars. So up to six witnesses can *deny* a saved version, and seven denials prove that a version
+was not saved. `choose` does three things with the answers.
 
-- three servers offer three distinct shares: that is the one;
-- seven witnesses deny it: it was not saved, try the next;
-- more answers may still come: wait;
-- four witnesses deny it, and nothing shows it saved: try the next;
-- otherwise the file is unavailable, unless more shares of that version turn up.
+1. It finds the newest version that fewer than seven witnesses deny. That one may have been saved, so nothing older
+   will do. However long the other holders stay silent, fewer denials never pass a version over.
+2. It checks that three servers offer three distinct shares.
+3. For a reader, it checks that the version *stays*: that every later one will descend from it. A version stays if its
+   writer has signed that it is saved, or if seven witnesses acknowledge it. A writer needs no such check, because
+   it saves its base along with its edit.
 
-Seven denials outvote three liars and four outvote none, so four are settled for only when no more will come.
-A version from before the witnesses' era is never the one, however many offer it: see `eras.py`.
+Most often a version fails 2 or 3 only because it is still on its way to the holders, and so they are asked again.
+Later answers can show that a version stays or who has it. Only first answers give denials, since what matters is what
+was saved when the read began. That is why a read ends even while the file changes all the time.
 
-`quorum.py` says who counts as a witness, and `format/validate.py` why the version's bytes can be trusted.
+Check 3 cannot always be made. With fewer than seven witnesses in reach it is left out. If it is still open when the
+answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over.
+
+A version from before the witnesses' era is never the one: see `membership/eras.py`. `witnesses.py` says whose answers
+count, and `format/validate.py` why the version's bytes can be trusted.
 """
 
 import enum
-from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Container, Iterable, Sequence
 
 import msgspec
 
@@ -50,6 +57,8 @@ class Answer(msgspec.Struct, gc=False):
     receipt: Receipt | None = None
     stamp: int = 0
     slot: int = NO_SLOT
+    again: bool = False
+    """The server had answered before. This answer may be from after later saves."""
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -78,9 +87,12 @@ class Answer(msgspec.Struct, gc=False):
 
 class Verdict(enum.Enum):
     WAIT = enum.auto()
+    """Too few witnesses have answered so far."""
     FOUND = enum.auto()
+    ASK_AGAIN = enum.auto()
+    """The version in the way may still be reaching its holders."""
     SHORT = enum.auto()
-    """The version cannot be passed over, but these answers do not show three shares of it on three servers."""
+    """The holders offer fewer than three shares of the version in the way. Other servers may have more."""
     ABSENT = enum.auto()
     BYGONE = enum.auto()
     """The version is of an earlier era, so newer ones may have been lost without trace. See `eras.py`."""
@@ -90,8 +102,9 @@ class Verdict(enum.Enum):
 class Choice(msgspec.Struct, gc=False):
     verdict: Verdict
     header: Header | None = None
-    """With WAIT or SHORT, the version in the way. It may be used if three shares of it turn up."""
+    """The version that was found, or the one in the way."""
     floor: Version = NO_VERSION
+    """The newest version, up to that one, that is known to be saved."""
 
 
 def sources(answers: Sequence[Answer], version: Version) -> list[Source]:
@@ -108,35 +121,63 @@ def is_spread(offers: Sequence[Source]) -> bool:
     return min(len({server for server, _ in offers}), distinct_shares(offers)) >= NEEDED_SHARES
 
 
-def choose(answers: Sequence[Answer], *, more: bool, floor: Version = NO_VERSION, writing: bool = False) -> Choice:
-    """Pick the version to read or build on. `more` says that answers may still come; `floor` is known to be saved.
+def choose(
+    answers: Sequence[Answer],
+    *,
+    more: bool,
+    overdue: bool = False,
+    floor: Version = NO_VERSION,
+    writing: bool = False,
+    unconfirmed: Container[bytes] = (),
+) -> Choice:
+    """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
-    A writer passes over a version that seven deny even if three offer it, since those three may be liars.
+    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved".
     """
-    witnesses = [answer for answer in answers if answer.counts]
+    first = [answer for answer in answers if not answer.again]
+    witnesses = [answer for answer in first if answer.counts]
     if len(witnesses) < (WRITE_QUORUM if more else READ_QUORUM):
         return Choice(Verdict.WAIT if more else Verdict.UNAVAILABLE)
-    known: dict[Version, Header] = {}
-    for answer in answers:
-        known |= answer.known
-        floor = max(floor, answer.floor)
+    floor = max(floor, *[answer.floor for answer in first])
+    least = _least_acceptable(first, witnesses, floor, unconfirmed)
+    if least == NO_VERSION:
+        return Choice(Verdict.ABSENT)
+    known = {version: header for answer in answers for version, header in answer.known.items()}
+    saved = {floor, *[answer.floor for answer in answers]}
     for version in sorted(known, reverse=True):
-        if version < floor:
+        settled = version >= least and (version in saved or is_acknowledged(answers, known[version]))
+        if settled and _has_shares(answers, version, trusted=True):
+            return Choice(Verdict.FOUND, known[version], version)
+    header = known.get(least)
+    widely_known = sum(least in witness.known for witness in witnesses) >= READ_QUORUM
+    if header and _has_shares(answers, least, trusted=widely_known):
+        if writing or len(witnesses) < WRITE_QUORUM or (overdue and widely_known):
+            return Choice(Verdict.FOUND, header, floor)
+        return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
+    if more or not (overdue or len(first) < len(answers)):
+        return Choice(Verdict.ASK_AGAIN, header, floor)
+    return Choice(Verdict.SHORT if header else Verdict.UNAVAILABLE, header, floor)
+
+
+def _least_acceptable(
+    answers: Sequence[Answer], witnesses: Sequence[Answer], floor: Version, unconfirmed: Container[bytes]
+) -> Version:
+    """The newest version that may have been saved."""
+    for version in sorted({version for answer in answers for version in answer.known}, reverse=True):
+        if version <= floor:
             break
-        denials = 0 if version == floor else sum(version not in witness.known for witness in witnesses)
-        if writing and denials >= WRITE_QUORUM:
-            continue
-        if is_spread(sources(answers, version)):
-            return Choice(Verdict.FOUND, known[version], floor)
-        if denials >= WRITE_QUORUM:
-            continue
-        if more:
-            return Choice(Verdict.WAIT, known[version], floor)
-        if denials < READ_QUORUM:
-            return Choice(Verdict.SHORT, known[version], floor)
-    if more:
-        return Choice(Verdict.WAIT)
-    return Choice(Verdict.ABSENT if floor == NO_VERSION else Verdict.UNAVAILABLE)
+        denials = sum(version not in witness.known for witness in witnesses)
+        # Otherwise a write that two servers took and five refused would block its own writer while three are away.
+        given_up = version.id in unconfirmed and denials >= READ_QUORUM and not is_spread(sources(answers, version))
+        if denials < WRITE_QUORUM and not given_up:
+            return version
+    return floor
+
+
+def _has_shares(answers: Sequence[Answer], version: Version, *, trusted: bool) -> bool:
+    """The shares of a version that is `trusted` not to be three liars' doing may be on fewer than three servers."""
+    offers = sources(answers, version)
+    return distinct_shares(offers) >= NEEDED_SHARES if trusted else is_spread(offers)
 
 
 def within_era(choice: Choice, least_sequence: int) -> Choice:
@@ -146,20 +187,20 @@ def within_era(choice: Choice, least_sequence: int) -> Choice:
     return choice
 
 
-def is_settled(answers: Sequence[Answer], header: Header, floor: Version) -> bool:
-    """Whether every later version will descend from this one.
+def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
+    """Whether seven witnesses would have acknowledged this version when they answered, which is as good as a save.
 
-    That holds if it is known to be saved, or if seven witnesses would acknowledge it now. A claim ends that, but
-    its receipt is as good as a late acknowledgement, and like one it counts only with others of the same stamp.
+    A claim ends a server's acknowledgement, but its receipt is as good as a late one, and like one it counts only with
+    others of the same stamp.
     """
-    now, by_stamp = 0, Counter[int]()
+    now, by_stamp = set(), defaultdict[int, set[bytes]](set)
     for answer in filter(lambda answer: answer.counts, answers):
         if answer.highest() == header.sequence and answer.own_copies()[-1:] == [header]:
-            now += 1
-            by_stamp[answer.stamp] += 1
+            now.add(answer.server)
+            by_stamp[answer.stamp].add(answer.server)
         elif answer.receipt and answer.receipt[0] == header.id:
-            by_stamp[answer.receipt[1]] += 1
-    return header.version == floor or max((now, *by_stamp.values())) >= WRITE_QUORUM
+            by_stamp[answer.receipt[1]].add(answer.server)
+    return max(map(len, (now, *by_stamp.values()))) >= WRITE_QUORUM
 
 
 def forced_floor(answers: Sequence[Answer], base: Header) -> Version:

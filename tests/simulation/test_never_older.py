@@ -1,0 +1,111 @@
+"""A device goes below a signed version only where three liars could not have caused that, and returns what stays."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.wire.messages import Announce, Write
+from tests.simulation.by_hand import Hand
+from tests.simulation.liars import Liar
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
+
+YEAR_S = 365 * 86400
+
+
+async def unrepaired_file(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    world.network.partition(world.servers, world.servers)
+    return file, world.holders(file)
+
+
+@pytest.mark.parametrize(("liars", "away"), [(2, 3), (1, 4), (3, 3)])
+@simulated()
+async def test_denials_that_liars_could_have_caused_do_not_hide_a_save(world, liars, away):
+    """Liars acknowledge without storing, three holders miss the save, and some that have it go away."""
+    file, holders = await unrepaired_file(world)
+    for server in holders[:liars]:
+        Liar(server, world.random, ["pretend"])
+    world.hold(Announce)
+    missed = world.hold(Write, targets=holders[7:])
+    await file.append(b"A")
+    missed.lift()
+    other = await world.device().open(file.cap)
+    world.network.partition([other.device], holders[liars : liars + away])
+    assert isinstance(await outcome(other.read()), UnavailableError)
+    assert isinstance(await outcome(other.append(b"B")), UnavailableError)
+    world.network.heal()
+    await asyncio.sleep(35)
+    await other.append(b"C")
+    assert await other.read() == b"_AC"
+
+
+@simulated()
+async def test_holders_have_the_notice_of_a_save_whose_writer_dies_as_it_returns(world):
+    file, holders = await unrepaired_file(world)
+    stat = await file.append(b"A")
+    file.device.pause()
+    await asyncio.sleep(0.5)
+    assert [(await server.state(file.cap.index)).floor().id.hex() for server in holders] == [stat.version] * 10
+
+
+@simulated()
+async def test_a_read_does_not_return_a_version_that_a_later_save_may_drop(world):
+    file, holders = await unrepaired_file(world)
+    hand = Hand(world, file)
+    base = (await hand.look(holders[0])).head
+    interrupted = hand.sign(base, b"dropped", saved=base.version)
+    for server in holders[:3]:
+        await hand.send(interrupted, server)
+    assert await (await world.device().open(file.cap)).read() == b"_"
+    reader, writer = await world.device().open(file.cap), await world.device().open(file.cap)
+    world.network.partition([reader.device], holders[7:])
+    assert isinstance(await outcome(reader.read()), UnavailableError)
+    world.network.partition([writer.device], holders[:3])
+    await writer.append(b"B")
+    assert await reader.read() == b"_B"
+
+
+@simulated()
+async def test_a_read_that_meets_a_save_on_its_way_waits_only_for_that(world):
+    file, holders = await unrepaired_file(world)
+    late = world.hold(Write, targets=holders[5:])
+    saving = file.append(b"A")
+    await asyncio.sleep(0.2)
+    reading = (await world.device().open(file.cap)).read()
+    await asyncio.sleep(0.3)
+    assert not reading.done()
+    late.release()
+    await saving
+    await asyncio.sleep(0.5)
+    assert reading.result() == b"_A"
+
+
+@simulated()
+async def test_a_writer_is_not_blocked_by_its_own_failed_attempt_while_three_are_away(world):
+    file, holders = await unrepaired_file(world)
+    lost = world.hold(Write, targets=holders[2:])
+    saving = file.append(b"A")
+    await world.until(lambda: len(lost.caught) == 8)
+    lost.lift()
+    for server in holders[7:]:
+        server.kill()
+    await saving
+    assert await (await world.device().open(file.cap)).read() == b"_A"
+
+
+@simulated()
+async def test_boots_in_1970_do_not_carry_the_sequence_number_away(world):
+    cap = (await world.device().create()).cap
+    for boot in range(8):
+        file = await world.device().open(cap)
+        file.device.skew_s = -100 * YEAR_S
+        await file.append(b"a")
+        await (await world.device().open(cap)).append(b"b")
+        file.device.skew_s = 1000 * YEAR_S if boot == 5 else 0
+        stat = await outcome(file.append(b"c"))
+        assert not isinstance(stat, TenfoldError)
+        assert stat.sequence < (world.device().host.wall_us() if boot < 5 else ERA_SEQUENCES // 2) + 10**9
