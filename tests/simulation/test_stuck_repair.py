@@ -6,13 +6,13 @@ import pytest
 
 from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.protocol.file.reading import LIARS
-from tests.simulation.machines import outcome
 from tenfold.protocol.wire.group_messages import Invite, Poll
 from tenfold.protocol.wire.messages import Done, Fetch, Look, Records, Refused, Write
 from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
 from tenfold.server.repair.jobs import REVIEW_S
 from tests.repair.scripts import head, offers, restored
 from tests.simulation.by_hand import Hand
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 

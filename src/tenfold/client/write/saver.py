@@ -165,12 +165,12 @@ class Saver(EditQueue):
         attempt = await self._begin(save)
         base, draft = attempt.base, Draft(attempt.base, save.spool)
         try:
-            if base and self._unconfirmed:
-                await self._finder.check_readable(base)
-                patience.excuse(self._peers.host.now() - attempt.started_at)
             results = save.batch.earlier_results(base, self._author.session) or await apply_all(save.batch.edits, draft)
             if all(failure for _, failure in results) and self._may_end_unsaved(save.batch, attempt):
                 return results, draft.base
+            if base and self._unconfirmed and draft.kept_chunks:
+                await self._finder.check_readable(base)
+                patience.excuse(self._peers.host.now() - attempt.started_at)
             upload = upload_of(self._peers, draft, self._finder.read_key, save.delivered)
             await upload.seal()
         except FetchError as error:
