@@ -5,9 +5,11 @@ import pickle
 import random
 import subprocess
 import sys
+import uuid
 
 import fsspec
 import pandas
+import pyarrow.parquet
 import pytest
 from fsspec.tests import abstract
 
@@ -131,6 +133,122 @@ def test_mv_renames_and_rm_stays_out_of_linked_directories(filesystem, top):
     filesystem.rm(f"{top}/doomed", recursive=True)
     assert filesystem.find(top) == [f"{top}/kept/file", f"{top}/kept/moved"]
     assert (root / "kept/moved").cap() == cap
+
+
+TREE = ["s/2025/x.csv", "s/2026/x.csv", "s/2026/deep/y.csv", "s/z.csv", "d/2026/old.csv"]
+
+
+def plant(filesystem, top, names=TREE):
+    filesystem.pipe({f"{top}/{name}": name.encode() for name in names})
+
+
+def contents(filesystem, top):
+    return {path.removeprefix(f"{top}/"): filesystem.cat_file(path).decode() for path in filesystem.find(top)}
+
+
+@pytest.mark.parametrize("target", ["d", "d/", "new", "new/"])
+@pytest.mark.parametrize(
+    ("source", "recursive"),
+    [
+        *[(pattern, False) for pattern in ("s/*/x.csv", "s/**/*.csv", "s/z.csv", "s/*.csv")],
+        *[(pattern, True) for pattern in ("s", "s/", "s/*", "s/**", "s/2026", "s/202?")],
+    ],
+)
+def test_mv_puts_files_where_fsspec_would_copy_them(filesystem, top, tmp_path, source, recursive, target):
+    local = fsspec.filesystem("file", auto_mkdir=True)
+    plant(filesystem, top), plant(local, tmp_path)
+    local.copy(f"{tmp_path}/{source}", f"{tmp_path}/{target}", recursive=recursive)
+    copied = contents(local, tmp_path)
+    moved = {origin for path, origin in copied.items() if path != origin}
+    filesystem.mv(f"{top}/{source}", f"{top}/{target}", recursive=recursive)
+    assert moved and contents(filesystem, top) == {path: copied[path] for path in copied.keys() - moved}
+
+
+def test_a_name_that_exists_is_never_a_pattern(filesystem, top, tmp_path):
+    plant(filesystem, top, ["scan1.txt", "scan[1].txt", "b1/f.txt", "b[1]/f.txt"])
+    assert filesystem.cat(f"{top}/scan[1].txt") == b"scan[1].txt"
+    filesystem.get(f"{top}/b[1]", f"{tmp_path}/b[1]", recursive=True)
+    (tmp_path / "b1").mkdir()
+    filesystem.put(f"{tmp_path}/b[1]/*.txt", f"{top}/put/")
+    filesystem.copy(f"{top}/scan[1].txt", f"{top}/copied")
+    filesystem.mv(f"{top}/scan[1].txt", f"{top}/moved")
+    filesystem.rm(f"{top}/b[1]", recursive=True)
+    kept = {"scan1.txt": "scan1.txt", "b1/f.txt": "b1/f.txt"}
+    made = {"put/f.txt": "b[1]/f.txt", "copied": "scan[1].txt", "moved": "scan[1].txt"}
+    assert contents(filesystem, top) == kept | made
+
+
+def test_a_call_that_would_lose_a_file_changes_nothing(filesystem, top, tmp_path):
+    plant(filesystem, top), plant(fsspec.filesystem("file", auto_mkdir=True), tmp_path)
+    twins, first, second = ["s/2025/x.csv", "s/2026/x.csv"], f"{top}/s/z.csv", f"{top}/s/2025/x.csv"
+    for call, source, target in [
+        (filesystem.mv, top, top),
+        (filesystem.copy, top, top),
+        (filesystem.get, top, tmp_path),
+        (filesystem.put, tmp_path, top),
+    ]:
+        with pytest.raises(ValueError, match=r"both become 'x\.csv'"):
+            call([f"{source}/{name}" for name in twins], f"{target}/d/")
+    for call in (filesystem.mv, filesystem.copy):
+        with pytest.raises(ValueError, match="both a source and a target"):
+            call([first, second], [second, first])
+    with pytest.raises(FileNotFoundError):
+        filesystem.mv([first, f"{top}/missing"], f"{top}/d/")
+    with pytest.raises(ValueError, match="into itself"):
+        filesystem.mv(f"{top}/s/", f"{top}/s/2026", recursive=True)
+    assert contents(filesystem, top) == {name: name for name in TREE}
+
+
+@pytest.mark.parametrize(("pattern", "recursive"), [("**", True), ("*", True), ("**/*.csv", False)])
+def test_wildcards_take_nothing_out_of_a_linked_directory(filesystem, top, pattern, recursive):
+    plant(filesystem, top, ["theirs/x.csv", "mine/y.csv", "other/y.csv"])
+    root = filesystem.grid.path(top)
+    for name in ("mine", "other"):
+        (root / name / "shared").link(root / "theirs")
+    filesystem.rm(f"{top}/mine/{pattern}", recursive=recursive)
+    filesystem.mv(f"{top}/other/{pattern}", f"{top}/new/", recursive=recursive)
+    assert filesystem.exists(f"{top}/theirs/x.csv") and not filesystem.exists(f"{top}/mine/y.csv")
+
+
+@pytest.fixture
+def alias(filesystem, top):
+    filesystem.grid.aliases.add(name := f"a{uuid.uuid4().hex}", filesystem.grid.path(top).cap())
+    return f"{name}:"
+
+
+@pytest.mark.parametrize("place", ["shifts", "/shifts", "a/shifts", ""])
+def test_pyarrow_reads_back_a_dataset_in_any_spelling(filesystem, alias, place):
+    table = pyarrow.table({"hours": [1, 2, 3], "day": ["mon", "mon", "tue"]})
+    pyarrow.parquet.write_to_dataset(table, alias + place, ["day"], filesystem=filesystem)
+    read = pyarrow.parquet.read_table(alias + place, filesystem=filesystem)
+    assert read.sort_by("hours").to_pydict() == table.to_pydict()
+
+
+@pytest.mark.parametrize("cache", ["blockcache", "filecache", "simplecache"])
+def test_the_caching_file_systems(filesystem, alias, shared_grid, tmp_path, cache):
+    url = f"{cache}::tenfold://{alias}sub/file"
+    options = {cache: {"cache_storage": str(tmp_path)}, "tenfold": {"home": str(shared_grid.home)}}
+    with fsspec.open(url, "wb", **options) as file:
+        file.write(DATA)
+    for start in (4_000_000, 0, 4_999_990):
+        with fsspec.open(url, **options) as file:
+            file.seek(start)
+            assert file.read(100) == DATA[start : start + 100]
+    assert filesystem.cat(f"{alias}sub/file") == DATA
+
+
+def test_get_file_takes_a_file_object(filesystem, top):
+    filesystem.pipe(f"{top}/file", DATA)
+    filesystem.get_file(f"{top}/file", memory := io.BytesIO())
+    with filesystem.open(f"{top}/copy", "ab") as copy:
+        filesystem.get_file(f"{top}/file", outfile=copy)
+    assert memory.getvalue() == filesystem.cat(f"{top}/copy") == DATA
+
+
+def test_uncached_instances_share_a_connection(filesystem, top, shared_grid):
+    for _ in range(5):
+        another = fsspec.filesystem("tenfold", home=str(shared_grid.home), skip_instance_cache=True)
+        assert another is not filesystem and another.grid.thread is filesystem.grid.thread and another.isdir(top)
 
 
 async def test_it_can_be_awaited_from_another_loop(filesystem, top):

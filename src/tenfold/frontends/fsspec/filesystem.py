@@ -1,44 +1,50 @@
-"""`tenfold://CAP/path` and `tenfold://alias:path` for pandas, Dask, Jupyter and whatever else speaks fsspec.
+"""The file system.
 
 fsspec derives the blocking methods, and the operations on many files at once, from the coroutines here. As on an
 object store, writing a file makes the directories above it.
 """
 
 import asyncio
-import atexit
 import functools
-import io
 import os
-import warnings
+import time
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from datetime import UTC, datetime
-from itertools import groupby
-from typing import IO, Any, TypeVar, cast
-from weakref import WeakSet
+from pathlib import PurePath
+from typing import Any, TypeVar, cast
 
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK
-from fsspec.utils import stringify_path
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from fsspec.implementations.local import LocalFileSystem
+from fsspec.utils import isfilelike, stringify_path
 
-from tenfold.client.api.blocking import connect_blocking
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError
+from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, NotFoundError
+from tenfold.frontends.fsspec import moving, patterns
+from tenfold.frontends.fsspec.connections import shared_grid
+from tenfold.frontends.fsspec.files import CachedReader, open_stream
+from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.local import open_output, pour
-from tenfold.frontends.streams import Editor, Reader, Replacement
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 
 TYPES = {Kind.FILE: "file", Kind.DIRECTORY: "directory", Kind.SYMLINK: "link"}
-READ_BUFFER_BYTES = 4096
-WRITE_BUFFER_BYTES = 64 * 1024
 FILES_AT_ONCE = 16
+
+
+class _Local(AsyncFileSystemWrapper):  # type: ignore[misc]
+    _strip_protocol = LocalFileSystem._strip_protocol
+
+
+LOCAL = _Local(LocalFileSystem(), asynchronous=True)
 
 
 def _operation(method: Method) -> Method:
@@ -63,9 +69,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     protocol = "tenfold"
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
-        self.grid = connect_blocking(home, timeout_s=timeout_s)
-        self._streams: WeakSet[io.BufferedIOBase] = WeakSet()
-        atexit.register(self._at_exit)
+        self.grid = shared_grid(home, timeout_s)
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
 
     @classmethod
@@ -78,6 +82,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         root, names = parse_location(text)
         return "/".join([f"{root}:" if isinstance(root, str) else str(root), *names])
 
+    @classmethod
+    def _as_given(cls, path: Any) -> str:
+        """The path without that slash if the caller left it out. pyarrow expects a listing to start as it asked."""
+        root, slash, names = cls._strip_protocol(path).partition("/")
+        text = stringify_path(path).removeprefix("tenfold://").lstrip("/")
+        return str(root + slash * (not root.endswith(":") or text.partition(":")[2].startswith("/")) + names)
+
     def _at(self, path: str) -> GridPath:
         return self.grid.twin.path(self._strip_protocol(path))
 
@@ -88,7 +99,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         place = self._at(path)
         if not (entry := await place.find()):
             raise NoSuchEntryError(f"{place} does not exist")
-        return await _describe(self._strip_protocol(path), place, entry)
+        return await _describe(self._as_given(path), place, entry)
 
     async def _isfile(self, path: str) -> bool:
         """fsspec's own would answer False when the grid is unavailable."""
@@ -99,7 +110,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
-        path, place = self._strip_protocol(path), self._at(path)
+        path, place = self._as_given(path), self._at(path)
         trail = await place.trail()
         if (cap := trail[-1].cap) is None or not cap.directory:
             return [await _describe(path, place, trail[-1]) if detail else path]
@@ -119,12 +130,17 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
         return await each(entries, describe)
 
-    async def _expand_path(self, *arguments: Any, **options: Any) -> list[str]:
-        """fsspec's own error would show the cap."""
-        try:
-            return cast(list[str], await super()._expand_path(*arguments, **options))
-        except FileNotFoundError:
-            raise NoSuchEntryError("nothing matches the path") from None
+    async def _find(self, path: str, *arguments: Any, detail: bool = False, **options: Any) -> Any:
+        top, given = self._strip_protocol(path), self._as_given(path)
+        found = await super()._find(top, *arguments, detail=True, **options)
+        names = [given + name.removeprefix(top) for name in found]
+        if not detail:
+            return names
+        infos = [info or await self._info(name) for name, info in found.items()]  # fsspec omits a lone file's.
+        return {name: info | {"name": name} for name, info in zip(names, infos, strict=True)}
+
+    async def _expand_path(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> Any:
+        return await patterns.expand(self, path, recursive, maxdepth)
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
@@ -159,13 +175,20 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             await self._pipe_file(rpath, data, mode, _progress(callback))
 
     @_operation
-    async def _get_file(self, rpath: str, lpath: str, callback: Any = DEFAULT_CALLBACK, **_: Any) -> None:
-        cap = await self._at(rpath).cap()
-        if cap.directory:
-            os.makedirs(lpath, exist_ok=True)
+    async def _get_file(
+        self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any
+    ) -> None:
+        place = self._at(rpath)
+        if outfile := (lpath if isfilelike(lpath) else outfile):
+            async with aclosing((await place.open()).stream(progress=_progress(callback))) as parts:
+                async for part in parts:
+                    await asyncio.to_thread(outfile.write, part)  # It may itself be a file on the grid.
             return
-        with open_output(os.path.abspath(lpath)) as out:
-            await pour(self.grid.twin.file(cap).stream(progress=_progress(callback)), out)
+        cap, lpath = await place.cap(), os.path.abspath(lpath)
+        os.makedirs(lpath if cap.directory else os.path.dirname(lpath), exist_ok=True)
+        if not cap.directory:
+            with open_output(lpath) as out:
+                await pour(self.grid.twin.file(cap).stream(progress=_progress(callback)), out)
 
     @_operation
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
@@ -177,6 +200,55 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         else:
             async with self.grid.twin.path(entry.cap).downloaded() as data:
                 await self._pipe_file(path2, data)
+
+    def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
+        if truncate or not self.exists(path):
+            self.pipe_file(path, b"")
+        else:
+            self.grid.path(self._strip_protocol(path)).set_attributes(mtime_ns=time.time_ns())
+
+    # ---- Many files. fsspec does the work, from lists that `patterns` has checked. ----
+
+    async def _copy(
+        self,
+        path1: Paths,
+        path2: Paths,
+        recursive: bool = False,
+        on_error: str | None = None,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        sources, targets = await patterns.plan_copy(self, path1, self, path2, recursive, maxdepth)
+        patterns.check_independent(zip(sources, targets, strict=True))
+        await super()._copy(sources, targets, recursive, on_error, **options)
+
+    async def _put(
+        self,
+        lpath: Paths,
+        rpath: Paths,
+        recursive: bool = False,
+        *arguments: Any,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> Any:
+        plan = await patterns.plan_copy(LOCAL, lpath, self, rpath, recursive, maxdepth)
+        return await super()._put(*plan, recursive, *arguments, **options)
+
+    async def _get(
+        self,
+        rpath: Paths,
+        lpath: Paths,
+        recursive: bool = False,
+        *arguments: Any,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> Any:
+        sources, targets = await patterns.plan_copy(self, rpath, LOCAL, lpath, recursive, maxdepth)
+        if patterns.is_one(lpath):  # On Windows, a name that someone else chose may hold a path of its own.
+            top = os.path.abspath(LOCAL._strip_protocol(lpath))
+            if not all(PurePath(os.path.abspath(target)).is_relative_to(top) for target in targets):
+                raise BadInputError("a name on the grid would lead out of the target folder; nothing was copied")
+        return await super()._get(sources, targets, recursive, *arguments, **options)
 
     # ---- Arranging ----
 
@@ -203,29 +275,15 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         await self._at(path).remove(recursive=recursive)
 
     @_operation
-    async def _rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
-        """fsspec's own would walk into a linked directory, and delete files that have their names elsewhere."""
-        if maxdepth is not None:
-            raise BadInputError("rm takes no maxdepth; name the files with a pattern")
-        by_depth = sorted(await self._expand_path(path), key=lambda one: -one.count("/"))
-        for _depth, paths in groupby(by_depth, lambda one: one.count("/")):
-            await each(paths, lambda one: self._rm_file(one, recursive))
+    async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+        await moving.remove(self, path, recursive, maxdepth)
 
     @_operation
     async def _mv_file(self, path1: str, path2: str) -> None:
-        """A rename: nothing is copied, and the file keeps its cap."""
-        await self._at(path1).rename(await self._with_parents(path2))
+        await moving.rename(self._at(path1), await self._with_parents(path2))
 
-    def mv(self, path1: str | list[str], path2: str | list[str], **_: Any) -> None:
-        if isinstance(path2, list):
-            pairs = list(zip(path1, path2, strict=True))
-        else:
-            sources = self.expand_path(path1)
-            inside = len(sources) > 1 or path2.endswith("/") or self.isdir(path2)
-            if sources == [self._strip_protocol(path2)]:
-                return
-            pairs = [(one, f"{path2}/{self._at(one).name}" if inside else path2) for one in sources]
-        sync(self.loop, each, pairs, lambda pair: self._mv_file(*pair))
+    def mv(self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+        self.grid.thread.run(lambda: moving.move(self, path1, path2, recursive, maxdepth))
 
     async def _with_parents(self, path: str) -> GridPath:
         place = self._at(path)
@@ -235,49 +293,17 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     # ---- File objects ----
 
-    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **_: Any) -> io.BufferedIOBase:
+    def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
+        place = self.grid.path(path)
         try:
-            stream = self._open_stream(path, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit)
+            if mode == "rb" and options.get("cache_type"):
+                caching = {name: options.get(name) for name in ("block_size", "cache_type", "cache_options")}
+                return CachedReader(self, path, place, **caching)
+            return open_stream(
+                place, mode, autocommit, lambda data, how: sync(self.loop, self._pipe_file, path, data, how)
+            )
         except NotFoundError as error:
             raise NoSuchEntryError(str(error)) from None
-        self._streams.add(stream)
-        return stream
-
-    def _at_exit(self) -> None:
-        """A wrapper may still hold the end of a whole new content, so that must not replace the old."""
-        for stream in list(self._streams) if self.grid.thread.usable else ():
-            if isinstance(stream, Replacement) and not stream.closed:
-                stream.discard()
-                warnings.warn("a tenfold:// file was never closed, so it was not saved", RuntimeWarning, stacklevel=1)
-            stream.close()
-
-    def _open_stream(self, path: str, mode: str, autocommit: bool) -> io.BufferedIOBase:
-        place = self.grid.path(path)
-        if mode == "r":
-            return _SizedReader(Reader(place.open()), READ_BUFFER_BYTES)
-        if mode in ("w", "w+", "x", "x+"):
-            if mode[0] == "x" and place.find():
-                raise EntryExistsError(f"{place} already exists")
-
-            def save(data: IO[bytes]) -> None:
-                self.pipe_file(path, data, mode="create" if mode[0] == "x" else "overwrite")
-
-            return Replacement(save, self.grid.twin.folder, autocommit=autocommit)
-        if mode not in ("r+", "a", "a+"):
-            raise BadInputError(f"{mode!r} is not a mode in which a file can be opened")
-        if not autocommit:
-            raise BadInputError("a file that is changed in place cannot be part of a transaction")
-        if mode != "r+" and not place.find():
-            with suppress(FileExistsError):
-                self.pipe_file(path, b"", mode="create")
-        editor = Editor(place.open(), appending=mode != "r+")
-        return (io.BufferedWriter if mode == "a" else io.BufferedRandom)(editor, WRITE_BUFFER_BYTES)
-
-
-class _SizedReader(io.BufferedReader):
-    @property
-    def size(self) -> int:
-        return cast(Reader, self.raw).size
 
 
 async def _describe(name: str, place: GridPath, entry: Entry) -> dict[str, Any]:
