@@ -4,7 +4,7 @@ import pytest
 
 from tenfold.format.crypto import storage_index
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.membership.adoption import Source, adopt
+from tenfold.protocol.membership.adoption import adopt
 from tests.protocol.versions import SIGNER, claim, notice, version
 
 INDEX = storage_index(SIGNER.key)
@@ -18,7 +18,7 @@ def forged(statement):
 def adopted(told):
     """From three honest witnesses and one that says this."""
     honest = [FileState(copies=(Copy(OLD, share, 0),)) for share in range(3)]
-    return adopt(FileState(), INDEX, [Source(state, witness=True) for state in (told, *honest)])
+    return adopt(FileState(), INDEX, [told, *honest])
 
 
 @pytest.mark.parametrize(

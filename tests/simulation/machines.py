@@ -26,6 +26,8 @@ class SimServer(Machine):
         self.identity = identity
         self.key = identity.signer.key
         self.drive = Drive(random.Random(world.random.getrandbits(64)))
+        self.key_drive = Drive(random.Random(self.key))
+        """Where its keys are, which a lost or restored disk leaves alone."""
         self.server = None
         self.roster = None
         """The signed roster in its settings, which a lost disk does not take with it."""
@@ -46,6 +48,7 @@ class SimServer(Machine):
         self.server = self.drive.tripwire = None
         if power:
             self.drive.lose_power()
+            self.key_drive.lose_power()
 
     def bury(self):
         """It never starts again."""
@@ -65,12 +68,21 @@ class SimServer(Machine):
         self.drive.restore(snapshot)
         self.disks += 1
 
+    def clone(self):
+        """A backup of the whole machine."""
+        return self.drive.snapshot(), self.key_drive.snapshot()
+
+    def revert(self, clone):
+        self.restore(clone[0])
+        self.key_drive.restore(clone[1])
+
     def wipe(self):
         self.restore({})
 
     def set_up_again(self):
         """Kill it, and use its invitation a second time with an empty disk."""
         self.wipe()
+        self.key_drive.restore({})
         self._founded = False
 
     def rot(self, inside=None):
@@ -125,7 +137,8 @@ class SimServer(Machine):
                 await asyncio.sleep(1)  # The process exits on a disk too full to start on, and is started again.
                 continue
             self._record(store)
-            server = Server(host, self.identity, *self.roster, store, self.address, self.bandwidth_bytes_s)
+            keys = SimDisk(self.key_drive, host.loop)
+            server = Server(host, self.identity, *self.roster, store, keys, self.address, self.bandwidth_bytes_s)
             if not self._founded:
                 await found(store)
                 self._founded = True

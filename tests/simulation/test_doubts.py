@@ -4,10 +4,12 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.wire.group_messages import Question
+from tenfold.protocol.wire.group_messages import AskHistory
 from tenfold.protocol.wire.messages import Announce, Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tests.simulation.planted import edit
+from tenfold.server.membership import doubts
+from tests.simulation.liars import Liar
+from tests.simulation.planted import nothing, swap
 from tests.simulation.tangle import run_tangle
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
 from tests.simulation.world import simulated
@@ -80,7 +82,7 @@ async def test_many_doubts_are_not_all_asked_about_at_every_change_of_the_view(w
     await cut_power(world, file, holders[7:])
     await displace(world, file, holders[7:])
     questions = []
-    world.hold(Question, sources=[holders[2]], targets=[holders[3]], where=questions.append)
+    world.hold(AskHistory, sources=[holders[2]], targets=[holders[3]], where=questions.append)
     for _ in range(10):
         holders[6].kill()
         holders[6].start()
@@ -112,12 +114,6 @@ def test_heirs_do_not_deny_what_their_predecessors_saved():
     simulated(servers=16, group_bits=0)(heirs_of_a_save)()
 
 
-def test_heirs_that_keep_no_jury_are_caught():
-    bug = edit("server.membership.doubts:inherit", "_keep(seat, case)", "pass")
-    with bug(), pytest.raises(AssertionError):
-        simulated(servers=16, group_bits=0, converges=False)(heirs_of_a_save)()
-
-
 @simulated(converges=False)
 async def test_four_empty_disks_and_an_old_one_do_not_undo_a_save(world):
     disks = {server: server.snapshot() for server in world.servers}
@@ -133,3 +129,58 @@ async def test_four_empty_disks_and_an_old_one_do_not_undo_a_save(world):
 @pytest.mark.parametrize("seed", [*range(10), 112, 119])
 def test_random_tangles_come_undone(seed):
     assert run_tangle(seed)[1] == []
+
+
+async def two_pretend_three_miss_and_three_are_down(world):
+    """Two holders have the save, and five deny it. To the rest of the grid the liars are disks that never got it."""
+    file, holders = await stored_everywhere(world, b"v1")
+    liars, missing, down = holders[:2], holders[2:5], holders[5:8]
+    for liar in liars:
+        Liar(liar, world.random, ("pretend",))
+    world.hold(Write, targets=missing)
+    world.hold(Announce)
+    world.hold(Supply, Fetch, sources=world.servers)
+    await file.replace(b"v2")
+    file.device.kill()
+    for server in down:
+        server.kill()
+    return file, missing, down
+
+
+async def five_denials_meet_new_holders(world):
+    file, missing, down = await two_pretend_three_miss_and_three_are_down(world)
+    await displace(world, file, down)
+    missing[0].kill()
+    missing[0].start()
+    await asyncio.sleep(1000)
+    for server in (missing[0], *world.holders(file)[5:8]):
+        assert len(list((await server.state(file.cap.index)).headers())) == 2
+    assert await read_from(world, file, world.servers) is None
+
+
+def test_servers_that_join_do_not_turn_five_denials_into_seven():
+    simulated(servers=16, group_bits=0, converges=False)(five_denials_meet_new_holders)()
+
+
+@pytest.mark.parametrize(
+    "bug", [swap("server.membership.doubts.inherit", nothing), swap("protocol.membership.refutation.WRITE_QUORUM", 5)]
+)
+def test_a_doubt_that_is_dropped_too_soon_is_caught(bug):
+    with bug(), pytest.raises(AssertionError):
+        test_servers_that_join_do_not_turn_five_denials_into_seven()
+
+
+@pytest.mark.parametrize("ending", ["revoked", "silent"])
+@pytest.mark.parametrize("gone", [3, 5])
+@simulated(servers=16, group_bits=0, converges=False)
+async def test_an_interrupted_write_heals_where_holders_are_gone_for_good(world, gone, ending, monkeypatch):
+    monkeypatch.setattr(doubts, "HOUR_S", 1.0)
+    monkeypatch.setattr(doubts, "GONE_HOURS", 20)
+    file, holders = await written_to(world, 1)
+    await displace(world, file, holders[-gone:])
+    assert await read_from(world, file, world.servers) is None
+    if ending == "revoked":
+        world.amend(revoked=tuple(server.key for server in holders[-gone:]))
+        await world.add_servers(1)
+    await asyncio.sleep(30 if ending == "revoked" else 1500)
+    assert await read_from(world, file, world.servers) == b"v1"

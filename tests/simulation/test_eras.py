@@ -162,6 +162,7 @@ async def four_revoked_holders_miss_a_power_cut(world):
     file, holders = await stored_everywhere(world, b"v1")
     for server in world.servers:
         server.kill(power=True)
+        server.key_drive.restore({})  # So no disk is known to be current.
     for server in holders[:4]:
         server.bury()
     world.calm()

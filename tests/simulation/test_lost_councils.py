@@ -26,6 +26,7 @@ async def recalled_servers_hand_over(world, lost, power_cut):
     gone = [*holders, *(server for server in world.servers if server not in holders)][:lost]
     for server in world.servers if power_cut else gone:
         server.kill(power=True)
+        server.key_drive.restore({})  # Otherwise those that are left could vouch for each other.
     await world.add_servers(lost, wait=False)
     await revoke(world, gone)
     assert await read_from(world, file, world.servers) is None

@@ -11,7 +11,7 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
-from tests.simulation.planted import edit
+from tests.simulation.planted import edit, swap
 from tests.simulation.world import simulated
 
 
@@ -199,10 +199,10 @@ async def one_of_four_survivors_sleeps_for_an_hour(world):
 async def three_laggards_and_an_old_disk(world):
     file, holders = await stored_everywhere(world, b"v1")
     laggards, fourth = holders[:3], holders[3]
-    old_disk = fourth.snapshot()
+    old_machine = fourth.clone()
     world.isolate(*laggards)
     await file.replace(b"v2")
-    fourth.restore(old_disk)
+    fourth.revert(old_machine)
     world.network.cut.clear()
     world.isolate(*laggards, fourth)
     fourth.start()
@@ -250,12 +250,12 @@ SCHEDULES = [
     (
         an_unsaved_version_meets_a_power_cut_and_three_empty_disks,
         10,
-        edit("protocol.membership.refutation:is_refuted", "excused=ROLLBACKS", "excused=0"),
+        edit("protocol.membership.refutation:is_refuted", "never - lost", "never"),
     ),
     (
         an_unsaved_version_outlives_six_holders_until_they_return,
         16,
-        edit("protocol.membership.refutation:juries", "return found", "return found[:1]"),
+        edit("protocol.membership.refutation:configurations", "return found", "return found[:1]"),
     ),
     (paused_holders_wake_after_being_replaced, 14, NO_POLL),
     (a_stand_in_joins_between_acknowledgements, 14, ANY_STAMP),
@@ -269,12 +269,12 @@ SCHEDULES = [
     (
         power_fails_while_two_hold_an_unsaved_version,
         10,
-        edit("protocol.membership.refutation:is_refuted", "witnessed or _is_clear", "witnessed and _is_clear"),
+        edit("protocol.membership.refutation:is_refuted", "return holders in refuting", "return False"),
     ),
     (
         power_fails_just_after_stand_ins_join,
         14,
-        edit("server.membership.seat:_load", "if raw := ", "if raw := bits < 0 and "),
+        edit("server.membership.seat:Seat._store", "encode(stored)", "encode(replace(stored, kept=NO_SLOT))"),
     ),
     (
         one_of_four_survivors_sleeps_for_an_hour,
@@ -285,11 +285,7 @@ SCHEDULES = [
     (
         three_laggards_and_four_empty_disks,
         10,
-        edit(
-            "server.membership.seat:_load",
-            "group), NO_SLOT,",
-            "group), View.first(local.book.roster, group).slot_of(local.key),",
-        ),
+        swap("protocol.membership.quorum.may_adopt_from", lambda *_: True),
     ),
     (
         a_claim_hides_behind_an_unsaved_version,

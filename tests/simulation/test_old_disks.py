@@ -2,10 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.errors import NotFoundError, UnavailableError
-from tenfold.protocol.wire.messages import Fetch, Write
+from tenfold.protocol.membership.rollback import Point, SignedPoint
+from tenfold.protocol.wire.group_messages import Beat
+from tenfold.protocol.wire.messages import Announce, Fetch, Look, Write
 from tenfold.protocol.wire.repair_messages import Supply
-from tests.simulation.machines import outcome
+from tests.simulation.machines import SimServer, outcome
+from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
 
 
@@ -38,7 +43,7 @@ async def test_founders_that_are_set_up_a_second_time_do_not_vouch_for_their_emp
     file = await world.device().create(b"saved")
     await asyncio.sleep(5)
     holders = world.holders(file)
-    again, restarted, away = holders[:3], holders[3:7], holders[7:]
+    again, restarted, away = holders[:4], holders[4:7], holders[7:]
     for server in holders:
         server.kill()
     for server in again:
@@ -53,3 +58,88 @@ async def test_founders_that_are_set_up_a_second_time_do_not_vouch_for_their_emp
         server.start()
     await world.until(lambda: all(server.server and server.server.membership.ready for server in holders))
     assert await (await world.device().open(file.cap)).read() == b"saved"
+
+
+async def three_miss_a_save_and_four_go_back(world, back_up, go_back, *, between_runs):
+    """The other three that acknowledged it are down, so no server that is up has ever heard of it."""
+    file, holders = await stored_everywhere(world, b"v1")
+    missing, forgetful, down = holders[:3], holders[3:7], holders[7:]
+    for server in forgetful if between_runs else ():
+        server.kill()
+    backups = [back_up(server) for server in forgetful]
+    world.calm()
+    await asyncio.sleep(5 * between_runs)
+    for server in missing:
+        world.hold(Write, Announce, targets=[server])
+        world.hold(Look, Supply, Fetch, sources=[server])
+    await file.replace(b"v2")
+    await asyncio.sleep(0.05 if go_back is SimServer.restore else 5)
+    for server in down:
+        server.kill()
+    for server, backup in zip(forgetful, backups, strict=True):
+        go_back(server, backup)
+        server.start()
+    await asyncio.sleep(60)
+    assert await read_from(world, file, holders) is None
+    world.calm()
+    assert await read_from(world, file, holders) == b"v2"
+
+
+@pytest.mark.parametrize("between_runs", [False, True])
+@simulated(seeds=range(2))
+async def test_the_key_folder_shows_a_restored_backup_to_be_old(world, between_runs):
+    world.hold(Beat, where=lambda beat: beat.yours)
+    await three_miss_a_save_and_four_go_back(world, SimServer.snapshot, SimServer.restore, between_runs=between_runs)
+
+
+@pytest.mark.parametrize("between_runs", [False, True])
+@simulated(seeds=range(2))
+async def test_neighbours_remember_a_machine_that_went_back_with_its_keys(world, between_runs):
+    await three_miss_a_save_and_four_go_back(world, SimServer.clone, SimServer.revert, between_runs=between_runs)
+
+
+@simulated(converges=False)
+async def test_a_whole_grid_that_is_restored_from_a_backup_does_not_go_back(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    backups = [server.snapshot() for server in holders]
+    await file.replace(b"v2")
+    await asyncio.sleep(1)
+    for server, backup in zip(holders, backups, strict=True):
+        server.restore(backup)
+    world.calm()
+    await asyncio.sleep(30)
+    assert await read_from(world, file, holders) is None
+
+
+@simulated()
+async def test_a_backup_that_lacks_no_change_to_any_file_is_not_old(world):
+    file, holders = await stored_everywhere(world, b"v1")
+    backups = [server.snapshot() for server in holders]
+    for _ in range(2):
+        for server, backup in zip(holders, backups, strict=True):
+            server.restore(backup)
+        world.calm()
+        assert await read_from(world, file, holders) == b"v1"
+
+
+@simulated(seeds=range(4))
+async def test_power_cuts_amid_saves_make_no_disk_look_old(world):
+    file = await world.device(timeout_s=30).create(b"")
+    for _ in range(6):
+        saving = [file.append(b"x") for _ in range(5)]
+        await asyncio.sleep(world.random.random() * 0.02)
+        for server in world.servers:
+            server.kill(power=True)
+        world.calm()
+        await asyncio.gather(*saving)
+    assert not [note for _, note in world.notes if "older than" in note]
+
+
+@simulated()
+async def test_a_neighbour_cannot_invent_what_it_remembers(world):
+    file, (liar, *others) = await stored_everywhere(world, b"v1")
+    invented = SignedPoint.sign(liar.identity.signer, Point(1 << 61, 1), 0)
+    for server in others:
+        await liar.run(liar.server.peers.ask(server.key, Beat(1, 0, 0, [], None, invented), 1))
+    assert await read_from(world, file, others[:4]) == b"v1"
+    assert not [note for _, note in world.notes if "older than" in note]

@@ -7,7 +7,7 @@ import os
 import resource
 import signal
 from collections.abc import Callable, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AsyncExitStack, closing, contextmanager
 from pathlib import Path
 
 import uvloop
@@ -28,6 +28,7 @@ from tenfold.store.store import Store
 
 log = logging.getLogger(__name__)
 
+PROGRESS_FOLDER = "progress"
 OPEN_FILES = 2 * MAX_CONNECTIONS
 
 
@@ -61,12 +62,14 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
         store = Store.open(FolderDisk(settings.data), folder.disk_bytes)
         stack.push_async_callback(store.close)
         opened = _identity_of(settings.data)
+        keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER)))
         server = Server(
             Host(),
             folder.identity,
             folder.roster,
             folder.roster_raw,
             store,
+            keys,
             folder.address,
             folder.settings.bandwidth_bytes_s,
         )

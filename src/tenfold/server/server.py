@@ -13,11 +13,15 @@ from tenfold.server.serving.reads import Reads
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
 from tenfold.server.status import Reporter
+from tenfold.store.disk import Disk
 from tenfold.store.store import Store
 
 
 class Server:
-    """`address` is where others reach it. The caller opens the store, and closes it after the server."""
+    """`address` is where others reach it. The caller opens the store, and closes it after the server.
+
+    `keys` is a folder beside the server's keys, where it notes how far the store has got.
+    """
 
     def __init__(
         self,
@@ -26,13 +30,14 @@ class Server:
         roster: Roster,
         roster_raw: bytes,
         store: Store,
+        keys: Disk,
         address: str,
         bandwidth_bytes_s: int | None = None,
     ) -> None:
         self.store = store
         self.peers = Peers(host, identity, roster, roster_raw)
         self.shares = Shares(self.peers, store)
-        self.membership = Membership(self.peers, store, address, self.shares.update)
+        self.membership = Membership(self.peers, store, keys, address, self.shares.update)
         self.connections = Connections(host, identity.signer.key, lambda: self.membership.roster)
         self.reads = reads = Reads(self.shares, self.membership.standing)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing)
@@ -64,6 +69,7 @@ class Server:
 
     async def start(self, listen_address: str | None = None) -> None:
         peers = self.peers
+        await self.membership.open()
         self._listener = await peers.host.listen(
             listen_address or self._address, peers.identity, self.connections.accept
         )

@@ -9,11 +9,15 @@ The three that are left may have missed any save, so nobody can catch up from th
 4. Each era has its own range of sequence numbers. A device neither reads, builds on, nor confirms a version below it.
 
 So a file of an earlier era is unavailable until its writer saves it anew, under a number above all that were lost.
+
+Or until the disks are put back. Each holder says *since* which era it knows all that its slot has acknowledged: the new
+one on an emptied disk, and an earlier one on a disk that was never lost. Seven that reach back to an era include an
+honest one that knows of every save in it. Devices then read that era again, and the other holders catch up with it.
 """
 
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
-from tenfold.protocol.file.reading import LIARS, READ_QUORUM
+from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.view import Standing, View
 from tenfold.protocol.wire.group_messages import Seen
@@ -30,7 +34,17 @@ def is_bereft(view: View, answers: Mapping[bytes, Seen], revoked: Container[byte
     return len(quorum.holders_among(view, answers)) < READ_QUORUM and quorum.is_roll_called(view, answers, revoked)
 
 
-def least_sequence(asked_with: View, counted: Iterable[Standing] = ()) -> int:
-    """Where the era of these witnesses begins. Their views may be too new to believe, so liars have to be outvoted."""
+def vouched_since(era: int, since: Iterable[int]) -> int:
+    """The earliest era, up to the present one, to which seven of some holders reach back, or all of four to six."""
+    earliest = sorted(since)[:WRITE_QUORUM]
+    return min(era, earliest[-1]) if len(earliest) >= READ_QUORUM else era
+
+
+def least_sequence(asked_with: View, counted: Collection[Standing] = ()) -> int:
+    """The lowest number that these witnesses vouch for. Without any, where the present era begins.
+
+    Their views may be too new to believe, so liars have to be outvoted.
+    """
     eras = sorted(standing.view.era for standing in counted if standing.view)
-    return max([asked_with.era, *eras[:-LIARS]]) * ERA_SEQUENCES
+    present = max([asked_with.era, *eras[:-LIARS]])
+    return present and vouched_since(present, (standing.since for standing in counted)) * ERA_SEQUENCES

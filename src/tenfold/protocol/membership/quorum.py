@@ -1,7 +1,7 @@
 """Why a group's view, and the files that a joining server adopts, can be relied on. No rule here reads a clock.
 
-A server that has not caught up since it started may be running on an old disk. Its answers are used only in
-numbers that outvote three such disks.
+A server that has not caught up since it started may be running on an old disk. Unless the disk is known to be current
+(`rollback.py`), its answers are used only in numbers that outvote three such disks.
 
 1. A change to a view is *published* once a majority of each council, and at least seven, hold it at one moment.
 2. A *poll* hears from enough of each council to meet every such majority.
@@ -14,6 +14,7 @@ numbers that outvote three such disks.
 from collections.abc import Collection, Container, Iterable, Mapping
 
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
+from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import NO_SLOT, Council, View
 from tenfold.protocol.wire.group_messages import Seen
 
@@ -44,6 +45,11 @@ def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
     return True
 
 
+def is_remembered(view: View, answers: Mapping[bytes, Seen]) -> bool:
+    """A poll that also relies on current disks. Without it, nobody could finish the first poll after a power cut."""
+    return is_polled(view, {key: seen.informed or seen.memory >= Memory.VIEW for key, seen in answers.items()})
+
+
 def counts_in(known: View, own: View, slot: int) -> bool:
     """Whether a witness that answered with its `own` view counts together with all others that pass this test."""
     return own.bids[slot].rank == known.bids[slot].rank and known.includes(own)
@@ -71,6 +77,7 @@ def is_roll_called(view: View, answers: Mapping[bytes, Seen], revoked: Container
 def may_adopt_from(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
     """Whether these servers, between them, know of every save and every claim that was ever complete."""
     holders = holders_among(view, answers)
-    if sum(seen.witness for seen in holders.values()) >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
+    sure = sum(seen.witness or seen.memory is Memory.FILES for seen in holders.values())
+    if sure >= READ_QUORUM or len(holders) >= READ_QUORUM + ROLLBACKS:
         return True
     return len(holders) >= READ_QUORUM and is_roll_called(view, answers, revoked)

@@ -1,67 +1,58 @@
-"""Why a server may drop a version that it adopted without a share.
+"""When a server may drop a doubt: a version that it adopted without a share, and that may never have been saved.
 
-Take the ten holders at any time after a save. In each of the seven slots that acknowledged it is either the server
-that did, or a successor. That one adopted the version when it joined, and kept the ten holders of that time, who are
-again such a jury. So a jury is *clear* if seven different servers in it
+A saved version was acknowledged by seven of the ten holders. So ask the ten whether they ever had it. It is refuted if
 
-- never had a share, or are among at most three in it that have lost their disks or been revoked, and
-- inherited no doubt with their slots, or have a clear jury for it.
+- seven never had it. Three liars and three that missed the save make only six; or
+- four never had it, and so many others have lost their disks that fewer than three shares can be left. Four denials
+  show that it was not saved unless one is a lie, and waiting could not bring it back.
 
-The earliest jury after a save has only those that acknowledged it in these seven slots. It can be clear only if four
-of them have forgotten, and the same then holds for each later one. A liar spoils only its own place in a jury.
+A holder that took over its slot with the doubt cannot speak for the server before it. It has kept the *configuration*
+of that moment, which is the ten holders, and those are asked in the same way. If their answers refute the version, it
+counts as one that never had it.
+
+A save is never refuted without a lie: in the first configuration after it, none of the seven that acknowledged it says
+"never", and so their successors do not count as saying it either.
 """
 
 from collections.abc import Container, Iterator, Mapping
 
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
-from tenfold.protocol.membership.quorum import ROLLBACKS
-from tenfold.protocol.wire.group_messages import Jury, Past, Testimony
+from tenfold.protocol.wire.group_messages import Configuration, History, Past
 
-Heard = Mapping[bytes, Testimony]
+Heard = Mapping[bytes, History]
 """The answers of servers that knew of the asker's bid, and so can no longer complete a save with its predecessor."""
 
 
-def is_refuted(holders: Jury, heard: Heard, revoked: Container[bytes], *, overdue: bool) -> bool:
-    """Whether the version was not saved before the asker joined.
+def is_refuted(holders: Configuration, heard: Heard, gone: Container[bytes]) -> bool:
+    """Whether the version was not saved before the asker joined. Servers that are `gone` have lost their disks."""
+    refuting: set[Configuration] = {()}
 
-    One that three hold may have outlived more than three disks, so it is left to repair until that is `overdue`.
-    """
-    present = [heard[key] for key in {key for _, key in holders} if key in heard]
-    witnessed = sum(holder.witness_denies for holder in present) >= READ_QUORUM
-    if sum(holder.held for holder in present) >= NEEDED_SHARES:
-        return (overdue or witnessed) and _is_clear(holders, heard, revoked, excused=0)
-    return witnessed or _is_clear(holders, heard, revoked, excused=ROLLBACKS)
+    def past(key: bytes) -> Past:
+        return heard[key].past if key in heard else Past.LOST if key in gone else Past.MAYBE
+
+    def refutes(configuration: Configuration) -> bool:
+        members = zip(configuration, _inherited(configuration, heard), strict=True)
+        pasts = {key: Past.NEVER if older else past(key) for (_, key), older in members if older in refuting}
+        never, lost = (list(pasts.values()).count(kind) for kind in (Past.NEVER, Past.LOST))
+        return never >= WRITE_QUORUM or (never >= READ_QUORUM and TOTAL_SHARES - never - lost < NEEDED_SHARES)
+
+    waiting = configurations(holders, heard)
+    while found := [each for each in waiting if each not in refuting and refutes(each)]:
+        refuting.update(found)
+    return holders in refuting
 
 
-def juries(holders: Jury, heard: Heard) -> list[Jury]:
-    """The present holders, and each earlier jury that the answers so far lead to."""
+def configurations(holders: Configuration, heard: Heard) -> list[Configuration]:
+    """The present holders, and each earlier configuration that the answers so far lead to."""
     found = [holders]
-    for jury in found:
-        found += [older for older in dict.fromkeys(_inherited(jury, heard)) if older and older not in found]
+    for each in found:
+        found += [older for older in dict.fromkeys(_inherited(each, heard)) if older and older not in found]
     return found
 
 
-def _inherited(jury: Jury, heard: Heard) -> Iterator[Jury]:
-    """For each slot, the jury behind its juror's doubt, or an empty one."""
-    for slot, (tenure, key) in enumerate(jury):
-        bequests = heard[key].bequests if key in heard else ()
-        yield next((bequest.jury for bequest in bequests if (bequest.slot, bequest.tenure) == (slot, tenure)), ())
-
-
-def _is_clear(holders: Jury, heard: Heard, revoked: Container[bytes], excused: int) -> bool:
-    clear: set[Jury] = {()}
-
-    def past(key: bytes) -> Past:
-        return heard[key].past if key in heard else Past.LOST if key in revoked else Past.MAYBE
-
-    def clears(jury: Jury) -> bool:
-        jurors = zip(jury, _inherited(jury, heard), strict=True)
-        pasts = [*{key: Past.NEVER if older else past(key) for (_, key), older in jurors if older in clear}.values()]
-        lost = pasts.count(Past.LOST)
-        return pasts.count(Past.NEVER) + (lost if lost <= excused else 0) >= WRITE_QUORUM
-
-    waiting = juries(holders, heard)
-    while cleared := [jury for jury in waiting if jury not in clear and clears(jury)]:
-        clear.update(cleared)
-    return holders in clear
+def _inherited(configuration: Configuration, heard: Heard) -> Iterator[Configuration]:
+    """For each slot, the configuration from which its holder took over with the doubt, or an empty one."""
+    for slot, (tenure, key) in enumerate(configuration):
+        takeovers = heard[key].takeovers if key in heard else ()
+        yield next((each.holders for each in takeovers if (each.slot, each.tenure) == (slot, tenure)), ())

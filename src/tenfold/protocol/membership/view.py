@@ -22,6 +22,7 @@ _ERA_SHIFT = 22
 ERAS = 1 << (_GENERATION_SHIFT - _ERA_SHIFT)
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+Era = Annotated[int, msgspec.Meta(ge=0, lt=ERAS)]
 Signature = Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
 Slot = Annotated[int, msgspec.Meta(ge=0, lt=TOTAL_SHARES)]
 SlotOrNone = Annotated[int, msgspec.Meta(ge=NO_SLOT, lt=TOTAL_SHARES)]
@@ -186,3 +187,5 @@ class Standing(Record, frozen=True):
     """The digest of the changes of address that it knows."""
     view: View | None = None
     """Sent only when the request's stamp was another."""
+    since: Era = 0
+    """It knows of everything that its slot has acknowledged in this era and the later ones."""

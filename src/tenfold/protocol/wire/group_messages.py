@@ -8,14 +8,15 @@ import msgspec
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.rollback import Memory, SignedPoint
 from tenfold.protocol.membership.roster import Key
-from tenfold.protocol.membership.view import NO_SLOT, Number, Record, Signature, Slot, SlotOrNone, View
+from tenfold.protocol.membership.view import NO_SLOT, Era, Number, Record, Signature, Slot, SlotOrNone, View
 from tenfold.protocol.wire.message import Message
 
 MAX_RANGES = 256
 MAX_FILES = 512
 MAX_MARKS = 4096
-MAX_BEQUESTS = 32
+MAX_TAKEOVERS = 32
 SHORT_DIGEST_BYTES = 16
 
 Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
@@ -51,6 +52,9 @@ class Seen(Message):
     leaving: bool = False
     full: bool = False
     """It has no room for another group."""
+    memory: Memory = Memory.UNPROVEN
+    since: Era = 0
+    """As in `Standing`."""
 
 
 class Endorse(Message):
@@ -88,6 +92,10 @@ class Beat(Message):
     addresses: int
     boot: int
     marks: Annotated[list[tuple[Group, int]], msgspec.Meta(max_length=MAX_MARKS)]
+    mine: SignedPoint | None = None
+    """How far the sender's data folder has got, for the receiver to remember."""
+    yours: SignedPoint | None = None
+    """The furthest that the sender remembers of the receiver's."""
 
 
 class News(Message):
@@ -126,8 +134,8 @@ class Files(Message):
     more: bool
 
 
-class Question(Message):
-    """Did the server ever have this version? Answered by Testimony."""
+class AskHistory(Message):
+    """Did the server ever have this version? Answered by History."""
 
     index: Key
     sequence: int
@@ -140,31 +148,30 @@ class Past(enum.IntEnum):
     NEVER = 0
     """It never had a share."""
     LOST = 1
-    """The disk has been emptied, or the share has rotted."""
+    """The disk has been emptied or found old, or the share has rotted."""
     MAYBE = 2
     """It has or had a share, or cannot rule that out."""
 
 
-Jury = Annotated[tuple[tuple[Number, Key], ...], msgspec.Meta(min_length=TOTAL_SHARES, max_length=TOTAL_SHARES)]
+Configuration = Annotated[
+    tuple[tuple[Number, Key], ...], msgspec.Meta(min_length=TOTAL_SHARES, max_length=TOTAL_SHARES)
+]
 """The ten holders at one time, each after the number of its tenure."""
 
 
-class Bequest(Record, frozen=True):
-    """A server began this tenure doubting a version, which its predecessor in the jury may have acknowledged."""
+class Takeover(Record, frozen=True):
+    """A server began this tenure doubting a version, which its predecessor among the holders may have acknowledged."""
 
     slot: Slot
     tenure: Number
-    jury: Jury
+    holders: Configuration
 
 
-class Testimony(Message):
+class History(Message):
     stamp: int
     past: Past
-    held: bool
-    witness_denies: bool
-    """It is a witness, and has not even a doubt of it."""
-    bequests: Annotated[tuple[Bequest, ...], msgspec.Meta(max_length=MAX_BEQUESTS)] = ()
+    takeovers: Annotated[tuple[Takeover, ...], msgspec.Meta(max_length=MAX_TAKEOVERS)] = ()
 
 
-GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | SumRanges | ListFiles | Question
-GroupReply = Seen | Endorsed | Beat | News | Sums | Files | Testimony
+GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | SumRanges | ListFiles | AskHistory
+GroupReply = Seen | Endorsed | Beat | News | Sums | Files | History

@@ -13,7 +13,6 @@ from tenfold.peers.polls import Answers
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import adoption, eras, quorum
-from tenfold.protocol.membership.adoption import Source
 from tenfold.protocol.membership.placement import bucket_of
 from tenfold.protocol.wire.group_messages import MAX_RANGES, Files, ListFiles, SumRanges, Sums
 from tenfold.server.membership import doubts
@@ -126,7 +125,7 @@ class Adoption:
         sources = self._sources
         store, unknown = self._local.store, FileState()
         for index in sorted({index for listing in listings.values() for index in listing}):
-            told = [Source(listings[key].get(index, unknown), seen.witness) for key, seen in sources.items()]
+            told = [listings[key].get(index, unknown) for key in sources]
             before = await store.load(index)
             after = adoption.adopt(before, index, told)
             if after is not before:

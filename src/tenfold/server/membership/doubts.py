@@ -9,14 +9,17 @@ from tenfold.format.statements import Header, Version
 from tenfold.peers.polls import POLL_TIMEOUT_S
 from tenfold.protocol.file import accept
 from tenfold.protocol.membership import refutation
+from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.view import NO_SLOT, Tenure, View
-from tenfold.protocol.wire.group_messages import MAX_BEQUESTS, Bequest, Jury, Past, Question, Testimony
+from tenfold.protocol.wire.group_messages import MAX_TAKEOVERS, AskHistory, Configuration, History, Past, Takeover
 from tenfold.server.membership.seat import Seat
+from tenfold.store.store import Store
 
+HOUR_S = 3600.0
+GONE_HOURS = 7 * 24
+"""Once a doubt is this old, a server that does not answer is taken to have lost its disk, as if it were revoked."""
 _PREFIX = b"doubt/"
-_REPAIR_S = 300.0
-_REPAIR_BYTES_S = 100_000
-_MAX_JURORS = 256
+_MAX_ASKED = 256
 _AT_ONCE = 32
 _REST_EACH_S = 0.05
 _LONGEST_REST_S = 5.0
@@ -27,45 +30,69 @@ class _Case(msgspec.Struct, array_like=True):
 
     index: bytes
     version: bytes
-    blank: bool
-    """It was adopted onto an empty disk, which cannot speak for any tenure before."""
-    bequests: tuple[Bequest, ...] = ()
+    lost: bool
+    """The server may have had a share on a disk that it has lost."""
+    takeovers: tuple[Takeover, ...] = ()
+    hours: int = 0
+    """For how long it has been asked about. Counted, because a wall clock can jump."""
 
 
 def open_case(seat: Seat, header: Header) -> None:
-    _keep(seat, _Case(header.index, header.id, seat.kept == NO_SLOT))
+    _keep(seat.local.store, _Case(header.index, header.id, _has_lost(seat, header.index, header.sequence)))
+
+
+def open_lost_case(store: Store, header: Header) -> None:
+    _keep(store, _Case(header.index, header.id, lost=True))
 
 
 def inherit(seat: Seat, slot: int, tenure: Tenure) -> None:
     """Call it after adopting and before becoming the holder."""
     for case in _cases(seat):
-        others = [old for old in case.bequests if (old.slot, old.tenure) != (slot, tenure.number)]
-        case.bequests = (*others, Bequest(slot, tenure.number, _jury(seat.view)))[:MAX_BEQUESTS]
-        _keep(seat, case)
+        others = [old for old in case.takeovers if (old.slot, old.tenure) != (slot, tenure.number)]
+        case.takeovers = (*others, Takeover(slot, tenure.number, _configuration(seat.view)))[:MAX_TAKEOVERS]
+        _keep(seat.local.store, case)
+
+
+def forget(seat: Seat) -> None:
+    """The disk is not the last that the server used, so the server may since have had any of these shares."""
+    for case in _cases(seat):
+        case.lost = True
+        _keep(seat.local.store, case)
+
+
+def add_hour(seat: Seat) -> None:
+    for case in _cases(seat):
+        case.hours += 1
+        _keep(seat.local.store, case)
 
 
 def has_cases(seat: Seat) -> bool:
     return bool(_cases(seat))
 
 
-async def testify(seat: Seat, question: Question, *, rotten: bool) -> Testimony:
+async def history(seat: Seat, request: AskHistory, *, rotten: bool) -> History:
     """`rotten` says that this server's share of the file has damage that it has failed to mend."""
     store = seat.local.store
-    state = await store.load(question.index)
-    version, stamp = Version(question.sequence, question.version), seat.view.stamp
+    state = await store.load(request.index)
+    version, stamp = Version(request.sequence, request.version), seat.view.stamp
     listed = any(copy.header.version == version for copy in state.copies)
     if state.floor() >= version or (listed and not rotten):
-        return Testimony(stamp, Past.MAYBE, listed and not rotten, False)
+        return History(stamp, Past.MAYBE)
     if all(header.version != version for header in state.headers()):
-        return Testimony(stamp, Past.LOST if seat.kept == NO_SLOT else Past.NEVER, False, seat.witness)
+        return History(stamp, Past.LOST if _has_lost(seat, request.index, request.sequence) else Past.NEVER)
     if listed or state.high == version:
         # Its share has rotted. A former holder may instead have handed it over.
-        return Testimony(stamp, Past.LOST if listed or seat.slot != NO_SLOT else Past.MAYBE, False, False)
-    raw = store.get_meta(_PREFIX + question.index + question.version)
+        return History(stamp, Past.LOST if listed or seat.slot != NO_SLOT else Past.MAYBE)
+    raw = store.get_meta(_PREFIX + request.index + request.version)
     case = msgspec.msgpack.decode(raw, type=_Case) if raw else None
-    if not case or len(case.bequests) == MAX_BEQUESTS:
-        return Testimony(stamp, Past.MAYBE, False, False)
-    return Testimony(stamp, Past.LOST if case.blank else Past.NEVER, False, False, case.bequests)
+    if not case or len(case.takeovers) == MAX_TAKEOVERS:
+        return History(stamp, Past.MAYBE)
+    return History(stamp, Past.LOST if case.lost else Past.NEVER, case.takeovers)
+
+
+def _has_lost(seat: Seat, index: bytes, sequence: int) -> bool:
+    """Whether this server could have had such a version and no longer know."""
+    return seat.kept == NO_SLOT or sequence < seat.since * ERA_SEQUENCES or index in seat.local.store.lost
 
 
 async def examine(seat: Seat) -> float:
@@ -83,7 +110,7 @@ async def _examine(seat: Seat, case: _Case) -> None:
     state = await store.load(case.index)
     header = next((doubt for doubt in state.doubts if doubt.id == case.version), None)
     if header and header.version > state.floor():
-        if not await _is_refuted(seat, header):
+        if not await _is_refuted(seat, header, overdue=case.hours >= GONE_HOURS):
             return
         state = await store.load(case.index)
         if header in state.doubts and header.version > state.floor():
@@ -91,32 +118,33 @@ async def _examine(seat: Seat, case: _Case) -> None:
     store.put_meta(_PREFIX + case.index + case.version, None)
 
 
-async def _is_refuted(seat: Seat, header: Header) -> bool:
+async def _is_refuted(seat: Seat, header: Header, *, overdue: bool) -> bool:
     local, view = seat.local, seat.view
-    holders, question = _jury(view), Question(header.index, header.sequence, header.id)
-    overdue = local.host.now() > seat.opened_at + _REPAIR_S + header.size / _REPAIR_BYTES_S
+    holders, request = _configuration(view), AskHistory(header.index, header.sequence, header.id)
     asked: set[bytes] = set()
-    heard: dict[bytes, Testimony] = {}
-    while len(asked) < _MAX_JURORS:
-        jurors = {key: None for jury in refutation.juries(holders, heard) for _, key in jury if key not in asked}
-        if not jurors:
+    heard: dict[bytes, History] = {}
+    silent: set[bytes] = set()
+    while len(asked) < _MAX_ASKED:
+        keys = {key: None for each in refutation.configurations(holders, heard) for _, key in each if key not in asked}
+        if not keys:
             break
-        asked.update(jurors)
-        replies = await local.ask_all(jurors, question, Testimony, POLL_TIMEOUT_S)
+        asked.update(keys)
+        replies = await local.ask_all(keys, request, History, POLL_TIMEOUT_S)
         heard |= {key: reply for key, reply in replies.items() if reply.stamp == view.stamp}
-        if refutation.is_refuted(holders, heard, local.book.roster.barred, overdue=overdue):
+        silent |= keys.keys() - replies.keys()
+        if refutation.is_refuted(holders, heard, local.book.roster.barred | (silent if overdue else set())):
             return True
-        # Polls no longer reach a juror that has left the council.
+        # Polls no longer reach a server that has left the council.
         await asyncio.gather(*(seat.compare_with(key) for key in replies if key not in (*heard, *view.everyone)))
     return False
 
 
-def _jury(view: View) -> Jury:
+def _configuration(view: View) -> Configuration:
     return tuple(holder.rank for holder in view.holders)
 
 
-def _keep(seat: Seat, case: _Case) -> None:
-    seat.local.store.put_meta(_PREFIX + case.index + case.version, msgspec.msgpack.encode(case))
+def _keep(store: Store, case: _Case) -> None:
+    store.put_meta(_PREFIX + case.index + case.version, msgspec.msgpack.encode(case))
 
 
 def _cases(seat: Seat) -> list[_Case]:

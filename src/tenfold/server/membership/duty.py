@@ -44,6 +44,7 @@ class Duty:
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
         self._examine_at = self._look_at = -math.inf
+        self._aged_at = seat.local.host.now()
         self._onlooker = False
         self._copying: asyncio.Future[None] | None = None
         self.task = seat.local.spawn(self._run())
@@ -62,6 +63,7 @@ class Duty:
 
     async def _run(self) -> None:
         seat = self.seat
+        await self._local.checked.wait()
         # A councillor's own poll makes its answers count for more. It lets the joins go first, but no longer: once a
         # third of the council is gone, the poll cannot succeed, and a bare majority could then not even be read from.
         if seat.slot == NO_SLOT and len(seat.view.councils[0].members) == COUNCIL_SIZE:
@@ -112,12 +114,15 @@ class Duty:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:
             await self._rejoin()
-            if seat.witness and self._steward.is_calm() and not doubts.has_cases(seat):
+            if seat.witness and self._steward.is_calm() and not (seat.since or doubts.has_cases(seat)):
                 return STEWARD_S
         answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0)
         if seat.slot == NO_SLOT:
             return None
         if not seat.witness:
+            return 0.0
+        if seat.vouched_since(answers) < seat.since:  # Lost disks have been put back.
+            await self._join(seat.slot)
             return 0.0
         examine_s = await self._examine()
         rest_s, awaiting = await self._steward.supervise(answers)
@@ -134,6 +139,9 @@ class Duty:
         now = self._local.host.now
         if (early_s := self._examine_at - now()) > 0:
             return early_s if doubts.has_cases(self.seat) else math.inf
+        if now() >= self._aged_at + doubts.HOUR_S:
+            self._aged_at = now()
+            doubts.add_hour(self.seat)
         rest_s = await doubts.examine(self.seat)
         self._examine_at = now() + rest_s
         return math.inf
@@ -144,7 +152,8 @@ class Duty:
         if seat.may_found:
             await joining.look(seat, STRAGGLERS_S)
             if seat.may_found:
-                seat.keep(seat.slot)
+                await self._local.guard.join(seat.group, 0)
+                seat.keep(seat.slot, 0)
         if seat.slot == NO_SLOT:
             raise Setback("another server has the slot")
         if seat.view.bidders[seat.slot] != self._local.key:

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
+from tenfold.peers.canvass import Canvass
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.group_messages import MAX_MARKS, Beat
 from tenfold.protocol.wire.message import Message
@@ -14,6 +15,7 @@ TICK_S = 1.0
 BEAT_TICKS = 3
 ABSENT_TICKS = 9
 RETRY_TICKS = 4
+GREETING_S = (0.1, 2.0)
 
 
 class Heartbeat:
@@ -52,7 +54,22 @@ class Heartbeat:
     def beat_for(self, key: bytes) -> Beat:
         book = self._local.book
         marks: list[tuple[Group, int]] = [(seat.group, seat.view.mark) for seat in self.shared().get(key, ())]
-        return Beat(book.roster.serial, book.digest, self._local.boot, marks[:MAX_MARKS])
+        guard = self._local.guard
+        mine = guard.signed() if self._local.checked.is_set() else None
+        return Beat(book.roster.serial, book.digest, self._local.boot, marks[:MAX_MARKS], mine, guard.remembered(key))
+
+    async def greet(self) -> None:
+        """Exchange a beat with every fellow holder. Once most have answered, wait only a little for the rest."""
+        keys = list(self.shared())
+        canvass = Canvass[Message](lambda beats: 2 * len(beats) > len(keys), GREETING_S[0])
+
+        def on_reply(key: bytes, reply: Message | None) -> None:
+            self.hear(key, reply)
+            canvass.record(key, reply)
+
+        for key in canvass.expect(keys):
+            self._local.send(key, self.beat_for(key), partial(on_reply, key))
+        await canvass.result(GREETING_S[1])
 
     def send(self, key: bytes) -> None:
         self._local.send(key, self.beat_for(key), partial(self.hear, key))
@@ -63,6 +80,8 @@ class Heartbeat:
             self._boots[key] = beat.boot
             if key in self._quiet:
                 self._quiet[key] = 0
+                if beat.mine:
+                    self._local.guard.remember(key, beat.mine)
             self._on_beat(key, beat, back)
 
     async def run(self) -> None:

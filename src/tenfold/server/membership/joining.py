@@ -22,13 +22,14 @@ OPENING_S = 5.0
 
 
 async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
+    """Poll the council. Here and in `publish`, current disks are relied on only once no more answers will come."""
     answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s)
     if patience_s or not seat.is_polled(answers):
         council = seat.local.book.roster.placement.councillors(seat.group)
-        seat.missed = [key for key in (*seat.view.everyone, *council) if key not in answers]
-    if not seat.is_polled(answers):
+        seat.missed = [key for key in dict.fromkeys((*seat.view.everyone, *council)) if key not in answers]
+    if not seat.is_remembered(answers):
         raise Setback("too few of the council answered")
-    seat.informed = True
+    seat.inform()
     seat.count_disks(answers)
     return answers
 
@@ -54,10 +55,10 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
 
     def is_published(answers: Answers) -> bool:
         steady = [key for key, seen in holding(answers).items() if boots.get(key) == seen.boot]
-        return quorum.is_recorded(seat.view, steady, barred) and seat.is_polled(answers)
+        return quorum.is_recorded(seat.view, steady, barred) and seat.is_remembered(answers)
 
     def is_enough(answers: Answers) -> bool:
-        return is_published(answers) and (not wanted or wanted(holding(answers)))
+        return is_published(answers) and seat.is_polled(answers) and (not wanted or wanted(holding(answers)))
 
     holds: dict[bytes, bool] = {}
     answers = await seat.poll(is_recorded, push=True)
@@ -68,7 +69,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
         patience_s = OTHER_HOLDERS_S if wanted else 0.0
         answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=seat.view.servers)
         if is_published(answers):
-            seat.informed = True
+            seat.inform()
             return holding(answers)
     seat.missed = [key for key in seat.view.everyone if key not in answers]
     raise Setback("too few of the council recorded the view")
@@ -95,19 +96,29 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         if era or needed_era == ERAS:
             raise Setback("the era has changed")
         return await join(seat, slot, needed_era)
-    await Adoption(seat, told, afresh=afresh).run()
+    since = seat.view.era if afresh else seat.vouched_since(told)
+    await Adoption(seat, _reaching_back(seat, told, since), afresh=afresh).run()
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
+    if seat.slot == slot == seat.kept:
+        since = min(since, seat.since)
+    await local.guard.join(seat.group, since if seat.slot == slot else 0)
     # The files must be on disk before the record that says so, and that before anyone is told.
     await local.store.sync()
     if afresh and not held:
         await _hold(seat, slot, term.tenure, told)  # No later bid can hide the era from those that adopt from here.
-    seat.keep(slot)
-    await local.store.sync()
+    seat.keep(slot, since)
+    await seat.durable()
     if not (afresh or held):
         await _hold(seat, slot, term.tenure, told)
     seat.enter(term)
+
+
+def _reaching_back(seat: Seat, told: Answers, since: int) -> Answers:
+    """Without the holders that know too little of an earlier era, since their denials of its files mean nothing."""
+    holders = quorum.holders_among(seat.view, told) if since < seat.view.era else {}
+    return {key: seen for key, seen in told.items() if key not in holders or seen.since <= since}
 
 
 def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:

@@ -1,5 +1,6 @@
 """What every part of a server's membership works with."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 
 from tenfold.net.link import OnReply
@@ -7,13 +8,18 @@ from tenfold.peers.contacts import Contacts
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.message import Message
+from tenfold.server.membership.rollback_guard import RollbackGuard
+from tenfold.store.disk import Disk
 from tenfold.store.store import Store
 
 Update = Callable[[bytes, FileState, FileState], None]
 """Replaces a file's state, just loaded, by the next."""
 
-STALLED_S = 6.0
-"""A server whose disk has hung for this long acts as if it were away, so that it gets replaced."""
+STALLED_S = 10.0
+"""A server whose disk has hung for this long acts as if it were away, so that it gets replaced.
+
+A shingled disk stalls for up to 5 s, and a write may have to wait for two such stalls.
+"""
 _LEAVING = b"leaving"
 
 
@@ -29,6 +35,7 @@ class Local(Contacts):
         peers: Peers,
         on_news: Callable[[], None],
         store: Store,
+        keys: Disk,
         update: Update,
         answer: Callable[[Message], Awaitable[Message | None]],
     ) -> None:
@@ -38,6 +45,9 @@ class Local(Contacts):
         self.store = store
         self.update = update
         self.boot = self.host.random.getrandbits(62)
+        self.guard = RollbackGuard(self.host, self.signer, self.boot, store, keys)
+        self.checked = asyncio.Event()
+        """Until the data folder's age is known and taken into account, the server says nothing of its groups."""
         self._answer = answer
 
     @property

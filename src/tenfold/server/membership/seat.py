@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
@@ -15,7 +16,8 @@ from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.protocol.file.reading import READ_QUORUM
 from tenfold.protocol.membership import eras, quorum
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, Tenure, Term, View
+from tenfold.protocol.membership.rollback import Memory
+from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, Store, StoreError
@@ -31,6 +33,9 @@ class _Stored(msgspec.Struct, array_like=True):
     view: View
     kept: int
     former: tuple[bytes, ...]
+    memory: Memory = Memory.UNPROVEN
+    since: int = ERAS - 1
+    """It is never taken to be above the view's era."""
 
 
 class Invitation(NamedTuple):
@@ -51,6 +56,10 @@ async def found(store: Store) -> None:
     """Mark the disk with which a server was set up. An empty disk without the mark may have lost anything."""
     store.put_meta(_ORIGINAL, b"1")
     await store.sync()
+
+
+def unfound(store: Store) -> None:
+    store.put_meta(_ORIGINAL, None)
 
 
 def _key(group: Group) -> bytes:
@@ -78,9 +87,12 @@ class Seat(Known):
         """The last slot for which this disk caught up."""
         self.former = stored.former
         """Servers that have lost a slot and may still have shares, latest first."""
+        self.memory = stored.memory
+        self.since = min(stored.since, stored.view.era)
+        """As in `Standing`."""
+        self._stores = self._synced_stores = 0
         self.term: Term | None = None
         """The term under which this run has caught up, while its tenure lasts."""
-        self.opened_at = local.host.now()
         self.moved_at = -math.inf
         """When a slot last changed hands, or its holder began a new tenure."""
         self.informed = False
@@ -166,6 +178,13 @@ class Seat(Known):
         elif len(quorum.holders_among(self.view, answers)) >= READ_QUORUM:
             self._bereft_in = None
 
+    def is_remembered(self, answers: Answers) -> bool:
+        return quorum.is_remembered(self.view, answers)
+
+    def vouched_since(self, answers: Answers) -> int:
+        holders = quorum.holders_among(self.view, answers)
+        return eras.vouched_since(self.view.era, (seen.since for seen in holders.values()))
+
     def may_adopt_from(self, answers: Answers) -> bool:
         return quorum.may_adopt_from(self.view, answers, self.local.book.roster.barred)
 
@@ -178,14 +197,36 @@ class Seat(Known):
             return
         replaced = [key for key in before.servers if key not in view.servers]
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
-        self._store(view, self.kept, former[:MAX_FORMER])
+        self._store(view=view, former=former[:MAX_FORMER])
         if view.holders != before.holders:
             self.moved_at = self.local.host.now()
         self.restate()
         self._on_rise(self, before)
 
-    def keep(self, slot: int) -> None:
-        self._store(self.view, slot, self.former)
+    def inform(self) -> None:
+        """A poll has finished, so this server has every view that was published."""
+        if self.memory < Memory.VIEW:
+            self._store(memory=Memory.VIEW)
+        self.informed = True
+
+    def keep(self, slot: int, since: int) -> None:
+        """The disk has caught up for this slot."""
+        if (slot, since, Memory.FILES) != (self.kept, self.since, self.memory):
+            self._store(kept=slot, since=since, memory=Memory.FILES)
+
+    def distrust(self, *, forgotten: bool) -> None:
+        """The disk cannot be shown to be current. If it has `forgotten` something, it counts as an empty one."""
+        kept = NO_SLOT if forgotten else self.kept
+        if (kept, Memory.UNPROVEN) != (self.kept, self.memory):
+            self._store(kept=kept, memory=Memory.UNPROVEN)
+        self.informed = False
+        self.restate()
+
+    async def durable(self) -> None:
+        """Wait until what this seat says of itself is on disk. It nearly always is."""
+        if (stores := self._stores) > self._synced_stores:
+            await self.local.store.sync()
+            self._synced_stores = max(self._synced_stores, stores)
 
     def enter(self, term: Term) -> None:
         self.term, self.loss, self._bereft_in = term, None, None
@@ -210,8 +251,8 @@ class Seat(Known):
         if self.term and (self.kept == NO_SLOT or view.holders[self.kept].rank != self.term.tenure.rank):
             self.term = None
         witness = self.term is not None and view.bids[self.kept].rank == self.term.rank
-        self.standing = Standing(self.slot, witness, view.stamp, book.roster.serial, book.digest)
-        self.standing_with_view = msgspec.structs.replace(self.standing, view=view)
+        self.standing = Standing(self.slot, witness, view.stamp, book.roster.serial, book.digest, None, self.since)
+        self.standing_with_view = replace(self.standing, view=view)
 
     def seen(self, mark: int) -> Seen:
         local, view = self.local, self.view
@@ -228,9 +269,13 @@ class Seat(Known):
             aim=self.invitation.slot if self.invitation else NO_SLOT,
             leaving=local.leaving,
             full=local.store.free_bytes < local.store.used_bytes // _LEAST_GROUPS,
+            memory=self.memory,
+            since=self.since,
         )
 
-    def _store(self, view: View, kept: int, former: tuple[bytes, ...]) -> None:
-        raw = msgspec.msgpack.encode(_Stored(view, kept, former))
-        self.local.store.put_meta(_key(self.group), zlib.compress(raw, 1))
-        self.view, self.kept, self.former = view, kept, former
+    def _store(self, **changes: object) -> None:
+        stored = replace(_Stored(self.view, self.kept, self.former, self.memory, self.since), **changes)
+        self.local.guard.count_view()
+        self.local.store.put_meta(_key(self.group), zlib.compress(msgspec.msgpack.encode(stored), 1))
+        self._stores += 1
+        self.view, self.kept, self.former, self.memory, self.since = astuple(stored)

@@ -5,8 +5,11 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Protocol, get_args
 
+from msgspec.structs import replace
+
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.link import REDIAL_S
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
@@ -19,8 +22,10 @@ from tenfold.server.membership.gate import Gate
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local, Update
 from tenfold.server.membership.news import Newsroom
+from tenfold.server.membership.old_disks import DiskCheck
 from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.server.serving.connection import Handler
+from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
 
 HURRY_S = 20.0
@@ -34,21 +39,22 @@ class Peer(Protocol):
 
 def _is_waiting(seat: Seat) -> bool:
     """Whether another holder's arrival may settle something here."""
-    return not seat.witness or seat.is_dormant or doubts.has_cases(seat)
+    return not seat.witness or seat.is_dormant or seat.since > 0 or doubts.has_cases(seat)
 
 
 class Membership:
-    def __init__(self, peers: Peers, store: Store, address: str, update: Update) -> None:
+    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, update: Update) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
         self.book = peers.groups.book
         self.is_rotten: Callable[[bytes], bool] = lambda index: False
         """Whether this server's share of a file has damage that it has failed to mend."""
         self.copier: Copier | None = None
         """Brings one share of every file in a group here from its holders, ahead of a planned move."""
-        self._local = Local(peers, self._on_news, store, update, self._answer_self)
+        self._local = Local(peers, self._on_news, store, keys, update, self._answer_self)
         peers.groups.share(self._local, self.seat)
         self._heartbeat = Heartbeat(self._local, self._held, self._on_beat)
         self._newsroom = Newsroom(self._local, self._heartbeat, address)
+        self._disk_check = DiskCheck(self._local, self._heartbeat, lambda: list(self._seats.values()), self._restaff)
         self._serial = self.roster.serial
         self._bits = self.roster.placement.bits
         self._seats: dict[int, Seat] = {}
@@ -78,6 +84,10 @@ class Membership:
     def leaving(self) -> bool:
         return self._local.leaving
 
+    async def open(self) -> None:
+        """Call it before listening."""
+        await self._disk_check.judge()
+
     def start(self, handlers: dict[type[Message], Handler]) -> None:
         async def answer(peer: Peer, request: Message) -> Message:
             return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
@@ -88,6 +98,7 @@ class Membership:
             gate = Gate(handlers)
             self._local.spawn(gate.run())
             self.on_change(lambda _: gate.opened.set() if not gate.opened.is_set() and self.ready else None)
+        self._local.spawn(self._disk_check.run())
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
 
@@ -100,7 +111,8 @@ class Membership:
     def standing(self, index: bytes, stamp: int) -> Standing:
         """Take this with no suspension between it and the load or save that the reply reports."""
         seat = self.seat(index)
-        return seat.standing if stamp == seat.standing.stamp else seat.standing_with_view
+        standing = seat.standing if stamp == seat.standing.stamp else seat.standing_with_view
+        return replace(standing, witness=False) if index in self._local.store.lost else standing
 
     def seats(self) -> list[Seat]:
         """The groups in which this server holds a slot, or is about to."""
@@ -160,6 +172,13 @@ class Membership:
             self._duties[seat.group.prefix] = Duty(seat, self._heartbeat, self._copy, self._changed)
             self._heartbeat.reconsider()
 
+    def _restaff(self) -> None:
+        """End whatever the duties have begun."""
+        duties, self._duties = self._duties, {}
+        for duty in duties.values():
+            duty.task.cancel()
+            self._staff(duty.seat, always=True)
+
     def _take_seats(self) -> None:
         roster, key = self.roster, self._local.key
         if not roster.founded:
@@ -196,6 +215,8 @@ class Membership:
 
     def _on_beat(self, key: bytes, beat: asked.Beat, back: bool) -> None:
         self._local.compare(key, beat.roster, beat.addresses)
+        if beat.yours:
+            self._disk_check.remind(beat.yours)
         if not self.roster.founded:
             return
         for group, mark in beat.marks:
@@ -253,6 +274,8 @@ class Membership:
             return local.news_for(request.serial)
         if local.stalled:
             raise Refusal(Reason.BUSY, "this server's disk has hung")
+        if not isinstance(request, asked.Beat):
+            await local.checked.wait()
         if isinstance(request, asked.Poll):
             return await self._answer_poll(server, request)
         if isinstance(request, asked.Reopen):
@@ -262,15 +285,16 @@ class Membership:
             raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
         match request:
             case asked.Beat():
+                reply = self._heartbeat.beat_for(server)  # With what it remembered until now.
                 self._heartbeat.hear(server, request)
-                return self._heartbeat.beat_for(server)
+                return reply
             case asked.SumRanges():
                 return await listing.sum_ranges(local, request)
             case asked.ListFiles():
                 return await listing.list_files(local, request)
-            case asked.Question():
+            case asked.AskHistory():
                 seat = self.seat(request.index)
-                return await doubts.testify(seat, request, rotten=self.is_rotten(request.index))
+                return await doubts.history(seat, request, rotten=self.is_rotten(request.index))
             case asked.Endorse() if request.group.bits == self._bits:
                 return await endorsing.endorse(self._seat(request.group), server, request)
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:
@@ -296,5 +320,7 @@ class Membership:
         if server in seat.missed:
             seat.missed.remove(server)
             seat.wake.set()
-        await self._local.store.sync()
+            if self._local.link(server).down:  # It may not be dialled again at once.
+                asyncio.get_running_loop().call_later(REDIAL_S[1], seat.wake.set)
+        await seat.durable()
         return seen

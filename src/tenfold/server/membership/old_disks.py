@@ -1,0 +1,97 @@
+"""What a server does about the age of its data folder, before it says anything of its groups."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from tenfold.protocol.membership import adoption
+from tenfold.protocol.membership.rollback import Age, SignedPoint
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.server.membership import doubts
+from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.local import Local
+from tenfold.server.membership.seat import Seat, unfound
+from tenfold.store.store import DiskFullError, StoreError
+
+log = logging.getLogger(__name__)
+
+_FULL_DISK_S = 1.0
+
+
+async def _patiently(work: Callable[[], Awaitable[None]]) -> None:
+    while True:
+        with suppress(DiskFullError):
+            return await work()
+        await asyncio.sleep(_FULL_DISK_S)
+
+
+class DiskCheck:
+    def __init__(
+        self, local: Local, heartbeat: Heartbeat, seats: Callable[[], list[Seat]], stop_duties: Callable[[], None]
+    ) -> None:
+        self._local = local
+        self._heartbeat = heartbeat
+        self._seats = seats
+        self._stop_duties = stop_duties
+        self._age = Age.UNPROVEN
+        self._reminded = asyncio.Event()
+
+    async def judge(self) -> None:
+        """Ask the key folder."""
+        self._age = await self._local.guard.judge()
+
+    def remind(self, reminder: SignedPoint) -> None:
+        """A neighbour says how far it has seen this server get."""
+        if self._local.guard.shows_old(reminder):
+            self._reminded.set()
+
+    async def run(self) -> None:
+        local = self._local
+        with suppress(StoreError):
+            await asyncio.gather(_patiently(self._begin), self._heartbeat.greet())
+            local.spawn(local.guard.run())
+            while True:
+                if self._reminded.is_set():
+                    self._reminded.clear()
+                    await _patiently(self._begin_again)
+                local.checked.set()
+                await self._reminded.wait()
+                local.checked.clear()
+                self._stop_duties()
+
+    async def _begin(self) -> None:
+        guard = self._local.guard
+        if self._age is Age.OLD:
+            self._forget()
+        elif self._age is not Age.CURRENT:
+            for seat in self._seats():
+                seat.distrust(forgotten=self._age is Age.RETURNED and guard.is_superseded(seat.group))
+        if self._age is Age.RETURNED:
+            await self._learn_from_substitute()
+        await guard.begin_run(self._age)
+
+    async def _begin_again(self) -> None:
+        self._forget()
+        await self._local.guard.overtake()
+
+    def _forget(self) -> None:
+        """The shares stay, since they prove themselves. Only the folder's word that it has no others is void."""
+        if any(seat.kept != NO_SLOT for seat in self._seats()):
+            log.warning("the data folder is older than this server's last run; it counts as empty until it catches up")
+        unfound(self._local.store)
+        for seat in self._seats():
+            doubts.forget(seat)
+            seat.distrust(forgotten=True)
+
+    async def _learn_from_substitute(self) -> None:
+        local = self._local
+        log.info("the data folder that was missing is back")
+        for seat in self._seats():
+            doubts.forget(seat)
+        for index, logged in local.guard.substituted().items():
+            before = await local.store.load(index)
+            after = adoption.adopt(before, index, [logged])
+            for header in adoption.unsettled(before, after, [logged]):
+                doubts.open_lost_case(local.store, header)
+            local.update(index, before, after)

@@ -1,0 +1,257 @@
+"""Keeps the copies of a data folder's progress that show it to be old, by `protocol/membership/rollback.py`."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from tenfold.base.waiting import together
+from tenfold.format.crypto import Signer
+from tenfold.format.refusal import Refusal
+from tenfold.net.host import Host
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.rollback import Age, Missing, Point, Progress, SignedPoint, age_of
+from tenfold.server.membership.key_notes import Changed, Joined, KeyNotes
+from tenfold.server.membership.stopgap import Counted
+from tenfold.store.disk import Disk
+from tenfold.store.store import DiskFullError, Store, StoreError
+
+log = logging.getLogger(__name__)
+
+WRITE_GAP_S = 0.01
+SYNC_GAP_S = 5.0
+"""The most that the key folder lags after the process is killed, and after a power cut. No save waits for it."""
+NEIGHBOURS_GAP_S = 60.0
+_RETRY_S = 1.0
+_VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
+_PAGE = 1024
+
+
+class RollbackGuard:
+    def __init__(self, host: Host, signer: Signer, boot: int, store: Store, keys: Disk) -> None:
+        self._host = host
+        self._signer = signer
+        self._boot = boot
+        self._store = store
+        self._counted = Counted(store)
+        self._notes = KeyNotes(keys)
+        self._views = msgspec.msgpack.decode(raw, type=Point) if (raw := store.get_meta(_VIEWS)) else Point()
+        self._found = Progress(Point(self._views.run, self._counted.durable_change), self._views)
+        """The data folder as it was at the start."""
+        self._known = self._found.files
+        """The latest change of an earlier run that this one has taken into account."""
+        self._joined: dict[Group, int] = {}
+        """The groups that a substitute for the missing folder has joined, as in `Joined`."""
+        self._logged: dict[bytes, bytes] = {}
+        self._signed: SignedPoint | None = None
+        self._neighbours: dict[bytes, SignedPoint] = {}
+        if raw := store.get_meta(_NEIGHBOURS):
+            self._neighbours = msgspec.msgpack.decode(raw, type=dict[bytes, SignedPoint])
+        self._view_changed, self._unwritten, self._unsynced = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._heard = asyncio.Event()
+        self._writing = asyncio.Lock()
+
+    # ---- At the start ----
+
+    async def judge(self) -> Age:
+        notes = self._notes
+        try:
+            entries = notes.load()
+            await notes.write()  # Notes that cannot be written have not been kept up either.
+        except OSError as error:
+            raise StoreError(f"cannot keep notes in the server's own folder: {error}") from error
+        for entry in entries:
+            if isinstance(entry, Joined):
+                self._joined[entry.group] = entry.era
+            else:
+                self._logged[entry.index] = entry.state
+        if notes.progress:
+            self._known = max(self._known, notes.progress.files)
+        return age_of(self._found, notes.progress, notes.missing)
+
+    def substituted(self) -> dict[bytes, FileState]:
+        """For a folder that has returned: the files that changed on its substitute, where those were logged."""
+        return {index: FileState.decode(raw) for index, raw in self._logged.items()}
+
+    def is_superseded(self, group: Group) -> bool:
+        """For a folder that has returned: whether its substitute served in this group, and logged nothing."""
+        return any(not era and (other.covers(group) or group.covers(other)) for other, era in self._joined.items())
+
+    async def begin_run(self, age: Age) -> None:
+        """Call it once the data folder says what it has forgotten. From the next start on it passes for current."""
+        notes, noted = self._notes, self._notes.progress
+        run = await self._next_run()
+        if age is Age.RETURNED:
+            self._begin_log(None)
+        elif age is Age.OLD and noted and (self._joined or not notes.missing):
+            self._begin_log(Missing(noted.files, run))
+        # While no file changes, a backup from an earlier run has lost none.
+        files = Point(run, self._found.files.changes)
+        level = noted and age in (Age.CURRENT, Age.UNPROVEN) and noted.files.changes == files.changes
+        notes.progress = Progress(noted.files if noted and level else files, Point(run))
+
+    async def overtake(self) -> None:
+        """The same after `shows_old`: go on from above what the neighbours remember."""
+        run = await self._next_run()
+        self._note(files=Point(run, self._counted.durable_change), views=Point(run))
+
+    async def _next_run(self) -> int:
+        """The clock only keeps two folders from getting the same number, if a crash comes before the note."""
+        noted = self._notes.progress.views if self._notes.progress else Point()
+        run = max(self._host.wall_us(), max(self._views, self._known, noted).run + 1)
+        self._store.put_meta(_VIEWS, msgspec.msgpack.encode(Point(run)))
+        self._views = Point(run)
+        await self._store.sync()
+        return run
+
+    def _begin_log(self, missing: Missing | None) -> None:
+        self._notes.begin_log(missing)
+        self._joined, self._logged = {}, {}
+
+    # ---- While running ----
+
+    def count_view(self) -> None:
+        """Call it before storing a view."""
+        views = Point(self._views.run, self._views.changes + 1)
+        self._store.put_meta(_VIEWS, msgspec.msgpack.encode(views))
+        self._views = views
+        self._view_changed.set()
+
+    async def join(self, group: Group, era: int) -> None:
+        """Call it before this folder acknowledges anything in a group. From `era` on, if not 0, that is logged."""
+        if self._notes.missing and era < self._joined.get(group, era + 1):
+            self._joined[group] = era
+            self._notes.append(Joined(group, era))
+            try:
+                await self._write()
+                await self._notes.sync()
+            except OSError as error:
+                await self._give_up(error)
+
+    async def run(self) -> None:
+        """Call it after `begin_run`."""
+        with suppress(StoreError):
+            change = self._counted.change_number
+            await self._log_groups()
+            followers = self._follow_files(change), self._follow_views(), self._keep_neighbours(), self._keep_notes()
+            await together(followers, len(followers))
+
+    async def _follow_files(self, logged: int) -> None:
+        store, change = self._store, self._found.files.changes
+        while True:
+            await self._counted.durable_after(change)
+            change = self._counted.durable_change
+            while self._is_logging and (page := self._counted.changes(logged, _PAGE)):
+                for _, index, _ in page:
+                    self._log(index, await store.load(index))
+                logged = page[-1][0]
+            logged = max(logged, change)
+            self._note(files=Point(self._views.run, change))
+            await asyncio.sleep(WRITE_GAP_S)
+
+    async def _follow_views(self) -> None:
+        while True:
+            await self._view_changed.wait()
+            self._view_changed.clear()
+            views = self._views
+            await self._store.sync()
+            self._note(views=views)
+
+    def _note(self, **changes: Point) -> None:
+        if self._notes.progress:
+            self._notes.progress = replace(self._notes.progress, **changes)
+            self._unwritten.set()
+
+    @property
+    def _is_logging(self) -> bool:
+        return self._notes.missing is not None and any(self._joined.values())
+
+    async def _log_groups(self) -> None:
+        """A power cut may have taken the end of the log."""
+        for group in [group for group, era in self._joined.items() if era]:
+            after = b""
+            while self._is_logging and (page := await self._store.scan(group.lo, group.hi, after, _PAGE)):
+                for after, state in page:
+                    self._log(after, state)
+        self._logged = {}
+
+    def _log(self, index: bytes, state: FileState) -> None:
+        eras = [era for group, era in self._joined.items() if era and group.holds(index)]
+        highest = accept.highest(state)
+        recent = eras and highest and highest.sequence >= min(eras) * ERA_SEQUENCES
+        if self._is_logging and recent and (raw := state.encode()) != self._logged.get(index):
+            self._notes.append(Changed(index, raw))
+
+    async def _keep_notes(self) -> None:
+        async def write() -> None:
+            while True:
+                await self._unwritten.wait()
+                await self._write()
+
+        async def sync() -> None:
+            while True:
+                await self._unsynced.wait()
+                self._unsynced.clear()
+                await self._notes.sync()
+                await asyncio.sleep(SYNC_GAP_S)
+
+        try:
+            async with self._writing:
+                await self._notes.write()
+                await self._notes.trim()
+            await together((write(), sync()), 2)
+        except OSError as error:
+            await self._give_up(error)
+
+    async def _write(self) -> None:
+        async with self._writing:
+            self._unwritten.clear()
+            await self._notes.write()
+        self._unsynced.set()
+
+    async def _give_up(self, error: OSError) -> None:
+        log.error("cannot keep notes in the server's own folder", extra={"cause": str(error)})
+        await self._notes.give_up()
+
+    # ---- Neighbours ----
+
+    def signed(self) -> SignedPoint | None:
+        """What this server asks its neighbours to remember."""
+        progress = self._notes.progress
+        if progress and not (self._signed and self._signed.point == progress.files):
+            self._signed = SignedPoint.sign(self._signer, progress.files, self._boot)
+        return self._signed
+
+    def remembered(self, key: bytes) -> SignedPoint | None:
+        return self._neighbours.get(key)
+
+    def remember(self, key: bytes, theirs: SignedPoint) -> None:
+        if key not in self._neighbours or theirs.point > self._neighbours[key].point:
+            self._neighbours[key] = theirs
+            self._heard.set()
+
+    def shows_old(self, reminder: SignedPoint) -> bool:
+        """Whether a neighbour remembers an earlier run getting further than either folder shows. True only once."""
+        if reminder.boot == self._boot or reminder.point <= self._known:
+            return False
+        try:
+            reminder.verify(self._signer.key)
+        except Refusal:
+            return False
+        self._known = reminder.point
+        self._begin_log(None)
+        self._unwritten.set()
+        return True
+
+    async def _keep_neighbours(self) -> None:
+        while True:
+            await self._heard.wait()
+            self._heard.clear()
+            with suppress(DiskFullError):
+                self._store.put_meta(_NEIGHBOURS, msgspec.msgpack.encode(self._neighbours))
+            await asyncio.sleep(NEIGHBOURS_GAP_S)
