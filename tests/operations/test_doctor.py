@@ -6,6 +6,7 @@ import shlex
 import shutil
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -70,6 +71,37 @@ def test_a_grid_that_has_lost_seven_disks_comes_up_and_every_report_says_what_to
         assert json.loads(result.stdout)["bereft_groups"] == 1
     grid.cli("put", "-", stdin=b"new")
     wait_for(lambda: not problems("--home", grid.home))
+
+
+def test_files_from_before_a_new_era_are_reported_until_their_disks_are_put_back(make_grid):
+    grid = make_grid()
+    old = grid.cli("put", "-", stdin=b"old").text
+    folders = [Path(server.dir) for server in grid.servers[:7]]
+    wait_for(lambda: json.loads(grid.cli("check", old, "--json").stdout)["shares"] == 10)
+    grid.kill(*range(7))
+    for folder in folders:
+        folder.rename(folder.with_suffix(".unmounted"))
+    grid.start(*range(7))
+    new = grid.cli("put", "-", stdin=b"new").text
+    for report in grid.cli("status").text, grid.command("status").text, problems("--home", grid.home):
+        assert "1 file cannot be read" in report and "All is well" not in report
+
+    grid.kill(*range(7))
+    for folder in folders:
+        shutil.rmtree(folder)
+        folder.with_suffix(".unmounted").rename(folder)
+    grid.start(*range(7))
+    assert (grid.cli("get", old).text, grid.cli("get", new).text) == ("old", "new")
+    wait_for(lambda: not problems("--home", grid.home) and "All is well" in grid.cli("status").text)
+
+
+def test_the_servers_that_files_wait_for_are_named(make_grid):
+    grid = make_grid(14)
+    grid.kill(*range(14))
+    grid.start(*range(7, 13))
+    wait_for(lambda: "wait for some of these servers" in problems("--home", grid.home))
+    (line,) = (line for line in problems("--home", grid.home).splitlines() if "wait for some" in line)
+    assert [server.index for server in grid.servers if f"({server.address})" in line] == [*range(7), 13]
 
 
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):

@@ -1,6 +1,6 @@
 """A random plot in which a version of unknown fate meets power cuts, new holders and three forgetful disks.
 
-`python -m tests.simulation.tangle FIRST COUNT` runs many. The usual schedules line these up once in 50,000.
+`python -m tests.simulation.tangle FIRST COUNT [JOBS]` runs many. The usual schedules line these up once in 50,000.
 """
 
 import asyncio
@@ -97,9 +97,9 @@ def _failure(seed):
 
 
 if __name__ == "__main__":
-    first, count = map(int, sys.argv[1:])
+    first, count, jobs = (*map(int, sys.argv[1:]), len(os.sched_getaffinity(0)))[:3]
     failed = 0
-    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+    with multiprocessing.get_context("fork").Pool(jobs) as pool:
         for lines in filter(None, pool.imap(_failure, range(first, first + count))):
             failed += 1
             print(*lines, flush=True)

@@ -1,13 +1,13 @@
-"""One server that asks for warrants at the right moment must neither put files out of reach nor bring old ones back."""
+"""A server that asks for certificates at the right time can neither hide files nor bring old ones back."""
 
 import asyncio
 
 import pytest
 from msgspec.structs import replace
 
-from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.membership.view import Certificate, Tenure, Term
 from tenfold.protocol.wire.group_messages import Beat, Endorse, Endorsed, News, Poll
 from tests.simulation.test_doubts import written_to
 from tests.simulation.test_eras import new_file
@@ -23,10 +23,10 @@ async def endorsed(liar, endorsers, slot, tenure, *, holding=False):
     """The tenure with the liar's own signature and up to three of theirs."""
     request, keys = Endorse(GROUP, slot, tenure.number, holding), [server.key for server in endorsers]
     replies = await liar.run(liar.server.membership._local.ask_all(keys, request, Endorsed, 20))
-    subject = (warrants.about_holder if holding else warrants.about_tenure)(slot, tenure)
-    signatures = {liar.key: warrants.endorse(liar.identity.signer, GROUP, subject)}
+    subject = (certificates.about_holder if holding else certificates.about_tenure)(slot, tenure)
+    signatures = {liar.key: certificates.endorse(liar.identity.signer, GROUP, subject)}
     signatures |= {key: reply.signature for key, reply in replies.items()}
-    return replace(tenure, warrant=Warrant(GROUP, tuple(signatures.items())[: warrants.ENDORSERS]))
+    return replace(tenure, certificate=Certificate(GROUP, tuple(signatures.items())[: certificates.ENDORSERS]))
 
 
 def keep_uninformed(world, servers, but=lambda message: False):
@@ -59,7 +59,7 @@ async def test_councillors_that_know_only_holders_long_revoked_give_no_slot_and_
         await tell(liar, server, GROUP, view.with_bid(1, bid(liar, GROUP, 1, Term(tenure, 1, 1))))
     world.calm()
     assert await read_from(world, file, world.servers) == b"v1"
-    assert [key for key, _ in tenure.warrant.signatures] == [liar.key]
+    assert [key for key, _ in tenure.certificate.signatures] == [liar.key]
 
 
 @simulated(servers=0, group_bits=0)

@@ -11,10 +11,10 @@ from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Claim
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
-from tenfold.protocol.membership.view import MAX_COUNCILS, Council, View, Warrant
+from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, View
 from tenfold.protocol.wire.group_messages import ListFiles
 from tenfold.protocol.wire.messages import Look
 from tenfold.server.membership import adopting, listing
@@ -93,9 +93,10 @@ def grid_of(count):
 
 def named_by(signers, group, serial):
     council = Council(serial, tuple(signer.key for signer in signers))
-    subject = warrants.about_council(council)
+    subject = certificates.about_council(council)
     return replace(
-        council, warrant=Warrant(group, tuple((s.key, warrants.endorse(s, group, subject)) for s in signers))
+        council,
+        certificate=Certificate(group, tuple((s.key, certificates.endorse(s, group, subject)) for s in signers)),
     )
 
 
@@ -110,11 +111,11 @@ def test_only_servers_that_have_been_on_a_groups_council_can_sign_for_it():
     far = [server.key for server in founding.placement.council(Group(8, 77 + 128))]
     for keys in now, former:
         view = first.with_council(named_by([signers[key] for key in keys[-4:]], group, 2))
-        assert warrants.believe(first, view, group, grown) == view
+        assert certificates.believe(first, view, group, grown) == view
     for roster in founding, grown:
         view = first.with_council(named_by([signers[key] for key in far[:4]], Group(0, 0), 2))
-        with pytest.raises(Refusal, match="no warrant"):
-            warrants.believe(first, view, group, roster)
+        with pytest.raises(Refusal, match="no certificate"):
+            certificates.believe(first, view, group, roster)
 
 
 def test_no_view_is_believed_that_could_not_be_stored_and_sent():
@@ -125,4 +126,4 @@ def test_no_view_is_believed_that_could_not_be_stored_and_sent():
         full = full.with_council(named_by(list(signers.values())[:4], group, serial))
     one_more = first.with_council(named_by(list(signers.values())[:4], group, MAX_COUNCILS))
     with pytest.raises(Refusal, match="councils"):
-        warrants.believe(full, one_more, group, roster)
+        certificates.believe(full, one_more, group, roster)

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from tenfold.errors import UnavailableError
 from tenfold.peers.round import LATE_S
-from tenfold.protocol.membership import warrants
-from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.membership import certificates
+from tenfold.protocol.membership.view import Certificate, Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Invite, News, Poll
 from tenfold.protocol.wire.messages import Refused
 from tests.simulation.machines import outcome
@@ -220,14 +220,16 @@ async def test_three_servers_cannot_depose_a_holder(world):
     before, group, call = seat.view, seat.group, rogues[0].server.peers.ask
 
     def signed(subject, signers):
-        return Warrant(group, tuple((s.key, warrants.endorse(s.identity.signer, group, subject)) for s in signers))
+        return Certificate(
+            group, tuple((s.key, certificates.endorse(s.identity.signer, group, subject)) for s in signers)
+        )
 
     tenure = Tenure(1, rogues[0].key)
     forged = [replace(before.bids[0], run=99)]
     for signers in rogues, [*rogues, rogues[0]]:
-        forged.append(Term(replace(tenure, warrant=signed(warrants.about_tenure(0, tenure), signers))))
+        forged.append(Term(replace(tenure, certificate=signed(certificates.about_tenure(0, tenure), signers))))
     for term in forged:
-        view = before.with_bid(0, replace(term, warrant=signed(warrants.about_term(0, term), rogues[:1])))
+        view = before.with_bid(0, replace(term, certificate=signed(certificates.about_term(0, term), rogues[:1])))
         for server in holders:
             await rogues[0].run(call(server.key, Poll(group, world.roster.serial, view.mark, view), 5))
     for server in holders:

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.format.refusal import Refusal
-from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import Council, Tenure, Term, View, Warrant
+from tenfold.protocol.membership.view import Certificate, Council, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import News, Poll
 from tests.simulation.machines import outcome
 from tests.simulation.test_membership_schedules import read_from, replaced, stored_everywhere
@@ -17,17 +17,17 @@ from tests.simulation.world import simulated
 
 
 def signed(part, subject, group, keys):
-    signatures = tuple((old.key, warrants.endorse(old.identity.signer, group, subject)) for old in keys)
-    return replace(part, warrant=Warrant(group, signatures))
+    signatures = tuple((old.key, certificates.endorse(old.identity.signer, group, subject)) for old in keys)
+    return replace(part, certificate=Certificate(group, signatures))
 
 
 def seizures(view, group, liar, keys, generation):
     """Views that give the liar the council, or one of the slots, with the highest numbers of a generation."""
     council, tenure = Council(generation, (liar.key,)), Tenure((generation + 1 << 32) - 1, liar.key)
-    yield replace(view, councils=(signed(council, warrants.about_council(council), group, keys),))
+    yield replace(view, councils=(signed(council, certificates.about_council(council), group, keys),))
     for slot in range(10):
-        term = bid(liar, group, slot, Term(signed(tenure, warrants.about_tenure(slot, tenure), group, keys), 1, 1))
-        holder = signed(tenure, warrants.about_holder(slot, tenure), group, keys)
+        term = bid(liar, group, slot, Term(signed(tenure, certificates.about_tenure(slot, tenure), group, keys), 1, 1))
+        holder = signed(tenure, certificates.about_holder(slot, tenure), group, keys)
         yield view.with_bid(slot, term).with_holder(slot, holder)
 
 
@@ -72,12 +72,12 @@ async def test_whoever_was_fooled_before_hearing_of_the_new_generation_recovers(
     first, true = View.first(founding, group), view_on(liar, file)
     for forged in seizures(first, group, liar, old, 1):
         for roster in founding, world.roster:
-            fooled = warrants.believe(first, forged, group, roster)
+            fooled = certificates.believe(first, forged, group, roster)
             assert fooled != first
-            assert warrants.believe(fooled, true, group, world.roster) == true
+            assert certificates.believe(fooled, true, group, world.roster) == true
     for forged in seizures(first, group, liar, old, 2):
-        with pytest.raises(Refusal, match="no warrant"):
-            warrants.believe(first, forged, group, founding)
+        with pytest.raises(Refusal, match="no certificate"):
+            certificates.believe(first, forged, group, founding)
 
 
 @simulated(servers=24, group_bits=0, converges=False)
@@ -88,11 +88,11 @@ async def test_a_replacement_is_still_believed_after_all_who_signed_for_it_are_r
     await asyncio.sleep(60)
     await file.write(0, b"new")
     view = view_on(world.holders(file)[0], file)
-    signers = {key for holder in view.holders if holder.warrant for key, _ in holder.warrant.signatures}
+    signers = {key for holder in view.holders if holder.certificate for key, _ in holder.certificate.signatures}
     assert len(signers) >= 4
     world.amend(revoked=tuple(sorted(signers)))
     group = Group(0, 0)
-    assert warrants.believe(View.first(world.roster, group), view, group, world.roster) == view
+    assert certificates.believe(View.first(world.roster, group), view, group, world.roster) == view
 
 
 @simulated(servers=11, group_bits=0)
@@ -126,7 +126,7 @@ async def test_revoked_keys_cannot_make_four_replaced_holders_their_own_council(
     old = [server for server in old if server not in stale][:4]
     world.amend(revoked=tuple(server.key for server in old))
     council = Council(1, tuple(server.key for server in stale))
-    forged = replace(view, councils=(signed(council, warrants.about_council(council), group, old),))
+    forged = replace(view, councils=(signed(council, certificates.about_council(council), group, old),))
     for server in stale:
         await tell(stale[stale.index(server) - 1], server, group, forged)
         assert view_on(server, file) == forged

@@ -4,8 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from tenfold.protocol.membership import warrants
-from tenfold.protocol.membership.view import Tenure, Term, Warrant
+from tenfold.protocol.membership import certificates
+from tenfold.protocol.membership.view import Certificate, Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll
 from tenfold.protocol.wire.messages import Refused
 from tenfold.server.membership import joining
@@ -13,8 +13,8 @@ from tests.simulation.world import simulated
 
 
 def bid(liar, group, slot, term):
-    signature = warrants.endorse(liar.identity.signer, group, warrants.about_term(slot, term))
-    return replace(term, warrant=Warrant(group, ((liar.key, signature),)))
+    signature = certificates.endorse(liar.identity.signer, group, certificates.about_term(slot, term))
+    return replace(term, certificate=Certificate(group, ((liar.key, signature),)))
 
 
 def tell(liar, server, group, view):
@@ -31,8 +31,8 @@ async def test_a_stand_in_cannot_save_up_endorsements_and_take_every_slot(world)
     for slot, holder in enumerate(holders):
         holder.kill()
         tenure = Tenure(1, liar.key)
-        asking = joining._warrant(seat, Endorse(seat.group, slot, 1), warrants.about_tenure(slot, tenure))
-        tenures.append(replace(tenure, warrant=await liar.run(asking)))
+        asking = joining._certificate(seat, Endorse(seat.group, slot, 1), certificates.about_tenure(slot, tenure))
+        tenures.append(replace(tenure, certificate=await liar.run(asking)))
         holder.start()
         await asyncio.sleep(5)
     bids = tuple(bid(liar, seat.group, slot, Term(tenure, 1, 1)) for slot, tenure in enumerate(tenures))
@@ -81,8 +81,8 @@ async def test_a_second_bid_is_not_endorsed_even_by_those_who_were_not_shown_the
     view, tenure, terms = seat.view, Tenure(1, liar.key), []
     for slot in 0, 1:
         holders[slot].kill()
-        asking = joining._warrant(seat, Endorse(seat.group, slot, 1), warrants.about_tenure(slot, tenure))
-        terms.append(bid(liar, seat.group, slot, Term(replace(tenure, warrant=await liar.run(asking)), 1, 1)))
+        asking = joining._certificate(seat, Endorse(seat.group, slot, 1), certificates.about_tenure(slot, tenure))
+        terms.append(bid(liar, seat.group, slot, Term(replace(tenure, certificate=await liar.run(asking)), 1, 1)))
     liar.server.membership.abandon()
     answers = []
     for slot, endorser in enumerate(holders[2:4]):

@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.overview import STALLED_MS, bereft_warning
+from tenfold.admin.groups import Losses, counted, find_blockage
+from tenfold.admin.overview import STALLED_MS
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.running import running_pid
@@ -21,8 +22,9 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.net.tls import split_address
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.membership.roster import ServerEntry
-from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Status
+from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupStatuses, Reach, Reached, Status
 
 NAMED_SERVERS = 5
 CALLERS = 3
@@ -57,6 +59,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             statuses = await census.statuses(servers)
             for finding in _grid(servers, statuses), *_witnesses(statuses):
                 yield finding
+            if blockage := await _blockage(census, book):
+                yield blockage
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
 
@@ -101,25 +105,42 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
 
 
 def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
-    silent = [
-        f"{server.name} ({server.address})" for server, status in zip(servers, statuses, strict=True) if not status
-    ]
+    silent = [server for server, status in zip(servers, statuses, strict=True) if not status]
     if not silent:
         return _ok(f"all {len(servers)} servers answer")
-    names = ", ".join(silent[:NAMED_SERVERS]) + (" and more" if len(silent) > NAMED_SERVERS else "")
-    text = f"{len(silent)} of {len(servers)} servers cannot be reached: {names}"
+    text = f"{len(silent)} of {len(servers)} servers cannot be reached: {_names(silent, NAMED_SERVERS)}"
     return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
 
 
 def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
     """Servers that answer but cannot catch up leave files unavailable."""
-    if warning := bereft_warning(statuses):
+    if warning := Losses.of(statuses).warning:
         yield _problem(warning)
+    elif renewed := {prefix for status in statuses if status for prefix, _ in status.old_files}:
+        yield _note(f"{counted(len(renewed), 'group')} began afresh after losing disks; older files may be gone")
     ready = [status.ready for status in statuses if status]
     if not all(ready):
         text = f"{ready.count(False)} servers are catching up, and do not count until they have"
         advice = "if that lasts, too many of their peers are away or emptied: tell the cooperative"
         yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
+
+
+async def _blockage(census: Census, book: AddressBook) -> Finding | None:
+    servers = {server.key: server for server in listed_servers(book)}
+    replies = zip(servers, await census.ask_all(list(servers.values()), GetGroups()), strict=True)
+    answers = {key: reply.groups for key, reply in replies if isinstance(reply, GroupStatuses)}
+    groups, keys = find_blockage(book.roster, answers) if answers and book.roster.founded else (0, [])
+    if needed := [servers[key] for key in keys if key in servers]:
+        return _problem(
+            f"files in {counted(groups, 'group')} wait for some of these servers: {_names(needed, COUNCIL_SIZE)}. "
+            "Start them, or have the cooperative retire those that are gone for good"
+        )
+    return None
+
+
+def _names(servers: list[ServerEntry], most: int) -> str:
+    names = ", ".join(f"{server.name} ({server.address})" for server in servers[:most])
+    return names + (f" and {len(servers) - most} more" if len(servers) > most else "")
 
 
 def _data_folder(server: ServerFolder) -> Finding:
@@ -140,7 +161,7 @@ def _running(status: Status) -> Iterator[Finding]:
         yield _ok("the server runs and has caught up")
     else:
         yield _note("the server runs, and does not count until it has caught up with its peers")
-    if warning := bereft_warning([status]):
+    if warning := Losses.of([status]).warning:
         yield _problem(f"on this server, {warning}")
     if status.disk_stalled_ms >= STALLED_MS:
         yield _problem(f"the disk has not finished a write for {status.disk_stalled_ms // 1000} s")

@@ -1,12 +1,12 @@
 """The whole grid at a glance, added up from what each server says of itself."""
 
 import contextlib
-from collections.abc import Iterable
 from typing import Self
 
 import msgspec
 
 from tenfold.admin.census import Census, listed_servers
+from tenfold.admin.groups import Losses
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.addresses import AddressBook
@@ -14,10 +14,6 @@ from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Status
 
 STALLED_MS = 5000
-BEREFT_ADVICE = (
-    "The files there are unavailable. Put the disks back before anyone creates or revives a file there, and nothing"
-    " is lost. If the disks are gone, each file's writer must run 'tenfold revive'."
-)
 
 
 class ServerLine(msgspec.Struct):
@@ -51,11 +47,14 @@ class Overview(msgspec.Struct):
     repairs_done: int
     repair_bytes: int
     bereft_groups: int
+    old_files: int
+    """These two are the `Losses`."""
 
     @classmethod
     def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
         """Retired servers that have gone quiet are left out."""
         statuses = [status for _, status in answers if status]
+        losses = Losses.of(statuses)
         return cls(
             roster=serial,
             servers=[ServerLine.of(server, status) for server, status in answers if status or not server.retired],
@@ -66,8 +65,13 @@ class Overview(msgspec.Struct):
             repairs_waiting=sum(status.repairs_waiting for status in statuses),
             repairs_done=sum(status.repairs_done for status in statuses),
             repair_bytes=sum(status.repair_bytes for status in statuses),
-            bereft_groups=count_bereft(statuses),
+            bereft_groups=losses.groups,
+            old_files=losses.files,
         )
+
+    @property
+    def losses(self) -> Losses:
+        return Losses(self.bereft_groups, self.old_files)
 
 
 def state_of(status: Status | None, retired: bool = False) -> str:
@@ -78,20 +82,6 @@ def state_of(status: Status | None, retired: bool = False) -> str:
     if status.leaving or retired:
         return "leaving" if status.groups else "left"
     return "up" if status.ready else "catching up"
-
-
-def count_bereft(statuses: Iterable[Status | None]) -> int:
-    return len({prefix for status in statuses if status for prefix in status.bereft_groups})
-
-
-def describe_bereft(count: int) -> str:
-    return f"{count:,} {'group of files has' if count == 1 else 'groups of files have'} lost too many disks"
-
-
-def bereft_warning(statuses: Iterable[Status | None]) -> str:
-    """What has happened and what to do, or nothing if none of these servers is in a bereft group."""
-    count = count_bereft(statuses)
-    return f"{describe_bereft(count)}. {BEREFT_ADVICE}" if count else ""
 
 
 async def take_overview(census: Census, book: AddressBook) -> Overview:

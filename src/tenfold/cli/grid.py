@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from tenfold.admin.overview import bereft_warning, count_bereft
+from tenfold.admin.groups import Losses
 from tenfold.cli.options import Verbs, checked
 from tenfold.cli.table import print_table
 from tenfold.config.running import running_pid
@@ -50,7 +50,7 @@ def _count(text: str) -> int:
 def _up(arguments: argparse.Namespace) -> None:
     statuses = local.up(layout := Layout(arguments.dir), arguments.servers, arguments.disk)
     print(f"{len(layout.servers())} servers are up. To use them: export TENFOLD_HOME={shlex.quote(str(layout.home))}")
-    if warning := bereft_warning(statuses):
+    if warning := Losses.of(statuses).warning:
         print(warning)
 
 
@@ -79,7 +79,9 @@ async def _status(arguments: argparse.Namespace) -> None:
         facts = {"running": bool(pid), "state": state, "used_bytes": status.used_bytes if status else None}
         servers.append(msgspec.structs.asdict(server) | {"pid": pid or server.pid} | facts)
     if arguments.json:
-        print(json.dumps({"home": listing.home, "servers": servers, "bereft_groups": count_bereft(statuses)}, indent=2))
+        groups, files = Losses.of(statuses)
+        report = {"home": listing.home, "servers": servers, "bereft_groups": groups, "old_files": files}
+        print(json.dumps(report, indent=2))
         return
     rows = [("INDEX", "STATE", "PID", "ADDRESS", "USED", "ID")]
     for row in servers:
@@ -88,5 +90,5 @@ async def _status(arguments: argparse.Namespace) -> None:
             (row["index"], row["state"], row["pid"] if row["running"] else "-", row["address"], used, row["id"][:16])
         )
     print_table(rows)
-    if warning := bereft_warning(statuses):
+    if warning := Losses.of(statuses).warning:
         print(f"\n{warning}")

@@ -13,7 +13,8 @@ from typing import cast
 import msgspec
 
 from tenfold.admin.census import Census
-from tenfold.admin.overview import bereft_warning, state_of
+from tenfold.admin.groups import Losses
+from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
@@ -113,7 +114,7 @@ async def _status(arguments: argparse.Namespace) -> None:
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )
-    if warning := bereft_warning([status]):
+    if warning := Losses.of([status]).warning:
         print(f"\nOn this server, {warning}")
 
 

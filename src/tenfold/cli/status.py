@@ -7,7 +7,7 @@ from functools import partial
 import msgspec
 
 from tenfold.admin.census import Census
-from tenfold.admin.overview import BEREFT_ADVICE, Overview, take_overview
+from tenfold.admin.overview import Overview, take_overview
 from tenfold.admin.status_page.render import verdict
 from tenfold.admin.status_page.serve import serve
 from tenfold.cli.options import add_home, checked
@@ -54,8 +54,8 @@ def _print(grid: Overview) -> None:
         rows.append((server.name, server.state, server.zone, server.address, disk))
     print_table(rows)
     print(f"\n{verdict(grid)[1]}.")
-    if grid.bereft_groups:
-        print(BEREFT_ADVICE)
+    if advice := grid.losses.advice:
+        print(advice)
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
 

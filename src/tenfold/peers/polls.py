@@ -10,9 +10,9 @@ from tenfold.format.refusal import Refusal
 from tenfold.peers.canvass import Canvass
 from tenfold.peers.contacts import Contacts
 from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.certificates import believe
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.membership.warrants import believe
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.protocol.wire.message import Message
 

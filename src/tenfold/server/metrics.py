@@ -1,30 +1,35 @@
 """A server's status in Prometheus's format. Imported only when the settings ask for it."""
 
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager
+from typing import Any
 
 from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from tenfold.admin.overview import BEREFT_ADVICE
+from tenfold.admin.groups import LOST_DISKS_ADVICE, Losses
 from tenfold.net.tls import split_address
 from tenfold.protocol.wire.status_messages import Status
 
 SCRAPE_TIMEOUT_S = 5.0
 
+GetStatus = Callable[[], Coroutine[Any, Any, Status]]
+
 
 def families(status: Status) -> Iterator[Metric]:
+    losses = Losses.of([status])
     for name, meaning, value in (
-        ("ready", "1 once the server has caught up in all but its bereft groups.", status.ready),
+        ("ready", "1 once the server has caught up in every group that has its disks.", status.ready),
         ("leaving", "1 while the server hands its shares over.", status.leaving),
         ("roster_serial", "The number of the newest roster that it has.", status.roster),
         ("used_bytes", "Disk in use.", status.used_bytes),
         ("disk_bytes", "Disk that it may use in all.", status.disk_bytes),
         ("disk_stalled_seconds", "How long the oldest unfinished write has waited.", status.disk_stalled_ms / 1000),
         ("groups", "Groups of files that it holds a share of.", status.groups),
-        ("bereft_groups", f"Its groups that have lost too many disks. {BEREFT_ADVICE}", len(status.bereft_groups)),
+        ("bereft_groups", f"Its groups that have lost too many disks. {LOST_DISKS_ADVICE}", losses.groups),
+        ("old_files", "Its files that are unavailable since their group lost too many disks.", losses.files),
         ("connections", "Devices and servers connected to it.", status.connections),
         ("repairs_waiting", "Files that it has yet to repair.", status.repairs_waiting),
     ):
@@ -45,19 +50,16 @@ def families(status: Status) -> Iterator[Metric]:
 class _StatusCollector(Collector):
     """Scrapes arrive on other threads, and the server's state may be read only on its event loop."""
 
-    def __init__(self, status: Callable[[], Status]) -> None:
+    def __init__(self, status: GetStatus) -> None:
         self._status = status
         self._loop = asyncio.get_running_loop()
 
     def collect(self) -> Iterator[Metric]:
-        async def status() -> Status:
-            return self._status()
-
-        return families(asyncio.run_coroutine_threadsafe(status(), self._loop).result(SCRAPE_TIMEOUT_S))
+        return families(asyncio.run_coroutine_threadsafe(self._status(), self._loop).result(SCRAPE_TIMEOUT_S))
 
 
 @contextmanager
-def serve_metrics(address: str, status: Callable[[], Status]) -> Iterator[None]:
+def serve_metrics(address: str, status: GetStatus) -> Iterator[None]:
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status))
     ProcessCollector(registry=registry)

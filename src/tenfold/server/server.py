@@ -44,7 +44,7 @@ class Server:
         self.quota = Quota(self.peers, store, lambda: self.membership.roster)
         writes.admit = self.quota.admit
         self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
-        self.reporter = Reporter(self)
+        self.reporter = Reporter(self.peers, store, self.membership, self.connections, self.repair.stats)
         self._address = address
         self._listener: Listener | None = None
         self.membership.on_roster(lambda _: self.connections.drop_revoked())
@@ -61,6 +61,7 @@ class Server:
         self.handle(messages.Announce, writes.announce)
         self.handle(status_messages.GetUsage, self.quota.usage)
         self.handle(status_messages.GetStatus, self.reporter.get_status)
+        self.handle(status_messages.GetGroups, self.reporter.get_groups)
         self.handle(status_messages.Leave, self.reporter.leave)
         self.handle(status_messages.Reach, self.reporter.reach)
 

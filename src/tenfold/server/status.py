@@ -1,61 +1,91 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
+from collections.abc import Callable
 from contextlib import closing
-from typing import TYPE_CHECKING
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import Link
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire.messages import Done
-from tenfold.protocol.wire.status_messages import GetStatus, Leave, Reach, Reached, Status
-from tenfold.server.serving.connection import Connection
-
-if TYPE_CHECKING:
-    from tenfold.server.server import Server
+from tenfold.protocol.wire.status_messages import (
+    GetGroups,
+    GetStatus,
+    GroupStatus,
+    GroupStatuses,
+    Leave,
+    Reach,
+    Reached,
+    Status,
+)
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.service import Stats
+from tenfold.server.serving.connection import Connection, Connections
+from tenfold.store.store import Store
 
 REACH_S = 2.0
 
 
 class Reporter:
-    def __init__(self, server: "Server") -> None:
-        self._server = server
-        self._started = server.peers.host.now()
+    def __init__(
+        self, peers: Peers, store: Store, membership: Membership, connections: Connections, repair: Callable[[], Stats]
+    ) -> None:
+        self._peers = peers
+        self._store = store
+        self._membership = membership
+        self._connections = connections
+        self._repair = repair
+        self._started = peers.host.now()
 
-    def status(self) -> Status:
-        server = self._server
-        store, membership = server.store, server.membership
-        repair = server.repair.stats()
+    async def status(self) -> Status:
+        store, membership, repair = self._store, self._membership, self._repair()
+        held = membership.held()
+        old_files = [(seat.group.prefix, await self._old_files(seat)) for seat in held if seat.witness and seat.since]
         return Status(
             ready=membership.ready,
             leaving=membership.leaving,
             roster=membership.roster.serial,
-            uptime_s=int(server.peers.host.now() - self._started),
+            uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,
             disk_bytes=store.used_bytes + store.free_bytes,
             disk_stalled_ms=int(store.stalled_s * 1000),
             groups=len(membership.seats()),
-            connections=len(server.connections.admitted),
+            connections=len(self._connections.admitted),
             files_by_shares=repair.files_by_shares,
             repairs_waiting=repair.waiting,
             repairs_done=repair.done,
             repair_bytes=repair.fetched_bytes,
             scrubbed_bytes=repair.scrubbed_bytes,
             damage_found=repair.damage_found,
-            bereft_groups=tuple(group.prefix for group in membership.bereft_groups),
+            bereft_groups=tuple(seat.group.prefix for seat in held if seat.awaits_disks),
+            old_files=tuple(old_files),
         )
 
+    async def _old_files(self, seat: Seat) -> int:
+        count, after = 0, b""
+        while page := await self._store.scan(seat.group.lo, seat.group.hi, after):
+            newest = (state.newest() for _, state in page)
+            count += sum(not h.deleted and h.sequence < seat.since * ERA_SEQUENCES for h in newest if h)
+            after = page[-1][0]
+        return count
+
+    async def get_groups(self, peer: Connection, request: GetGroups) -> GroupStatuses:
+        held = self._membership.held()
+        return GroupStatuses([GroupStatus(s.group, s.witness, s.holders, tuple(s.awaited)) for s in held])
+
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:
-        return self.status()
+        return await self.status()
 
     async def leave(self, peer: Connection, request: Leave) -> Done:
-        if peer.admission.key != self._server.peers.key:
+        if peer.admission.key != self._peers.key:
             raise Refusal(Reason.NOT_ADMITTED, "only a server's own volunteer may tell it to leave")
-        await self._server.membership.leave()
+        await self._membership.leave()
         return Done()
 
     async def reach(self, peer: Connection, request: Reach) -> Reached:
         """On a connection of its own, because one that is already open proves nothing about the port."""
-        peers = self._server.peers
-        entry = self._server.membership.book.find(peer.admission.key)
+        peers = self._peers
+        entry = self._membership.book.find(peer.admission.key)
         if not entry:
             raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
         with closing(Link(peers.host, peers.identity, entry)) as link:

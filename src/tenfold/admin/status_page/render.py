@@ -4,7 +4,8 @@ from datetime import datetime
 
 import jinja2
 
-from tenfold.admin.overview import BEREFT_ADVICE, Overview, describe_bereft
+from tenfold.admin.groups import counted
+from tenfold.admin.overview import Overview
 from tenfold.config.units import show_size
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.file.reading import WRITE_QUORUM
@@ -28,7 +29,7 @@ def render(overview: Overview, taken: datetime) -> str:
         taken=taken,
         tone=tone,
         headline=headline,
-        advice=BEREFT_ADVICE if overview.bereft_groups else "",
+        advice=overview.losses.advice,
         share_tones=[_share_tone(shares) for shares in range(TOTAL_SHARES + 1)],
         servers=sorted(overview.servers, key=lambda server: server.state == "up"),
         refresh_s=REFRESH_S,
@@ -41,20 +42,20 @@ def verdict(overview: Overview) -> tuple[str, str]:
     down = len(overview.servers) - overview.servers_up
     if not overview.servers_up:
         return "bad", "No server answers"
-    if overview.bereft_groups:
-        return "bad", describe_bereft(overview.bereft_groups)
+    if headline := overview.losses.headline:
+        return "bad", headline
     if lost := sum(files[:NEEDED_SHARES]):
-        return "bad", f"{_count(lost, 'file')} cannot be read until servers return"
+        return "bad", f"{counted(lost, 'file')} cannot be read until servers return"
     if overview.servers_up < WRITE_QUORUM:
         return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached"
     if weak := sum(files[:WRITE_QUORUM]):
-        return "weak", f"{_count(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
+        return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
     if down:
-        return "short", f"{_count(down, 'server')} down"
+        return "short", f"{counted(down, 'server')} down"
     if short := sum(files[:TOTAL_SHARES]):
-        return "short", f"{_count(short, 'file')} short of a share"
+        return "short", f"{counted(short, 'file')} short of a share"
     if busy := sum(server.state in ("catching up", "disk stalled") for server in overview.servers):
-        return "short", f"{_count(busy, 'server')} not ready"
+        return "short", f"{counted(busy, 'server')} not ready"
     return "good", "All is well"
 
 
@@ -62,7 +63,3 @@ def _share_tone(shares: int) -> str:
     if shares < NEEDED_SHARES:
         return "bad"
     return "weak" if shares < WRITE_QUORUM else "short" if shares < TOTAL_SHARES else "good"
-
-
-def _count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"

@@ -36,7 +36,7 @@ class ServerEntry(msgspec.Struct, frozen=True):
     spot: int = 0
     """Its place on the ring, from `placement.free_spot`."""
     retired: bool = False
-    """It hands its shares over and gets no more. It stays listed, because warrants may carry its signature."""
+    """It hands its shares over and gets no more. It stays listed, because certificates may carry its signature."""
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
@@ -97,7 +97,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return roster
 
     def may_endorse(self, key: bytes, group: Group, generation: int) -> bool:
-        """Whether a server's signature counts in a warrant of that generation, which is a roster's serial."""
+        """Whether a server's signature counts in a certificate of that generation, which is a roster's serial."""
         return generation < self.ends.get(key, self.serial + 1) and self.has_sat(key, group)
 
     def generation(self, group: Group) -> int:
@@ -113,7 +113,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return {}
 
     def has_sat(self, key: bytes, group: Group) -> bool:
-        """Whether a server is, or may once have been, on a group's council. Old warrants must stay valid."""
+        """Whether a server is, or may once have been, on a group's council. Old certificates must stay valid."""
         server = self.by_key.get(key)
         return server is not None and (
             buckets_away(server, group) <= self.reaches.get(key, -1) or server in self.placement.council(group)

@@ -1,7 +1,7 @@
 """Who holds a group's ten slots. A slot is a share number, and always belongs to exactly one server.
 
 Every part of a view only ever rises, so views merge in any order and nobody has to agree on anything.
-`quorum.py` says when a view can be relied on, and `warrants.py` when a peer's view is believed.
+`quorum.py` says when a view can be relied on, and `certificates.py` when a peer's view is believed.
 """
 
 import hashlib
@@ -33,7 +33,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
     pass
 
 
-class Warrant(Record, frozen=True):
+class Certificate(Record, frozen=True):
     """Servers' signatures. They hold for `group` and for the groups that it later splits into."""
 
     group: Group
@@ -41,12 +41,12 @@ class Warrant(Record, frozen=True):
 
 
 class Tenure(Record, frozen=True):
-    """One server's spell in a slot. It has one warrant as a bid and another as a holder; a founder's has none."""
+    """One server's spell in a slot. It has one certificate as a bid and another as a holder; a founder's has none."""
 
     number: Number
     """Its high bits are its generation, so any tenure of a later generation outranks it. Then comes its era."""
     server: Key
-    warrant: Warrant | None = None
+    certificate: Certificate | None = None
 
     @property
     def rank(self) -> tuple[int, bytes]:
@@ -70,7 +70,7 @@ class Term(Record, frozen=True):
     tenure: Tenure
     run: Number = 0
     nonce: Number = 0
-    warrant: Warrant | None = None
+    certificate: Certificate | None = None
 
     @property
     def rank(self) -> tuple[int, bytes, int, int]:
@@ -82,7 +82,7 @@ class Council(Record, frozen=True):
 
     serial: Number
     members: Annotated[tuple[Key, ...], msgspec.Meta(min_length=1, max_length=COUNCIL_SIZE)]
-    warrant: Warrant | None = None
+    certificate: Certificate | None = None
 
     @classmethod
     def of(cls, roster: Roster, group: Group) -> Self:

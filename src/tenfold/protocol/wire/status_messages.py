@@ -5,8 +5,9 @@ from typing import Annotated
 import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Key
-from tenfold.protocol.membership.view import Number
+from tenfold.protocol.membership.view import Number, Record
 from tenfold.protocol.wire.message import Message
 
 Count = Number
@@ -14,6 +15,10 @@ ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_
 
 
 class GetStatus(Message):
+    pass
+
+
+class GetGroups(Message):
     pass
 
 
@@ -56,11 +61,27 @@ class Status(Message):
     damage_found: Count
     bereft_groups: tuple[Count, ...] = ()
     """The prefixes of its groups that have lost too many disks. Several servers name each."""
+    old_files: tuple[tuple[Count, Count], ...] = ()
+    """For each group whose earlier eras it cannot vouch for, the prefix and how many files it knows from those."""
+
+
+class GroupStatus(Record, frozen=True):
+    group: Group
+    witness: bool
+    holders: tuple[Key, ...]
+    awaited: tuple[Key, ...]
+    """Silent servers without which it cannot go on, for some files or for all."""
+
+
+class GroupStatuses(Message):
+    """Of the groups in which the server holds a slot."""
+
+    groups: list[GroupStatus]
 
 
 class Usage(Message):
     used_bytes: Count
 
 
-StatusRequest = GetStatus | GetUsage | Leave | Reach
-StatusReply = Status | Usage | Reached
+StatusRequest = GetStatus | GetGroups | GetUsage | Leave | Reach
+StatusReply = Status | GroupStatuses | Usage | Reached

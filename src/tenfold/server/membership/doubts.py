@@ -95,35 +95,38 @@ def _has_lost(seat: Seat, index: bytes, sequence: int) -> bool:
     return seat.kept == NO_SLOT or sequence < seat.since * ERA_SEQUENCES or index in seat.local.store.lost
 
 
-async def examine(seat: Seat) -> float:
+async def examine(seat: Seat) -> tuple[float, set[bytes]]:
     """Drop each doubt that is refuted, and close the cases that no longer matter. Call it after a poll.
 
-    Returns the least rest before the next call. Each asks about every case, and a view may change very often.
+    Returns the least rest before the next call, since each asks about every case and a view may change very often, and
+    the servers that did not answer about a doubt that remains.
     """
     cases = _cases(seat)
-    await together((_examine(seat, case) for case in cases), min(len(cases), _AT_ONCE))
-    return min(len(cases) * _REST_EACH_S, _LONGEST_REST_S)
+    unheard = await together((_examine(seat, case) for case in cases), min(len(cases), _AT_ONCE))
+    return min(len(cases) * _REST_EACH_S, _LONGEST_REST_S), set[bytes]().union(*unheard)
 
 
-async def _examine(seat: Seat, case: _Case) -> None:
+async def _examine(seat: Seat, case: _Case) -> set[bytes]:
     local, store = seat.local, seat.local.store
     state = await store.load(case.index)
     header = next((doubt for doubt in state.doubts if doubt.id == case.version), None)
     if header and header.version > state.floor():
-        if not await _is_refuted(seat, header, overdue=case.hours >= GONE_HOURS):
-            return
+        silent: set[bytes] = set()
+        if not await _is_refuted(seat, header, silent, overdue=case.hours >= GONE_HOURS):
+            return silent
         state = await store.load(case.index)
         if header in state.doubts and header.version > state.floor():
             local.update(case.index, state, accept.without_doubt(state, header))
     store.put_meta(_PREFIX + case.index + case.version, None)
+    return set()
 
 
-async def _is_refuted(seat: Seat, header: Header, *, overdue: bool) -> bool:
+async def _is_refuted(seat: Seat, header: Header, silent: set[bytes], *, overdue: bool) -> bool:
+    """Adds those that do not answer to `silent`."""
     local, view = seat.local, seat.view
     holders, request = _configuration(view), AskHistory(header.index, header.sequence, header.id)
     asked: set[bytes] = set()
     heard: dict[bytes, History] = {}
-    silent: set[bytes] = set()
     while len(asked) < _MAX_ASKED:
         keys = {key: None for each in refutation.configurations(holders, heard) for _, key in each if key not in asked}
         if not keys:

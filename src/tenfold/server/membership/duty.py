@@ -44,6 +44,8 @@ class Duty:
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
         self._examine_at = self._look_at = -math.inf
+        self._unheard: set[bytes] = set()
+        """Those whose answers might settle a doubt."""
         self._aged_at = seat.local.host.now()
         self._onlooker = False
         self._copying: asyncio.Future[None] | None = None
@@ -70,18 +72,18 @@ class Duty:
             await wait(seat.wake, self._local.host.random.uniform(*COUNCILLOR_S))
         while True:
             seat.wake.clear()
-            was_dormant, self._onlooker = seat.is_dormant, False
+            awaited_disks, self._onlooker = seat.awaits_disks, False
             try:
                 rest_s = await self._step()
             except (Setback, DiskFullError) as setback:
                 log.debug("group %s: %s", seat.group, setback)
-                rest_s = self._backoff_s(HOLDER_S if seat.is_dormant and not seat.is_needed else RETRY_S[1])
+                rest_s = self._backoff_s(HOLDER_S if seat.awaits_disks and not seat.is_needed else RETRY_S[1])
             except StoreError:
                 return
             except Exception:
                 log.exception("a group's duty failed", extra={"group": str(seat.group)})
                 rest_s = RETRY_S[1]
-            if seat.is_dormant and not was_dormant:
+            if seat.awaits_disks and not awaited_disks:
                 self._changed(seat.group)
             await asyncio.sleep(_LEAST_REST_S)
             if rest_s is None:
@@ -125,11 +127,12 @@ class Duty:
             await self._join(seat.slot)
             return 0.0
         examine_s = await self._examine()
+        seat.awaited = self._unheard
         rest_s, awaiting = await self._steward.supervise(answers)
         turn_s, renewing = await self._renewal.attend(answers)
         rest_s = min(rest_s, turn_s, examine_s)
         self._onlooker = not (renewing or awaiting)
-        if renewing or awaiting or doubts.has_cases(seat) or seat.is_dormant:
+        if renewing or awaiting or doubts.has_cases(seat) or seat.awaits_disks:
             return min(rest_s, self._backoff_s(STEWARD_S))
         self._stuck = None
         return rest_s
@@ -142,7 +145,7 @@ class Duty:
         if now() >= self._aged_at + doubts.HOUR_S:
             self._aged_at = now()
             doubts.add_hour(self.seat)
-        rest_s = await doubts.examine(self.seat)
+        rest_s, self._unheard = await doubts.examine(self.seat)
         self._examine_at = now() + rest_s
         return math.inf
 

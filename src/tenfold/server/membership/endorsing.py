@@ -1,9 +1,9 @@
-"""When a server signs a warrant. It relies on what it sees itself, never on the word of the one who asks."""
+"""When a server signs a certificate. It relies on what it sees itself, never on the word of the one who asks."""
 
 from contextlib import suppress
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.membership import warrants
+from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.view import NO_SLOT, Council, Tenure
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.server.membership import joining
@@ -16,14 +16,14 @@ PROBE_S = 2.0
 async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
     council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
-        subject = warrants.about_council(council)
+        subject = certificates.about_council(council)
         agreed = request.number == council.serial
     elif request.holding:
         tenure = Tenure(request.number, asker)
-        subject, agreed = warrants.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
+        subject, agreed = certificates.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
     else:
         tenure = Tenure(request.number, asker)
-        subject, is_next = warrants.about_tenure(request.slot, tenure), await _is_next(seat, request.slot, tenure)
+        subject, is_next = certificates.about_tenure(request.slot, tenure), await _is_next(seat, request.slot, tenure)
         bid = seat.view.bids[request.slot].tenure
         agreed = is_next and (
             asker == seat.view.servers[request.slot]
@@ -32,7 +32,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         )
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")
-    return Endorsed(warrants.endorse(seat.local.signer, seat.group, subject))
+    return Endorsed(certificates.endorse(seat.local.signer, seat.group, subject))
 
 
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
@@ -51,9 +51,10 @@ async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
 
 
 async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:
-    """Warrants can be saved up, and a holder cannot be undone.
+    """Whether to sign that a bidder may become the holder.
 
-    So the bid must be public, of the present era, and a newcomer's only one.
+    A liar could keep its certificates and show several at once. A view never falls, so it would have all those
+    slots for good. Its bid must therefore be published, of the present era, and a newcomer's only one.
     """
 
     def is_fit() -> bool:

@@ -6,19 +6,18 @@ from msgspec.structs import replace
 
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers
-from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
-from tenfold.protocol.membership import quorum, warrants
-from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Tenure, Term, View, Warrant
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.membership import certificates, quorum
+from tenfold.protocol.membership.view import ERAS, NO_SLOT, Certificate, Council, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback
-from tenfold.server.membership.seat import Loss, Seat
+from tenfold.server.membership.seat import Seat
 
 OTHER_HOLDERS_S = 0.5
 """How long a joiner that has enough sources waits for the other holders. Seven outvote three liars."""
 MAX_ROUNDS = 4
-OPENING_S = 5.0
 
 
 async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
@@ -28,9 +27,12 @@ async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
         council = seat.local.book.roster.placement.councillors(seat.group)
         seat.missed = [key for key in dict.fromkeys((*seat.view.everyone, *council)) if key not in answers]
     if not seat.is_remembered(answers):
+        seat.awaited = seat.missed.copy()
         raise Setback("too few of the council answered")
     seat.inform()
     seat.count_disks(answers)
+    if seat.witness:
+        seat.awaited = ()
     return answers
 
 
@@ -72,6 +74,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
             seat.inform()
             return holding(answers)
     seat.missed = [key for key in seat.view.everyone if key not in answers]
+    seat.awaited = seat.missed.copy()
     raise Setback("too few of the council recorded the view")
 
 
@@ -91,11 +94,17 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         raise Setback("the generation has changed")
     seat.count_disks(told)
     afresh = seat.is_bereft(told)
-    needed_era = _era_after_loss(seat, slot) if afresh else 0 if held else seat.view.era
+    if afresh:
+        needed_era = seat.loss.next_era(seat.view, slot, invited=seat.invitation is not None)
+    else:
+        needed_era = 0 if held else seat.view.era
     if term.tenure.era < needed_era:
         if era or needed_era == ERAS:
             raise Setback("the era has changed")
         return await join(seat, slot, needed_era)
+    if not (afresh or seat.may_adopt_from(told)):
+        seat.awaited = [key for key in seat.holders if key not in told]
+        raise Setback("too few holders answered")
     since = seat.view.era if afresh else seat.vouched_since(told)
     await Adoption(seat, _reaching_back(seat, told, since), afresh=afresh).run()
     check_highest()
@@ -113,6 +122,7 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
     if not (afresh or held):
         await _hold(seat, slot, term.tenure, told)
     seat.enter(term)
+    seat.awaited = ()
 
 
 def _reaching_back(seat: Seat, told: Answers, since: int) -> Answers:
@@ -126,24 +136,9 @@ def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:
     return tenure.era > seat.view.holders[slot].era and tenure.generation < seat.generation
 
 
-def _era_after_loss(seat: Seat, slot: int) -> int:
-    """The first era in which the slot has surely acknowledged nothing. All that wait together agree on it."""
-    view, now = seat.view, seat.local.host.now()
-    if not seat.loss or seat.loss.holder != view.holders[slot]:
-        seat.loss = Loss(view.holders[slot], view.era, now)
-    if seat.loss.era < view.era:
-        return view.era
-    if not (seat.is_needed or seat.invitation):
-        raise Setback("too few holders have their disks")
-    # A bid for yet another era could arrive late, and take the first new files with it.
-    if sum(holder.era == view.era for holder in view.holders) < WRITE_QUORUM and now < seat.loss.at + OPENING_S:
-        raise Setback("others are beginning an era")
-    return view.era + 1
-
-
 async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
-    request, subject = Endorse(seat.group, slot, tenure.number, True), warrants.about_holder(slot, tenure)
-    holder = replace(tenure, warrant=await _warrant(seat, request, subject, _few(seat, told)))
+    request, subject = Endorse(seat.group, slot, tenure.number, True), certificates.about_holder(slot, tenure)
+    holder = replace(tenure, certificate=await _certificate(seat, request, subject, _few(seat, told)))
     await publish(seat, seat.view.with_holder(slot, holder))
 
 
@@ -156,14 +151,14 @@ async def _next_term(seat: Seat, slot: int, era: int) -> Term:
         term = Term(highest.tenure, highest.run + 1, local.boot)
     else:
         tenure = Tenure(highest.tenure.next_number(seat.generation, max(era, seat.view.era)), local.key)
-        request, subject = Endorse(seat.group, slot, tenure.number), warrants.about_tenure(slot, tenure)
+        request, subject = Endorse(seat.group, slot, tenure.number), certificates.about_tenure(slot, tenure)
         # A renewal or a planned move has just polled, and loses nothing by a failed try.
         can_wait = seat.witness or (seat.invitation and not seat.invitation.urgent)
         answering = (key for key in seat.view.everyone if key not in seat.missed)
-        warrant = await _warrant(seat, request, subject, _few(seat, answering) if can_wait else ())
-        term = Term(replace(tenure, warrant=warrant), 1, local.boot)
-    signature = warrants.endorse(local.signer, seat.group, warrants.about_term(slot, term))
-    return replace(term, warrant=Warrant(seat.group, ((local.key, signature),)))
+        certificate = await _certificate(seat, request, subject, _few(seat, answering) if can_wait else ())
+        term = Term(replace(tenure, certificate=certificate), 1, local.boot)
+    signature = certificates.endorse(local.signer, seat.group, certificates.about_term(slot, term))
+    return replace(term, certificate=Certificate(seat.group, ((local.key, signature),)))
 
 
 async def hand_over(seat: Seat) -> None:
@@ -175,8 +170,10 @@ async def hand_over(seat: Seat) -> None:
             return
         if len(council.members) < len(seat.view.servers):
             raise Setback("the roster has fewer than ten servers")
-        warrant = await _warrant(seat, Endorse(seat.group, NO_SLOT, council.serial), warrants.about_council(council))
-        seat.rise(seat.view.with_council(replace(council, warrant=warrant)))
+        certificate = await _certificate(
+            seat, Endorse(seat.group, NO_SLOT, council.serial), certificates.about_council(council)
+        )
+        seat.rise(seat.view.with_council(replace(council, certificate=certificate)))
     successor = seat.view.councils[-1]
     await publish(seat, seat.view)
     # The view now has all that was published without the new council, so whoever learns of the drop learns that too.
@@ -191,27 +188,29 @@ def _entitled(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
 def _few(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
     """Where each endorser polls the council itself, only enough to outnumber three liars are asked."""
     entitled = _entitled(seat, keys)
-    return seat.local.host.random.sample(entitled, min(len(entitled), warrants.ENDORSERS + LIARS))
+    return seat.local.host.random.sample(entitled, min(len(entitled), certificates.ENDORSERS + LIARS))
 
 
-async def _warrant(seat: Seat, request: Endorse, subject: warrants.Subject, endorsers: Sequence[bytes] = ()) -> Warrant:
+async def _certificate(
+    seat: Seat, request: Endorse, subject: certificates.Subject, endorsers: Sequence[bytes] = ()
+) -> Certificate:
     genuine: dict[bytes, bytes | None] = {}
 
     def signatures(replies: dict[bytes, Endorsed]) -> list[tuple[bytes, bytes]]:
         for key, reply in replies.items():
             if key not in genuine:
                 try:
-                    warrants.check_endorsement(key, reply.signature, seat.group, subject)
+                    certificates.check_endorsement(key, reply.signature, seat.group, subject)
                     genuine[key] = reply.signature
                 except Refusal:
                     genuine[key] = None
         return [(key, signature) for key, signature in genuine.items() if signature]
 
     def is_enough(replies: dict[bytes, Endorsed]) -> bool:
-        return len(signatures(replies)) >= warrants.ENDORSERS
+        return len(signatures(replies)) >= certificates.ENDORSERS
 
     endorsers = endorsers or _entitled(seat, (*seat.view.everyone, *seat.stand_ins))
     replies = await seat.local.ask_all(endorsers, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough)
     if not is_enough(replies):
         raise Setback("too few endorsed it")
-    return Warrant(seat.group, tuple(signatures(replies)[: warrants.ENDORSERS]))
+    return Certificate(seat.group, tuple(signatures(replies)[: certificates.ENDORSERS]))

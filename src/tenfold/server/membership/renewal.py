@@ -1,4 +1,4 @@
-"""Moving a group to a new generation, which takes the power from retired and revoked keys. See `warrants.py`."""
+"""Moving a group to a new generation, which takes the power from retired and revoked keys. See `certificates.py`."""
 
 import math
 

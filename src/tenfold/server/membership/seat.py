@@ -3,7 +3,7 @@
 import asyncio
 import math
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Standing, Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Poll, Seen
+from tenfold.server.membership.disk_loss import DiskLoss, Phase
 from tenfold.server.membership.local import Local
 from tenfold.store.store import DiskFullError, Store, StoreError
 
@@ -42,14 +43,6 @@ class Invitation(NamedTuple):
     slot: int
     urgent: bool
     incumbent: Tenure
-
-
-class Loss(NamedTuple):
-    """How things stood when a join first found its group bereft."""
-
-    holder: Tenure
-    era: int
-    at: float
 
 
 async def found(store: Store) -> None:
@@ -98,13 +91,11 @@ class Seat(Known):
         self.informed = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
-        self.needed_until = 0.0
-        """A member has just asked for a new era. Without that, lost disks can still be put back with no harm done."""
-        self.loss: Loss | None = None
-        self._bereft_in: int | None = None
-        """The era in which a poll found the group bereft, unless one has since found four disks."""
+        self.loss = DiskLoss(local.host)
         self.missed: list[bytes] = []
         """Those that did not answer the last poll. Hearing from one of them is a reason to look again."""
+        self.awaited: Collection[bytes] = ()
+        """The servers without which a poll, a join or a doubt could not be finished at the last try."""
         self.wake = asyncio.Event()
         self._closed = False
         self._on_rise = on_rise
@@ -161,22 +152,18 @@ class Seat(Known):
 
     @property
     def is_needed(self) -> bool:
-        return self.local.host.now() < self.needed_until
+        return self.loss.is_wanted
 
     @property
-    def is_dormant(self) -> bool:
-        """The group is bereft and no new era is under way, so nothing can be done until disks return or a member asks.
-
-        It decides only what the server says of itself and how long it rests.
-        """
-        return self._bereft_in == self.view.era and not (self.loss and self.loss.era < self.view.era)
+    def awaits_disks(self) -> bool:
+        return self.loss.phase(self.view) is Phase.WAITING
 
     def count_disks(self, answers: Answers) -> None:
         """Holders that are merely away settle nothing, either way."""
         if self.is_bereft(answers):
-            self._bereft_in = self.view.era
+            self.loss.note_lost(self.view)
         elif len(quorum.holders_among(self.view, answers)) >= READ_QUORUM:
-            self._bereft_in = None
+            self.loss.note_sound()
 
     def is_remembered(self, answers: Answers) -> bool:
         return quorum.is_remembered(self.view, answers)
@@ -229,7 +216,8 @@ class Seat(Known):
             self._synced_stores = max(self._synced_stores, stores)
 
     def enter(self, term: Term) -> None:
-        self.term, self.loss, self._bereft_in = term, None, None
+        self.term = term
+        self.loss.end()
         self.restate()
 
     def close(self) -> None:

@@ -29,7 +29,6 @@ from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
 
 HURRY_S = 20.0
-NEEDED_S = 30.0
 
 
 class Peer(Protocol):
@@ -39,7 +38,7 @@ class Peer(Protocol):
 
 def _is_waiting(seat: Seat) -> bool:
     """Whether another holder's arrival may settle something here."""
-    return not seat.witness or seat.is_dormant or seat.since > 0 or doubts.has_cases(seat)
+    return not seat.witness or seat.awaits_disks or seat.since > 0 or doubts.has_cases(seat)
 
 
 class Membership:
@@ -52,7 +51,7 @@ class Membership:
         """Brings one share of every file in a group here from its holders, ahead of a planned move."""
         self._local = Local(peers, self._on_news, store, keys, update, self._answer_self)
         peers.groups.share(self._local, self.seat)
-        self._heartbeat = Heartbeat(self._local, self._held, self._on_beat)
+        self._heartbeat = Heartbeat(self._local, self.held, self._on_beat)
         self._newsroom = Newsroom(self._local, self._heartbeat, address)
         self._disk_check = DiskCheck(self._local, self._heartbeat, lambda: list(self._seats.values()), self._restaff)
         self._serial = self.roster.serial
@@ -73,12 +72,7 @@ class Membership:
     @property
     def ready(self) -> bool:
         """Whether this server is a witness in every slot that it holds, wherever there is anyone to catch up from."""
-        return all(seat.witness or seat.is_dormant for seat in self._held())
-
-    @property
-    def bereft_groups(self) -> list[Group]:
-        """Those of its groups that wait for their disks, or for a member to ask for a new era."""
-        return [seat.group for seat in self._held() if seat.is_dormant]
+        return all(seat.witness or seat.awaits_disks for seat in self.held())
 
     @property
     def leaving(self) -> bool:
@@ -140,7 +134,7 @@ class Membership:
         """Hand every slot over, for good. That is done when `seats` is empty."""
         self._local.leave()
         await self._local.store.sync()
-        for seat in self._held():
+        for seat in self.held():
             seat.wake.set()
 
     async def hurry(self, index: bytes) -> None:
@@ -152,7 +146,8 @@ class Membership:
             while host.now() < seat.hurried_until:
                 await asyncio.sleep(0.1)
 
-    def _held(self) -> list[Seat]:
+    def held(self) -> list[Seat]:
+        """The groups in which this server holds a slot."""
         return [seat for seat in self._seats.values() if seat.slot != NO_SLOT]
 
     def _neighbours(self) -> list[bytes]:
@@ -240,7 +235,7 @@ class Membership:
         if self.roster.placement.bits != self._bits:
             self._split()
         self._take_seats()
-        for seat in self._held():
+        for seat in self.held():
             seat.wake.set()
         for callback in self._on_roster:
             callback(self.roster)
@@ -304,9 +299,10 @@ class Membership:
         raise Refusal(Reason.STALE, "this server has another roster or view")
 
     def _reopen(self, seat: Seat) -> None:
-        if not seat.is_needed and (seat.loss or seat.is_dormant or not self.roster.barred.isdisjoint(seat.holders)):
+        troubled = not seat.witness or seat.awaits_disks or not self.roster.barred.isdisjoint(seat.holders)
+        if troubled and not seat.loss.is_wanted:
             seat.wake.set()
-        seat.needed_until = self._local.host.now() + NEEDED_S
+        seat.loss.want()
 
     async def _answer_poll(self, server: bytes | None, request: asked.Poll) -> asked.Seen:
         # Someone who has not heard that the group has split learns it from the answer's bits and roster.

@@ -1,8 +1,11 @@
 """Why a peer's view is believed. Three servers cannot depose a holder, restart it on paper or name a council.
 
+Each such change needs a *certificate*: the signatures of four servers that have been on the group's council, so that at
+least one is honest. `server/membership/endorsing.py` says when a server signs.
+
 Every tenure and council has a *generation*, which is a roster's serial, and a later one outranks all of an earlier one.
-A key signs only for the generations before its server was retired or revoked. So old warrants stay valid, but once a
-group has moved to a new generation, nothing that such keys can sign raises its view.
+A key signs only for the generations before its server was retired or revoked. So old certificates stay valid, but
+once a group has moved to a new generation, nothing that such keys can sign raises its view.
 """
 
 import msgspec
@@ -12,7 +15,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.membership.view import MAX_COUNCILS, Council, Tenure, Term, View, Warrant
+from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, Tenure, Term, View
 
 ENDORSERS = LIARS + 1
 
@@ -54,26 +57,26 @@ def believe(known: View, offered: View, group: Group, roster: Roster) -> View:
         if holder.rank > bid.tenure.rank:
             raise Refusal(Reason.MALFORMED, "a slot's holder never bid for it")
         if holder != known.holders[slot]:
-            _check(holder.warrant, about_holder(slot, holder), holder.generation, group, roster)
+            _check(holder.certificate, about_holder(slot, holder), holder.generation, group, roster)
         if bid.tenure != known.bids[slot].tenure:
-            _check(bid.tenure.warrant, about_tenure(slot, bid.tenure), bid.tenure.generation, group, roster)
-        if bid != known.bids[slot] and _signers(bid.warrant, about_term(slot, bid), group) != {bid.tenure.server}:
+            _check(bid.tenure.certificate, about_tenure(slot, bid.tenure), bid.tenure.generation, group, roster)
+        if bid != known.bids[slot] and _signers(bid.certificate, about_term(slot, bid), group) != {bid.tenure.server}:
             raise Refusal(Reason.WRONG_KEY, "a bid is not signed by its bidder")
     for council in view.councils:
         if council not in known.councils:
-            _check(council.warrant, about_council(council), council.serial, group, roster)
+            _check(council.certificate, about_council(council), council.serial, group, roster)
     return view
 
 
-def _check(warrant: Warrant | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
+def _check(certificate: Certificate | None, subject: Subject, generation: int, group: Group, roster: Roster) -> None:
     """A roster does not know who may sign in generations after its own, so those have to wait for the newer one."""
-    if sum(roster.may_endorse(key, group, generation) for key in _signers(warrant, subject, group)) < ENDORSERS:
-        raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no warrant")
+    if sum(roster.may_endorse(key, group, generation) for key in _signers(certificate, subject, group)) < ENDORSERS:
+        raise Refusal(Reason.NOT_ADMITTED, f"the {subject[0]} has no certificate")
 
 
-def _signers(warrant: Warrant | None, subject: Subject, group: Group) -> set[bytes]:
-    if not warrant or not warrant.group.covers(group):
+def _signers(certificate: Certificate | None, subject: Subject, group: Group) -> set[bytes]:
+    if not certificate or not certificate.group.covers(group):
         return set()
-    for key, signature in warrant.signatures:
-        check_endorsement(key, signature, warrant.group, subject)
-    return {key for key, _ in warrant.signatures}
+    for key, signature in certificate.signatures:
+        check_endorsement(key, signature, certificate.group, subject)
+    return {key for key, _ in certificate.signatures}

@@ -4,25 +4,25 @@ import asyncio
 
 import pytest
 
-from tenfold.admin.overview import count_bereft
+from tenfold.admin.groups import Losses
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look
 from tenfold.server.membership import gate
 from tenfold.server.metrics import families
-from tenfold.server.status import Reporter
 from tests.simulation.by_hand import Hand
 from tests.simulation.test_eras import empty, new_file
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere
 from tests.simulation.world import simulated
 
 
-def statuses(world):
-    return [Reporter(server.server).status() for server in world.servers if server.server]
+async def status_of(server):
+    return await server.run(server.server.reporter.status())
 
 
-def summary(world):
-    """Whether all are ready, and how many groups they call bereft."""
-    return all(status.ready for status in statuses(world)), count_bereft(statuses(world))
+async def summary(world):
+    """Whether all are ready, and how many groups they say have lost their disks."""
+    statuses = [await status_of(server) for server in world.servers if server.server]
+    return all(status.ready for status in statuses), Losses.of(statuses).groups
 
 
 @pytest.mark.parametrize("power_cut", [False, True])
@@ -32,16 +32,16 @@ async def test_holders_are_ready_and_name_the_group_until_a_new_era(world, power
     for server in world.servers if power_cut else ():
         server.kill(power=True)
     await empty(world, holders[:7])
-    assert summary(world) == (True, 1)
-    metrics = {family.name: family.samples[0].value for family in families(Reporter(holders[0].server).status())}
+    assert await summary(world) == (True, 1)
+    metrics = {family.name: family.samples[0].value for family in families(await status_of(holders[0]))}
     assert (metrics["tenfold_ready"], metrics["tenfold_bereft_groups"]) == (1, 1)
     holders[9].kill()
     await asyncio.sleep(1000)
-    assert summary(world) == (True, 1)
+    assert await summary(world) == (True, 1)
     world.calm()
     await new_file(world)
     await asyncio.sleep(5)
-    assert summary(world) == (True, 0)
+    assert await summary(world) == (True, 0)
     assert all(server.standing(file).witness for server in holders)
 
 
@@ -53,15 +53,15 @@ async def test_the_three_that_are_left_name_a_group_whose_other_holders_are_revo
     world.amend(revoked=tuple(server.key for server in holders[:7]))
     await world.add_servers(1)
     await asyncio.sleep(20)
-    assert summary(world) == (True, 1)
+    assert await summary(world) == (True, 1)
     await new_file(world)
     await asyncio.sleep(5)
-    assert summary(world) == (True, 0)
+    assert await summary(world) == (True, 0)
 
 
 @pytest.mark.parametrize("ending", ["disks", "era"])
 @simulated(converges=False)
-async def test_a_bereft_group_is_quiet_and_still_wakes_at_once(world, ending):
+async def test_such_a_group_is_quiet_and_still_wakes_at_once(world, ending):
     file, holders = await stored_everywhere(world, b"v1")
     disk = holders[0].snapshot()
     await empty(world, holders[:7])
@@ -77,12 +77,14 @@ async def test_a_bereft_group_is_quiet_and_still_wakes_at_once(world, ending):
         holders[0].restore(disk)
         holders[0].start()
         assert await read_from(world, file, holders) == b"v1"
-    await world.until(lambda: summary(world) == (True, 0))
+    while await summary(world) != (True, 0):
+        await asyncio.sleep(0.1)
+        assert world.clock() - began_s < 10
     assert world.clock() - began_s < 10
 
 
 @simulated(converges=False)
-async def test_a_bereft_group_does_not_hold_requests_at_the_gate(world):
+async def test_such_a_group_does_not_hold_requests_at_the_gate(world):
     file, holders = await stored_everywhere(world, b"v1")
     await empty(world, holders[:7])
     holders[0].kill()
