@@ -15,7 +15,7 @@ from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
 from tenfold.net.host import Host
 from tenfold.net.link import Link
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 from tenfold.protocol.membership.roster import Identity
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import (

@@ -5,6 +5,7 @@ import gc
 import os
 import random
 import tracemalloc
+from pathlib import Path
 
 import pytest
 
@@ -57,12 +58,18 @@ async def test_an_edit_that_saves_its_own_file_fails_instead_of_waiting_for_itse
     assert await file.read() == b"ac"
 
 
+def descriptors():
+    """How many of this process's are not sockets, and how many are."""
+    kinds = [entry.is_socket() for entry in Path("/proc/self/fd").iterdir()]
+    return kinds.count(False), kinds.count(True)
+
+
 async def test_a_paused_server_does_not_make_the_clients_memory_grow(make_grid):
     grid, rng = make_grid(), random.Random(1)
     async with tenfold.connect(grid.home) as client:
         file = await client.create(rng.randbytes(4 * MIB))
         grid.pause(0)
-        descriptors = len(os.listdir("/proc/self/fd"))
+        files, sockets = descriptors()
         tracemalloc.start()
         try:
             for step in range(400):  # The paused server's part of this is 90 MB.
@@ -71,7 +78,8 @@ async def test_a_paused_server_does_not_make_the_clients_memory_grow(make_grid):
             assert tracemalloc.get_traced_memory()[0] < MAX_UNSENT_BYTES + 8 * MIB
         finally:
             tracemalloc.stop()
-        assert len(os.listdir("/proc/self/fd")) < descriptors + 5, "a spool is kept for every upload"
+        assert descriptors()[0] < files + 5, "a spool is kept for every upload"
+        assert descriptors()[1] < sockets + 5, "attempts to reach the paused server pile up"
 
 
 def one_line(result):
@@ -122,8 +130,8 @@ async def test_only_a_few_uploads_wait_for_a_paused_server(make_grid):
     async with tenfold.connect(grid.home) as client:
         file = await client.create(b"all ten connections are up")
         grid.pause(0)
-        descriptors = len(os.listdir("/proc/self/fd"))
+        files, _ = descriptors()
         for _ in range(12):
             await file.write(0, bytes(MIB))
         await file.write(0, b"a small save gives the abandoned ones time to end")
-        assert len(os.listdir("/proc/self/fd")) < descriptors + 5
+        assert descriptors()[0] < files + 5

@@ -5,7 +5,7 @@ import contextlib
 import ssl
 import struct
 
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 from tenfold.protocol.wire import messages
 
 
@@ -17,7 +17,9 @@ def frame(number, message):
 async def next_frame(reader):
     """A request number and its reply, or None once the connection has ended."""
     with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
-        length, number = struct.unpack(">II", await reader.readexactly(8))
+        while not any(prefix := await reader.readexactly(8)):
+            pass  # A sign of life.
+        length, number = struct.unpack(">II", prefix)
         return number, messages.decode_reply(await reader.readexactly(length))
 
 

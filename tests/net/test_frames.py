@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import socket
 
 import pytest
 
@@ -26,7 +25,7 @@ class Echo:
 
 class Inbox(asyncio.Queue):
     def on_open(self, round_trip_s):
-        pass
+        self.put_nowait("open")
 
     def on_frame(self, number, body):
         self.put_nowait((number, body))
@@ -61,6 +60,7 @@ async def dial(unused_tcp_port_factory):
             address = f"localhost:{server.sockets[0].getsockname()[1]}"
             channel = Host().dial(ServerEntry(SERVER.key, address, 0, ""), inbox := Inbox())
             stack.callback(channel.close)
+            assert await inbox.get() == "open"
             return channel, inbox
 
         yield dial
@@ -102,17 +102,3 @@ async def test_a_flipped_bit_ends_the_connection_and_delivers_nothing_altered(di
         assert frame == (delivered, bytes([delivered]) * 6000)
         delivered += 1
     assert delivered < 50
-
-
-async def test_small_frames_are_not_paced_and_bulk_gets_the_systems_congestion_control(dial):
-    def control(of):
-        return of.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
-
-    channel, inbox = await dial(lambda data: [data])
-    channel.send(1, bytes(5000))
-    await inbox.get()
-    assert control(channel._socket) == b"reno" and not channel.paced
-    channel.send(2, bytes(300_000))
-    with socket.socket() as plain:
-        assert control(channel._socket) == control(plain)
-        assert channel.paced == control(plain).startswith(b"bbr")

@@ -164,6 +164,9 @@ class SimHost(Host):
         end.transmit(end.knock)
         return end
 
+    def dial_through(self, relay, identity, key, receiver):
+        """Nothing is relayed, so that a partition cuts a device off."""
+
     async def listen(self, address, identity, accept):
         self.accept = accept
         return self
@@ -174,8 +177,6 @@ class SimHost(Host):
 
 class End:
     """One end of a connection: a `Channel`."""
-
-    paced = False
 
     def __init__(self, host, remote, receiver, peer=None):
         self.host = host

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from tenfold.protocol.wire.messages import Stored, Write
+from tenfold.protocol.wire.messages import Write
 from tests.simulation.world import simulated
 
 
@@ -40,51 +40,3 @@ async def test_a_silent_holder_is_written_to_last(world):
     await file.append(b"B")
     await asyncio.sleep(0.5)
     assert await written_to(world, file) == [servers[rank] for rank in (8, 7, 6, 5, 4, 3, 1, 0, 9, 2)]
-
-
-def connections(device):
-    return {end for end in device.host.ends if end.dialed}
-
-
-def pace(device):
-    paced = connections(device)
-    for end in paced:
-        end.paced = True
-    return paced
-
-
-@simulated(seeds=range(3))
-async def test_each_small_save_replaces_one_paced_connection_and_no_holder_misses_a_write(world):
-    file, _ = await on_far_servers(world)
-    paced = pace(file.device)
-    written = []
-    world.hold(Write, sources=[file.device], where=lambda write: written.append(write.share))
-    for saves in range(1, 13):
-        await file.append(b"A")
-        await asyncio.sleep(0.3)
-        assert len(paced & connections(file.device)) == max(0, 10 - saves)
-        assert len(connections(file.device)) == 10
-    assert sorted(written) == sorted([*range(10)] * 12)
-
-
-@simulated(seeds=range(3))
-async def test_saves_without_a_pause_lose_no_reply_to_a_replaced_connection(world):
-    file, _ = await on_far_servers(world)
-    paced = pace(file.device)
-    stored = []
-    world.hold(Stored, targets=[file.device], where=stored.append)
-    for _ in range(20):
-        await file.append(b"A")
-    await asyncio.sleep(1)
-    assert len(stored) == 200
-    assert not paced & connections(file.device)
-
-
-@simulated()
-async def test_connections_stay_while_they_carry_bulk(world):
-    file, _ = await on_far_servers(world)
-    paced = pace(file.device)
-    for _ in range(3):
-        await file.append(world.random.randbytes(300_000))
-        await file.append(b"A")
-    assert connections(file.device) == paced

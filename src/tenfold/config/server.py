@@ -38,7 +38,7 @@ class ServerFolder(msgspec.Struct, frozen=True):
     def local_entry(self) -> ServerEntry:
         """The server as this machine reaches it."""
         host, _, port = self.settings.listen.rpartition(":")
-        host = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}.get(host, host)
+        host = "127.0.0.1" if host in ("0.0.0.0", "[::]") else host
         return msgspec.structs.replace(self.entry, address=f"{host}:{port}")
 
     @property

@@ -118,7 +118,8 @@ def default_listen(address: str) -> str:
     host, _, port = address.rpartition(":")
     if is_loopback(host):
         return address
-    return f"[::]:{port}" if host.startswith("[") else f"0.0.0.0:{port}"
+    is_ipv4 = host.replace(".", "").isdigit()  # A name may have addresses of either kind, and [::] takes both.
+    return f"0.0.0.0:{port}" if is_ipv4 else f"[::]:{port}"
 
 
 def _line(name: str, value: str) -> str:

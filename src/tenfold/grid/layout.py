@@ -25,7 +25,7 @@ from tenfold.config.server import create_server
 from tenfold.config.settings import SETTINGS_FILE, read_settings
 from tenfold.errors import BadInputError
 from tenfold.grid import ports
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 
 GRID_FILE = "grid.json"
 MEMBER = "member"

@@ -4,7 +4,9 @@ The certificate is a pure function of the public key, so a client compares bytes
 signature is blank: trust comes from the roster, and TLS 1.3 makes the server prove that it has the key.
 """
 
-from tenfold.format.crypto import SIGNATURE_BYTES
+import base64
+
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 
 
 def _der(tag: int, *parts: bytes) -> bytes:
@@ -21,3 +23,12 @@ def certificate(key: bytes) -> bytes:
     public = _der(0x30, _ED25519, _der(0x03, b"\0", key))
     signed = _der(0x30, _der(0x02, b"\1"), _ED25519, _NAME, _ALWAYS, _NAME, public)
     return _der(0x30, signed, _ED25519, _der(0x03, bytes(1 + SIGNATURE_BYTES)))
+
+
+def pem(signer: Signer) -> bytes:
+    """The certificate and the private key, as OpenSSL reads them."""
+    private = _der(0x30, _der(0x02, b"\0"), _ED25519, _der(0x04, _der(0x04, signer.seed)))
+    return b"".join(
+        b"-----BEGIN %s-----\n%s-----END %s-----\n" % (label, base64.encodebytes(body), label)
+        for label, body in ((b"CERTIFICATE", certificate(signer.key)), (b"PRIVATE KEY", private))
+    )

@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 
 from tenfold.base.threads import Threads
 from tenfold.net import tls
-from tenfold.net.channel import Caller, Channel, Receiver
+from tenfold.net.channel import Caller, Channel
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
@@ -45,8 +45,12 @@ class Host:
         return await self._threads.run(function)
 
     def dial(self, server: ServerEntry, receiver: Caller) -> Channel:
-        """Start connecting. Frames may be sent at once, and leave only when the server has proved its key."""
+        """Start connecting."""
         return tls.dial(server, receiver)
 
-    async def listen(self, address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Listener:
+    def dial_through(self, relay: ServerEntry, identity: Identity, key: bytes, receiver: Caller) -> Channel | None:
+        """Start connecting to the server with this key by way of another. None where the network has no relays."""
+        return tls.dial_through(relay, identity, key, receiver)
+
+    async def listen(self, address: str, identity: Identity, accept: tls.Accept) -> Listener:
         return await tls.listen(address, identity, accept)

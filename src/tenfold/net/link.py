@@ -2,15 +2,15 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 
 from tenfold.format.refusal import Refusal
-from tenfold.net.channel import Channel
-from tenfold.net.congestion import BULK_BYTES
+from tenfold.net.connector import Connector, FindRelay, Route
 from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Hello, Message, Refused
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Message, Refused
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
@@ -21,13 +21,16 @@ QUIET_REQUESTS = 32
 """A server that has said nothing for QUIET_S is sent no more than this many requests."""
 DEAD_S = 30.0
 IDLE_S = 600.0
+REVIEW_S = 15.0
 FAR_S = 0.008
-AFTER_BULK_S = 1.0
 REDIAL_S = (0.02, 1.0)
+_RELAY_CHOICES = 3
 
 
 class Link:
-    def __init__(self, host: Host, identity: Identity, server: ServerEntry) -> None:
+    def __init__(
+        self, host: Host, identity: Identity, server: ServerEntry, find_relay: FindRelay = lambda: None
+    ) -> None:
         self.server = server
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
@@ -36,9 +39,10 @@ class Link:
         self.rejection: Refused | None = None
         """Why the server turned the last connection away."""
         self._host = host
-        self._identity = identity
-        self._channel: Channel | None = None
+        self._connector = Connector(host, identity, self, find_relay)
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
+        self._held: dict[int, bytes] = {}
+        """The requests among them that wait for a connection."""
         self._number = 0
         self._round_trip = RoundTrip()
         self._opened_at: float | None = None
@@ -47,16 +51,15 @@ class Link:
         self._redial_s = REDIAL_S[0]
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
-        self._bulk_at = 0.0
-        self._renewing = False
-        """The connection is replaced as soon as nothing is awaited on it."""
-        self._replaced = 0
-        """How many such connections have yet to report that they are closed."""
 
     @property
     def connected(self) -> bool:
         """Whether a request would leave at once. If not, it first waits two round trips for the handshakes."""
         return self._opened_at is not None
+
+    @property
+    def route(self) -> Route | None:
+        return self._connector.current.route if self._connector.current else None
 
     @property
     def round_trip_s(self) -> float:
@@ -68,43 +71,52 @@ class Link:
         """The quickest round trip on the latest connection. Unlike the mean, it does not change with the load."""
         return self._round_trip.least_s
 
-    def overdue_s(self) -> float:
-        """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
-        return self._round_trip.overdue_s() + (0 if self.connected else 2 * self._round_trip.mean_s)
-
-    def connect(self) -> None:
-        """Dial ahead of a request, unless there is a connection."""
-        if not self._channel:
-            self._dial(self._host.now())
-
     @property
     def far(self) -> bool:
         return self.least_s >= FAR_S
 
+    def overdue_s(self) -> float:
+        """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
+        return self._round_trip.overdue_s() + (0 if self.connected else 2 * self._round_trip.mean_s)
+
     def silent_s(self) -> float:
         """How long the server has owed an answer without giving any."""
         return self._host.now() - self._heard_at if self.backlog else 0.0
+
+    def connect(self) -> bool:
+        """Dial ahead of a request. Whether a connection is there or on its way, which just after a failure none is."""
+        if self.connected or self._connector.is_dialling(Route.DIRECT):
+            return True
+        now = self._host.now()
+        if self._closed or now < self._dial_at:
+            return False
+        self._heard_at = now
+        self._connector.dial()
+        self._review_later()
+        return True
 
     def send(self, request: Message | bytes, on_reply: OnReply, *, patient: bool = False) -> None:
         """Send a request, which may be encoded already. `on_reply` is called once, later.
 
         A server may sit on a `patient` request without seeming slow.
         """
-        now = self._host.now()
-        channel = self._channel or self._dial(now)
-        if not channel or (len(self._waiting) >= QUIET_REQUESTS and self._congested(channel)):
+        current = self._connector.current
+        if not (current or self.connect()) or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
             asyncio.get_running_loop().call_soon(on_reply, None)
             return
+        now = self._host.now()
         if not patient:
             if not self.backlog:
                 self._heard_at = now
+                self._connector.watch()
             self.backlog += 1
         self._number = self._number % 0xFFFFFFFF + 1
         self._waiting[self._number] = on_reply, None if patient else now
         body = request if isinstance(request, bytes) else messages.encode(request)
-        channel.send(self._number, body)
-        if len(body) > BULK_BYTES:
-            self._bulk_at, self._renewing = now, False
+        if current:
+            current.channel.send(self._number, body)
+        else:
+            self._held[self._number] = body
 
     async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
         """The reply, or None if the connection fails or the time runs out."""
@@ -130,13 +142,8 @@ class Link:
         self.server = server
 
     def unpace(self) -> bool:
-        """Begin to replace a connection that past bulk has left paced. Whether there was one."""
-        paced = self._channel and self._channel.paced
-        if not paced or self._renewing or self._host.now() < self._bulk_at + AFTER_BULK_S:
-            return False
-        self._renewing = True
-        self._renew_if_idle()
-        return True
+        """Nothing is left to undo. This goes with its last caller."""
+        return False
 
     def close(self) -> None:
         self._closed = True
@@ -144,13 +151,24 @@ class Link:
 
     def reset(self) -> None:
         """Drop the connection. The next request makes a new one."""
-        if self._channel:
-            self._channel.close()
+        self._connector.drop()
+        self._lose_connection(failed=bool(self._waiting))
+        if self._timer:
+            self._timer.cancel()
+            self._timer = None
+
+    # ---- From the connector ----
 
     def on_open(self, round_trip_s: float) -> None:
+        if self.connected:
+            self._lose_connection(failed=False)
         self._opened_at = self._host.now()
         self._round_trip = RoundTrip()
         self._round_trip.add(round_trip_s)
+        held, self._held = self._held, {}
+        assert self._connector.current
+        for number, body in held.items():
+            self._connector.current.channel.send(number, body)
 
     def on_frame(self, number: int, body: bytes) -> None:
         try:
@@ -174,60 +192,43 @@ class Link:
             self.backlog -= 1
             self._round_trip.add(self._heard_at - max(sent_at, self._opened_at or sent_at))
         on_reply(reply)
-        if self._renewing:
-            self._renew_if_idle()
 
     def on_close(self) -> None:
-        if self._replaced:
-            self._replaced -= 1
-            return
-        self._forget_channel()
-        waiting, self._waiting, self.backlog = self._waiting, {}, 0
-        if waiting:
+        self._lose_connection(failed=bool(self._waiting) or not self.connected)
+
+    def _lose_connection(self, *, failed: bool) -> None:
+        waiting, self._waiting, self._held = self._waiting, {}, {}
+        self.backlog, self._opened_at = 0, None
+        if failed:
             self.down = True
             self._dial_at = self._host.now() + self._redial_s
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for on_reply, _ in waiting.values():
-            on_reply(None)
+            asyncio.get_running_loop().call_soon(on_reply, None)
 
-    def _renew_if_idle(self) -> None:
-        if not self._waiting:
-            self.reset()
-            self._replaced += 1
-            self._forget_channel()
-            self._dial(self._host.now())
-
-    def _forget_channel(self) -> None:
-        self._channel, self._renewing, self._opened_at = None, False, None
-        if self._timer:
-            self._timer.cancel()
-
-    def _congested(self, channel: Channel) -> bool:
+    def _congested(self) -> bool:
+        current = self._connector.current
+        unsent_bytes = current.channel.unsent_bytes() if current else sum(map(len, self._held.values()))
         return (
             len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
             or self.silent_s() > QUIET_S
-            or channel.unsent_bytes() > MAX_UNSENT_BYTES
+            or unsent_bytes > MAX_UNSENT_BYTES
         )
 
-    def _dial(self, now: float) -> Channel | None:
-        if self._closed or now < self._dial_at:
-            return None
-        self._channel = self._host.dial(self.server, self)
-        self._heard_at = now
-        signature = self._identity.signer.sign("hello", self.server.key)
-        device = self._identity.device
-        proof = (device.key, device.sign("hello", self.server.key)) if device else None
-        hello = Hello(messages.PROTOCOL, self._identity.admission.raw, signature, proof)
-        self._channel.send(0, messages.encode(hello))
-        self._watch()
-        return self._channel
+    def _review_later(self) -> None:
+        if not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(REVIEW_S, self._review)
 
-    def _watch(self) -> None:
+    def _review(self) -> None:
+        """Give up on a server that answers nothing, close an idle connection, and try to do without a relay."""
+        self._timer = None
         quiet_s = self._host.now() - self._heard_at
-        if quiet_s > (DEAD_S if self.backlog else IDLE_S):
+        if quiet_s > (IDLE_S if self.connected and not self.backlog else DEAD_S):
             self.reset()
-        else:
-            self._timer = asyncio.get_running_loop().call_later(DEAD_S / 2, self._watch)
+            return
+        if self.route is Route.RELAYED:
+            self._connector.dial()
+        self._review_later()
 
 
 class Links:
@@ -242,7 +243,8 @@ class Links:
     def to(self, server: ServerEntry) -> Link:
         link = self._links.get(server.key)
         if not link:
-            link = self._links[server.key] = Link(self._host, self._identity, server)
+            link = Link(self._host, self._identity, server, partial(self._find_relay, server.key))
+            self._links[server.key] = link
             if self._closed:
                 link.close()
         elif link.server is not server:
@@ -253,3 +255,13 @@ class Links:
         self._closed = True
         for link in self._links.values():
             link.close()
+
+    def _find_relay(self, target: bytes) -> ServerEntry | None:
+        """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one."""
+        reached = [
+            link
+            for key, link in self._links.items()
+            if key != target and link.route is Route.DIRECT and link.silent_s() <= link.overdue_s()
+        ]
+        nearest = sorted(reached, key=lambda link: link.least_s)[:_RELAY_CHOICES]
+        return self._host.random.choice(nearest).server if nearest else None

@@ -1,31 +1,204 @@
-"""Frames over TLS 1.3. A frame is its body's length and a request number, each four bytes, and then the body."""
+"""Frames over TLS 1.3.
+
+The standard library does TLS in memory here, not inside the event loop's transport. So the same code runs over a socket
+and through a relay, the handshake's last message shares a packet with the first request, and an idle one is small.
+
+An empty frame numbered 0 only shows that the connection is alive. A server answers one with another at once.
+"""
 
 import asyncio
 import contextlib
 import functools
-import socket
+import os
+import ssl
 import time
 from collections.abc import Callable
+from typing import Protocol, cast
 
-from tenfold.net import _tls, congestion
-from tenfold.net.certificate import certificate
-from tenfold.net.channel import Caller, Channel, Receiver
+from tenfold.net import tcp, tuning
+from tenfold.net.certificate import certificate, pem
+from tenfold.net.channel import Accepted, Caller, Channel, Receiver
+from tenfold.net.frames import PREFIX, FrameReader
+from tenfold.net.hello import hello
+from tenfold.net.names import split_address as split_address
+from tenfold.net.tunnel import Tunnel
 from tenfold.protocol.membership.roster import Identity, ServerEntry
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
+from tenfold.protocol.wire.messages import encode
+from tenfold.protocol.wire.tunnel_messages import Onward
 
 MAX_UNFINISHED_BYTES = 256 << 20
-_SMALL_BYTES = 16384
+PULSE_S = 0.25
+"""A server that has been receiving for this long without answering shows that it is alive: a ping may be far behind."""
+_RECORD_BYTES = 16384
+_SLICE_BYTES = 4 * _RECORD_BYTES
+"""The most that passes through one of OpenSSL's buffers at a time. They never shrink."""
 _UNSENT_HIGH_BYTES = 1 << 20
-_BACKLOG = 1024
-_ACCEPTS_PER_TURN = 32
-_ACCEPT_PAUSE_S = 0.1
 
-_client_context = functools.cache(_tls.context)
+Accept = Callable[[Accepted], Receiver]
 
 
-def split_address(address: str) -> tuple[str, int]:
-    host, _, port = address.rpartition(":")
-    return host.strip("[]"), int(port)
+class Pipe(Protocol):
+    """What TLS runs over: the part of `asyncio.Transport` that a tunnel has too."""
+
+    def writelines(self, list_of_data: list[bytes]) -> None: ...
+    def get_write_buffer_size(self) -> int: ...
+    def pause_reading(self) -> None: ...
+    def resume_reading(self) -> None: ...
+    def abort(self) -> None: ...
+
+
+class TlsChannel(asyncio.Protocol):
+    """What both ends do."""
+
+    def __init__(self, context: ssl.SSLContext, receiver: Receiver | None) -> None:
+        self.arrivals = 0
+        self._receiver = receiver
+        self._loop = asyncio.get_running_loop()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, context.protocol == ssl.PROTOCOL_TLS_SERVER)
+        self._frames = FrameReader()
+        self._pipe: Pipe | None = None
+        self._open = False
+        self._corked: list[bytes] | None = None
+        """Ciphertext that waits for more, so that it leaves in fewer packets."""
+
+    def send(self, number: int, body: bytes) -> None:
+        if not (self._open and self._pipe):
+            return
+        head = _SLICE_BYTES - PREFIX.size
+        self._tls.write(PREFIX.pack(len(body), number) + body[:head])
+        sealed = [self._outgoing.read()]
+        for at in range(head, len(body), _SLICE_BYTES):
+            self._tls.write(memoryview(body)[at : at + _SLICE_BYTES])
+            sealed.append(self._outgoing.read())
+        if self._corked is None:
+            self._pipe.writelines(sealed)
+        else:
+            self._corked += sealed
+
+    def ping(self) -> None:
+        self.send(0, b"")
+
+    def close(self) -> None:
+        receiver, self._receiver = self._receiver, None
+        pipe, self._pipe, self._open = self._pipe, None, False
+        if pipe:
+            pipe.abort()
+        if receiver:
+            self._loop.call_soon(receiver.on_close)
+
+    def unsent_bytes(self) -> int:
+        return self._pipe.get_write_buffer_size() if self._pipe else 0
+
+    def limit_frames(self, max_bytes: int) -> None:
+        self._frames.max_bytes = max_bytes
+
+    def pause_reading(self) -> None:
+        if self._pipe:
+            self._pipe.pause_reading()
+
+    def resume_reading(self) -> None:
+        if self._pipe:
+            self._pipe.resume_reading()
+
+    def data_received(self, data: bytes) -> None:
+        self.arrivals += 1
+        incoming = self._incoming
+        try:
+            for at in range(0, len(data), _SLICE_BYTES):
+                incoming.write(memoryview(data)[at : at + _SLICE_BYTES])
+                try:
+                    if self._pipe and not self._open:
+                        self._shake_hands(self._pipe)
+                    while self._open and incoming.pending:
+                        self._take_record()
+                except ssl.SSLWantReadError:
+                    pass
+        except (ssl.SSLError, ConnectionError):
+            self.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def _shake_hands(self, pipe: Pipe) -> None:
+        try:
+            self._tls.do_handshake()
+        except ssl.SSLWantReadError:
+            if self._outgoing.pending:
+                pipe.writelines([self._outgoing.read()])
+            raise
+        self._open, self._corked = True, [self._outgoing.read()]
+        self._opened()
+        corked, self._corked = self._corked, None
+        if self._open and any(corked):
+            pipe.writelines(corked)
+
+    def _take_record(self) -> None:
+        record = self._tls.read(_RECORD_BYTES)
+        if not record:
+            raise ConnectionAbortedError
+        for number, body in self._frames.feed(record):
+            if not self._receiver:
+                return
+            if number or body:
+                self._receiver.on_frame(number, body)
+            else:
+                self._pinged()
+
+    def _opened(self) -> None:
+        pass
+
+    def _pinged(self) -> None:
+        pass
+
+
+class CallerChannel(TlsChannel):
+    """The end that dialled. It sends nothing until the server has proved that it has `key`."""
+
+    def __init__(self, key: bytes, caller: Caller) -> None:
+        super().__init__(_caller_context(), caller)
+        self._key = key
+        self._caller = caller
+        self.abandon: Callable[[], object] | None = None
+        """Stops the making of the pipe, until there is one."""
+        self._round_trip_s = 0.0
+        self._started_at = 0.0
+
+    def dial(self, address: str) -> None:
+        self.abandon = self._loop.create_task(self._connect(address)).cancel
+
+    def start(self, pipe: Pipe) -> None:
+        """Begin the handshake."""
+        self.abandon = None
+        if not self._receiver:
+            pipe.abort()
+            return
+        self._pipe, self._started_at = pipe, time.perf_counter()
+        with contextlib.suppress(ssl.SSLWantReadError):
+            self._shake_hands(pipe)
+
+    def close(self) -> None:
+        if self.abandon:
+            self.abandon()
+        super().close()
+
+    async def _connect(self, address: str) -> None:
+        try:
+            transport, self._round_trip_s = await tcp.connect(address)
+        except OSError:
+            self.close()
+            return
+        if transport.is_closing():
+            self.close()
+            return
+        tuning.tune(transport.get_extra_info("socket"), tuning.CALLER_IDLE_S)
+        transport.set_protocol(self)
+        self.start(transport)
+
+    def _opened(self) -> None:
+        if self._tls.getpeercert(binary_form=True) != certificate(self._key):
+            raise ConnectionRefusedError
+        self._caller.on_open(self._round_trip_s or time.perf_counter() - self._started_at)
 
 
 class _Unfinished:
@@ -35,221 +208,119 @@ class _Unfinished:
         self._lengths: dict[TlsChannel, int] = {}
         self._total = 0
 
-    def begin(self, channel: "TlsChannel", length: int) -> None:
-        self._lengths[channel] = length
-        self._total += length
-        while self._total > MAX_UNFINISHED_BYTES:
-            next(iter(self._lengths)).close()
-
-    def end(self, channel: "TlsChannel") -> None:
+    def note(self, channel: TlsChannel, length: int) -> None:
         self._total -= self._lengths.pop(channel, 0)
+        if length > _RECORD_BYTES:
+            self._lengths[channel] = length
+            self._total += length
+            while self._total > MAX_UNFINISHED_BYTES:
+                next(iter(self._lengths)).close()
 
 
-class TlsChannel:
-    """Only a server's channels have `unfinished`."""
+class ServerChannel(TlsChannel):
+    """The end that accepted."""
 
-    def __init__(self, receiver: Receiver | None, unfinished: _Unfinished | None = None) -> None:
-        self.receiver = receiver
-        self.connecting: asyncio.Task[None] | None = None
-        self.usual_congestion = b""
-        """The congestion control to go back to for bulk, while another is in use."""
-        self.paced = False
-        self.on_open: Callable[[], None] | None = None
+    def __init__(self, context: ssl.SSLContext, accept: Accept, unfinished: _Unfinished) -> None:
+        super().__init__(context, None)
+        self._accept = accept
         self._unfinished = unfinished
-        self._loop = asyncio.get_running_loop()
-        self._socket: socket.socket | None = None
-        self._stream: _tls.Stream | None = None
-        self._held: list[tuple[int, bytes]] = []
-        self._max_bytes = MAX_FRAME_BYTES
         self._awaited_bytes = 0
-        self._reading = self._writing = False
-
-    def start(self, connected: socket.socket, context: object, server_certificate: bytes = b"") -> None:
-        self._socket = connected
-        try:
-            connected.setblocking(False)
-            connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        except OSError:
-            self.close()
-            return
-        self._stream = _tls.Stream(context, connected.fileno(), server_certificate)
-        self._stream.max_bytes = self._max_bytes
-        self._watch(reading=True, writing=False)
-        self._receive()
+        self._unanswered_since: float | None = None
 
     def send(self, number: int, body: bytes) -> None:
-        stream = self._stream
-        if stream and stream.ready:
-            if len(body) > congestion.BULK_BYTES and self.usual_congestion and self._socket:
-                self.paced = congestion.restore(self._socket, self.usual_congestion)
-                self.usual_congestion = b""
-            try:
-                if stream.send(number, body) or self._writing:
-                    self._pace(stream)
-            except ConnectionError:
-                self.close()
-        elif self.receiver:
-            self._held.append((number, body))
+        self._unanswered_since = None
+        super().send(number, body)
 
     def close(self) -> None:
-        receiver, self.receiver = self.receiver, None
-        if not receiver:
-            return
-        if self._stream:
-            self._watch(reading=False, writing=False)
-            self._stream.socket = -1
-        if self._socket:
-            self._socket.close()
-        if self.connecting:
-            self.connecting.cancel()
-        if self._unfinished:
-            self._unfinished.end(self)
-        self._stream, self._held = None, []
-        self._loop.call_soon(receiver.on_close)
+        self._unfinished.note(self, 0)
+        super().close()
 
-    def unsent_bytes(self) -> int:
-        if self._held:
-            return sum(len(body) for _, body in self._held)
-        return self._stream.unsent_bytes if self._stream else 0
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        pipe = cast(asyncio.Transport, transport)
+        pipe.set_write_buffer_limits(_UNSENT_HIGH_BYTES, _UNSENT_HIGH_BYTES)
+        self.start(pipe)
 
-    def limit_frames(self, max_bytes: int) -> None:
-        self._max_bytes = max_bytes
-        if self._stream:
-            self._stream.max_bytes = max_bytes
+    def start(self, pipe: Pipe) -> None:
+        self._pipe = pipe
+        self._receiver = self._accept(self)
 
-    def _receive(self) -> None:
-        stream, receiver = self._stream, self.receiver
-        if not (stream and receiver):
-            return
-        try:
-            stream.receive(receiver.on_frame)
-        except BaseException as error:
-            self.close()
-            if isinstance(error, ConnectionError):
-                return
-            raise
-        if self.on_open and stream.ready:
-            on_open, self.on_open = self.on_open, None
-            on_open()
-        if self._held and stream.ready:
-            held, self._held = self._held, []
-            for frame in held:
-                self.send(*frame)
-        if self._unfinished and stream.awaited_bytes != self._awaited_bytes and self._stream:
-            self._awaited_bytes = stream.awaited_bytes
-            self._unfinished.end(self)
-            if self._awaited_bytes > _SMALL_BYTES:
-                self._unfinished.begin(self, self._awaited_bytes)
+    def unwrap(self) -> Receiver | None:
+        if isinstance(self._pipe, Tunnel):
+            return None
+        inner = ServerChannel(self._tls.context, self._accept, self._unfinished)
+        tunnel = Tunnel(inner)
+        tunnel.outer = self
+        inner.start(tunnel)
+        return tunnel
 
-    def _flush(self) -> None:
-        if stream := self._stream:
-            try:
-                stream.flush()
-                self._pace(stream)
-            except ConnectionError:
-                self.close()
+    def data_received(self, data: bytes) -> None:
+        if self._unanswered_since is None:
+            self._unanswered_since = self._loop.time() if self._open else None
+        elif self._loop.time() > self._unanswered_since + PULSE_S:
+            self.ping()
+        super().data_received(data)
+        if self._frames.awaited_bytes != self._awaited_bytes and self._open:
+            self._awaited_bytes = self._frames.awaited_bytes
+            self._unfinished.note(self, self._awaited_bytes)
 
-    def _pace(self, stream: _tls.Stream) -> None:
-        # A client that does not read its replies gets no more requests served. A client always reads.
-        reading = not self._unfinished or stream.unsent_bytes <= _UNSENT_HIGH_BYTES
-        self._watch(reading=reading, writing=stream.unsent_bytes > 0)
+    def pause_writing(self) -> None:
+        """A caller that does not read its replies gets no more requests served."""
+        self.pause_reading()
 
-    def _watch(self, *, reading: bool, writing: bool) -> None:
-        loop, descriptor = self._loop, self._stream.socket if self._stream else -1
-        if reading != self._reading:
-            loop.add_reader(descriptor, self._receive) if reading else loop.remove_reader(descriptor)
-        if writing != self._writing:
-            loop.add_writer(descriptor, self._flush) if writing else loop.remove_writer(descriptor)
-        self._reading, self._writing = reading, writing
+    def resume_writing(self) -> None:
+        self.resume_reading()
+
+    def _pinged(self) -> None:
+        if not self.unsent_bytes():
+            self.ping()
 
 
-async def _resolve(address: str) -> list[tuple[socket.AddressFamily, tuple[object, ...]]]:
-    """A numeric address needs no thread."""
-    host, port = split_address(address)
-    try:
-        found = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    return [(family, where) for family, _, _, _, where in found]
-
-
-async def _reach(attempt: socket.socket, where: tuple[object, ...]) -> None:
-    """uvloop's `sock_connect` would resolve the address again, on a pool of threads."""
-    loop = asyncio.get_running_loop()
-    with contextlib.suppress(BlockingIOError):
-        attempt.connect(where)
-    settled = asyncio.Event()
-    loop.add_writer(attempt.fileno(), settled.set)
-    try:
-        await settled.wait()
-    finally:
-        loop.remove_writer(attempt.fileno())
-    if error := attempt.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
-        raise OSError(error, "cannot connect")
-
-
-async def _connect(channel: TlsChannel, server: ServerEntry, caller: Caller) -> None:
-    for family, where in await _resolve(server.address):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
-            attempt = undo.enter_context(socket.socket(family))
-            attempt.setblocking(False)
-            channel.usual_congestion = congestion.stop_pacing(attempt)
-            began_at = time.perf_counter()
-            await _reach(attempt, where)
-            channel.on_open = functools.partial(caller.on_open, time.perf_counter() - began_at)
-            undo.pop_all()
-            channel.connecting = None
-            channel.start(attempt, _client_context(), certificate(server.key))
-            return
-    channel.close()
-
-
-def dial(server: ServerEntry, receiver: Caller) -> Channel:
-    def ended(task: asyncio.Task[None]) -> None:
-        if task.cancelled() or task.exception():
-            channel.close()
-
-    channel = TlsChannel(receiver)
-    channel.connecting = asyncio.create_task(_connect(channel, server, receiver))
-    channel.connecting.add_done_callback(ended)
+def dial(server: ServerEntry, caller: Caller) -> Channel:
+    channel = CallerChannel(server.key, caller)
+    channel.dial(server.address)
     return channel
 
 
-class Acceptor:
-    def __init__(self, listening: socket.socket, identity: Identity, accept: Callable[[Channel], Receiver]) -> None:
-        self._socket = listening
-        self._context = _tls.context(certificate(identity.signer.key), identity.signer.seed)
-        self._accept = accept
-        self._unfinished = _Unfinished()
-        self._loop = asyncio.get_running_loop()
-        listening.setblocking(False)
-        self._resume()
+class _ThroughRelay(Tunnel):
+    def __init__(self, inner: CallerChannel, greeting: bytes) -> None:
+        super().__init__(inner)
+        self._start, self._greeting = inner.start, greeting
 
-    def close(self) -> None:
-        if self._socket.fileno() >= 0:
-            self._loop.remove_reader(self._socket.fileno())
-            self._socket.close()
-
-    def _resume(self) -> None:
-        if self._socket.fileno() >= 0:
-            self._loop.add_reader(self._socket.fileno(), self._take)
-
-    def _take(self) -> None:
-        for _ in range(_ACCEPTS_PER_TURN):
-            try:
-                connected, _ = self._socket.accept()
-            except (BlockingIOError, ConnectionError):
-                return
-            except OSError:  # Out of descriptors or memory. Callers wait in the backlog.
-                self._loop.remove_reader(self._socket.fileno())
-                self._loop.call_later(_ACCEPT_PAUSE_S, self._resume)
-                return
-            channel = TlsChannel(None, self._unfinished)
-            channel.receiver = self._accept(channel)
-            channel.start(connected, self._context)
+    def on_open(self, round_trip_s: float) -> None:
+        self.outer.send(0, self._greeting)
+        self._start(self)
 
 
-async def listen(address: str, identity: Identity, accept: Callable[[Channel], Receiver]) -> Acceptor:
-    family, where = min(await _resolve(address))
-    both = family == socket.AF_INET6 and socket.has_dualstack_ipv6()
-    return Acceptor(socket.create_server(where, family=family, backlog=_BACKLOG, dualstack_ipv6=both), identity, accept)
+def dial_through(relay: ServerEntry, identity: Identity, key: bytes, caller: Caller) -> Channel:
+    channel = CallerChannel(key, caller)
+    tunnel = _ThroughRelay(channel, encode(Onward(hello(identity, relay.key), key)))
+    tunnel.outer = dial(relay, tunnel)
+    channel.abandon = tunnel.abort
+    return channel
+
+
+async def listen(address: str, identity: Identity, accept: Accept) -> asyncio.Server:
+    context, unfinished = _context(ssl.PROTOCOL_TLS_SERVER), _Unfinished()
+    context.num_tickets = 0
+    # OpenSSL takes a key only from a file. This one is in memory and has no name.
+    with open(os.memfd_create("key"), "wb", buffering=0) as file:
+        file.write(pem(identity.signer))
+        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    return await asyncio.get_running_loop().create_server(
+        lambda: ServerChannel(context, accept, unfinished), sock=await tcp.listen(address), backlog=tcp.BACKLOG
+    )
+
+
+def _context(protocol: ssl._SSLMethod) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.set_ecdh_curve("X25519")
+    return context
+
+
+@functools.cache
+def _caller_context() -> ssl.SSLContext:
+    """No authority is asked: the caller compares the certificate with the roster's key."""
+    context = _context(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context

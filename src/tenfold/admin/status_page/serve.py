@@ -13,7 +13,7 @@ from tenfold.admin.overview import Overview
 from tenfold.admin.status_page.render import REFRESH_S, render
 from tenfold.config.text import cannot_listen, is_loopback
 from tenfold.errors import TenfoldError
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 
 HEADERS = {
     "Content-Type": "text/html; charset=utf-8",

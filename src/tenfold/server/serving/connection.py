@@ -12,15 +12,17 @@ from tenfold.base.tasks import stop
 from tenfold.format import crypto
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.net.channel import Channel
+from tenfold.net.channel import Accepted, Receiver
 from tenfold.net.host import Host
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Message, Refused
+from tenfold.protocol.wire.tunnel_messages import Carried, Onward, decode_first
 from tenfold.server.limits.overload import Overload, is_small
 from tenfold.server.limits.pacing import Pacer
 from tenfold.server.limits.pool import Pool
 from tenfold.server.serving.eager import Eager
+from tenfold.server.serving.relay import Relay
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
@@ -56,12 +58,13 @@ class _Turn:
 class Connections:
     """Every open connection, and the limits that they share."""
 
-    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster]) -> None:
+    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster], relay: Relay | None = None) -> None:
         self.now = host.now
         self.overload = Overload(host)
         self.pacer = Pacer(host.now)
         self.key = key
         self.roster = roster
+        self.relay = relay
         self.handlers: dict[type[Message], Handler] = {}
         self.admitted: dict[Connection, None] = {}
         self.strangers: dict[Connection, None] = {}
@@ -75,7 +78,7 @@ class Connections:
         self.member_request_at = -math.inf
         """On the event loop's clock. Repair gives way to members."""
 
-    def accept(self, channel: Channel) -> "Connection":
+    def accept(self, channel: Accepted) -> "Connection":
         if len(self.strangers) >= MAX_STRANGERS:
             oldest = next(iter(self.strangers))
             del self.strangers[oldest]
@@ -103,12 +106,14 @@ class Connection:
     device_key: bytes
     """Set before any handler runs."""
 
-    def __init__(self, connections: Connections, channel: Channel) -> None:
+    def __init__(self, connections: Connections, channel: Accepted) -> None:
         self.channel = channel
         self.closed = False
         self.when_closed: dict[object, Callable[[], None]] = {}
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
         self._all = connections
+        self._tunnel: Receiver | None = None
+        """Takes every frame of a connection that carries another."""
         self._requests = 0
         self._waited_until = -math.inf
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
@@ -125,6 +130,8 @@ class Connection:
         if self not in everyone.admitted:
             if self in everyone.strangers and not self.closed:
                 self._greet(body)
+        elif self._tunnel:
+            self._tunnel.on_frame(number, body)
         elif (
             self._requests >= MAX_REQUESTS_PER_CONNECTION
             or not everyone.requests.has_room(self.admission.key)
@@ -192,10 +199,16 @@ class Connection:
 
     def _greet(self, body: bytes) -> None:
         everyone = self._all
+        # Even for one that is turned away, whose first request would otherwise cut off the reason.
+        self.channel.limit_frames(MAX_FRAME_BYTES)
         try:
-            self.admission, self.device_key = self._check_hello(body)
+            first = decode_first(body)
+            hello = first.hello if isinstance(first, Onward | Carried) else first
+            assert isinstance(hello, messages.Hello)
+            self.admission, self.device_key = self._check_hello(hello)
             if not everyone.places.has_room(self.admission.key):
                 raise Refusal(Reason.BUSY, "too many connections")
+            self._tunnel = self._open_tunnel(first)
         except Refusal as refusal:
             self.turn_away(refusal)
         else:
@@ -204,12 +217,22 @@ class Connection:
             everyone.admitted[self] = None
             everyone.places.take(self.admission.key)
             self.when_closed[self] = lambda: everyone.places.take(self.admission.key, -1)
-        # Even one that is turned away, whose first request would otherwise cut off the reason.
-        self.channel.limit_frames(MAX_FRAME_BYTES)
+            if self._tunnel:
+                self.when_closed[self._tunnel] = self._tunnel.on_close
 
-    def _check_hello(self, body: bytes) -> tuple[Pass, bytes]:
-        hello = messages.decode_hello(body)
-        if not isinstance(hello, messages.Hello) or hello.protocol != messages.PROTOCOL:
+    def _open_tunnel(self, first: Message) -> Receiver | None:
+        if isinstance(first, Onward):
+            if not self._all.relay:
+                raise Refusal(Reason.MALFORMED, "this server is no relay")
+            return self._all.relay.open(self.admission.key, self.channel, first.server)
+        if not isinstance(first, Carried):
+            return None
+        if self.admission.role != Role.SERVER or not (tunnel := self.channel.unwrap()):
+            raise Refusal(Reason.MALFORMED, "only a server may carry a connection, and only on one of its own")
+        return tunnel
+
+    def _check_hello(self, hello: messages.Hello) -> tuple[Pass, bytes]:
+        if hello.protocol != messages.PROTOCOL:
             raise Refusal(Reason.UNKNOWN_FORMAT, f"this server speaks protocol {messages.PROTOCOL}")
         roster = self._all.roster()
         admission = Pass.parse(hello.admission)

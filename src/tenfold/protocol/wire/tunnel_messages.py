@@ -1,0 +1,21 @@
+"""First frames that take the place of a plain `Hello`, on connections whose later frames hold another connection."""
+
+from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.wire.message import Message
+from tenfold.protocol.wire.messages import Hello, _Decoder
+
+
+class Onward(Message):
+    """From a device to a relay: pass the frames on to that server."""
+
+    hello: Hello
+    server: Key
+
+
+class Carried(Message):
+    """From a relay to that server: accept the device's connection."""
+
+    hello: Hello
+
+
+decode_first = _Decoder(Hello | Onward | Carried)

@@ -1,0 +1,74 @@
+"""A connection that says nothing is replaced when a new one works, and only then. In virtual time."""
+
+import asyncio
+
+from tenfold.protocol.wire.messages import Write
+from tests.simulation.world import simulated
+
+
+async def connected_file(world):
+    for server in world.servers:
+        server.latency_s = world.random.uniform(0.01, 0.125)
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    return file
+
+
+def connections(device):
+    return {end for end in device.host.ends if end.dialed}
+
+
+def forget(device):
+    """As a router does that has lost its table, or a new network: nothing passes, and neither end is told."""
+    for end in connections(device):
+        end.transmit = end.peer.transmit = lambda *_: None
+
+
+@simulated(seeds=range(5))
+async def test_a_save_is_confirmed_within_three_seconds_of_a_change_of_network(world):
+    file = await connected_file(world)
+    forget(file.device)
+    began_at = world.scheduler.now
+    await file.append(b"A")
+    assert world.scheduler.now - began_at < 3
+    assert await file.read() == b"_A"
+
+
+@simulated(seeds=range(5))
+async def test_an_edit_whose_acknowledgements_go_with_the_network_is_applied_once(world):
+    file = await connected_file(world)
+    saving = file.append(b"A")
+    world.hold(Write, sources=[file.device], where=lambda write: write.share == 0 and lose_replies())
+    old = connections(file.device)
+
+    def lose_replies():
+        for end in old:
+            end.peer.transmit = lambda *_: None
+
+    await saving
+    assert await file.read() == b"_A"
+
+
+@simulated(seeds=range(3))
+async def test_slow_answers_cost_no_new_connection(world):
+    file = await connected_file(world)
+    before = connections(file.device)
+    writes = world.hold(Write, sources=[file.device])
+    saving = file.append(b"A")
+    for _ in range(20):
+        await asyncio.sleep(0.1)
+        assert connections(file.device) == before
+    writes.release()
+    await saving
+
+
+@simulated(seeds=range(3))
+async def test_a_paused_server_keeps_its_connection(world):
+    file = await connected_file(world)
+    before = connections(file.device)
+    world.servers[0].pause()
+    await file.append(b"A")
+    await asyncio.sleep(5)
+    world.servers[0].resume()
+    await asyncio.sleep(2)
+    assert connections(file.device) == before
