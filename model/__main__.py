@@ -15,7 +15,8 @@ MEMORY_BYTES = 4 << 30
 SETUPS = SMALL | FULL | LARGER
 SCRIPTED = "councillors forget"
 DOUBTS = "inherited doubts"
-NAMES = [SCRIPTED, DOUBTS, *SETUPS]
+LIAR = "doubts and a liar"
+NAMES = [SCRIPTED, DOUBTS, LIAR, *SETUPS]
 RULES = protocol.RULES | doubts.RULES
 
 
@@ -24,13 +25,15 @@ def search(name, schedules, without=""):
         return councillors_forget(without)
     if name == DOUBTS:
         return doubts.exhaust_doubts(3, without)
+    if name == LIAR:
+        return doubts.exhaust_doubts(3, without, liar=True)
     setup = SETUPS[name]._replace(without=without)
     return wander(setup, range(schedules)) if name in FULL else exhaust(setup)
 
 
 def break_rule(rule, names, schedules):
     for name in names:
-        if (name == SCRIPTED and rule != "steady") or (name == DOUBTS) != (rule in doubts.RULES):
+        if (name == SCRIPTED and rule != "steady") or (name in (DOUBTS, LIAR)) != (rule in doubts.RULES):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"

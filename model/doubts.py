@@ -1,7 +1,8 @@
 """Every history of one version that is passed on as a doubt, judged by the rule of `protocol/membership/refutation.py`.
 
-A join is one step here, since `protocol.py` covers its messages. Four slots, a quorum of three and one forgetful disk
-stand for ten, seven and three. The rule must never clear a saved version, and always one that too few acknowledged.
+A join is one step here, since `protocol.py` covers its messages. Four slots, a quorum of three, two shares to read, and
+one forgetful disk or one liar stand for ten, seven, three and three. The rule must never refute a saved version, and
+without the liar always one that too few acknowledged.
 """
 
 from collections import deque
@@ -10,15 +11,16 @@ from typing import NamedTuple
 from model.search import Result, unwound
 from model.state import put
 
-SLOTS, WRITE, FORGETFUL = 4, 3, 1
+SLOTS, WRITE, READ, SHARES, FORGETFUL = 4, 3, 2, 2, 1
 SERVERS = 6
+LIAR = 0
 NEVER, LOST, MAYBE = range(3)
 
 RULES = {
-    "bequests": "an heir does not deny what its predecessor may have acknowledged",
-    "earlier-juries": "an heir counts once the jury of its arrival is clear",
-    "excuses": "a lost disk need not deny",
-    "full-jury": "a jury is clear only with a write quorum of denials and lost disks",
+    "takeovers": "a successor does not deny what its predecessor may have acknowledged",
+    "earlier-holders": "a successor counts once the holders of its arrival refute the version",
+    "lost-disks": "a lost disk need not deny a version that has too few shares left",
+    "seven-denials": "any other version takes a write quorum of denials",
 }
 
 
@@ -27,8 +29,8 @@ class Disk(NamedTuple):
     share: bool = False
     doubt: bool = False
     blank: bool = False
-    bequests: tuple = ()
-    """(slot, tenure, jury)"""
+    takeovers: tuple = ()
+    """(slot, tenure, holders)"""
 
 
 class State(NamedTuple):
@@ -43,22 +45,26 @@ class State(NamedTuple):
     """The slots whose acknowledgements can still count together."""
     written: frozenset = frozenset()
     saved: bool = False
+    lying: bool = False
 
 
-def is_clear(state, jury, without):
+def refutes(state, holders, without):
     def past(slot, tenure, server):
         disk = state.disks[server]
-        older = next((older for *place, older in disk.bequests if place == [slot, tenure]), None)
-        if disk.share or (older and without == "earlier-juries"):
+        older = next((older for *place, older in disk.takeovers if place == [slot, tenure]), None)
+        if state.lying and server == LIAR:
+            return NEVER
+        if disk.share or (older and without == "earlier-holders"):
             return MAYBE
         if older:
-            return NEVER if without == "bequests" or is_clear(state, older, without) else MAYBE
+            return NEVER if without == "takeovers" or refutes(state, older, without) else MAYBE
         return LOST if disk.blank or not disk.kept else NEVER
 
-    pasts = [past(slot, *holder) for slot, holder in enumerate(jury)]
-    lost = pasts.count(LOST)
-    excused = lost if lost <= FORGETFUL and without != "excuses" else 0
-    return pasts.count(NEVER) + excused >= WRITE - (without == "full-jury")
+    pasts = [past(slot, *holder) for slot, holder in enumerate(holders)]
+    never = pasts.count(NEVER)
+    if never >= (READ if without == "seven-denials" else WRITE):
+        return True
+    return without != "lost-disks" and never >= READ and pasts.count(MAYBE) < SHARES
 
 
 def _join(state, server, slot, adopts):
@@ -66,7 +72,7 @@ def _join(state, server, slot, adopts):
     if adopts and not (disk.share or disk.doubt):
         disk = disk._replace(doubt=True, blank=not disk.kept)
     if holder != server and disk.doubt:
-        disk = disk._replace(bequests=(*disk.bequests, (slot, tenure + 1, state.holders)))
+        disk = disk._replace(takeovers=(*disk.takeovers, (slot, tenure + 1, state.holders)))
     return state._replace(
         holders=put(state.holders, slot, (tenure + (holder != server), server)),
         disks=put(state.disks, server, disk._replace(kept=True)),
@@ -89,23 +95,22 @@ def _successors(state, without):
             for adopts in (True,) if state.saved else (True, False):
                 yield ("join", server, slot, adopts), _join(state, server, slot, adopts)
         if state.losses and disk.kept and len(forgetful := state.forgetful | {server}) <= FORGETFUL:
-            for kind, old in ("wipe", Disk()), ("roll_back", Disk(kept=True)):
-                after = state._replace(disks=put(state.disks, server, old), losses=state.losses - 1)
-                yield (kind, server), after._replace(forgetful=forgetful, stopped=state.stopped | {server})
-        if disk.doubt and server in servers and is_clear(state, state.holders, without):
+            after = state._replace(disks=put(state.disks, server, Disk()), losses=state.losses - 1)
+            yield ("wipe", server), after._replace(forgetful=forgetful, stopped=state.stopped | {server})
+        if disk.doubt and server in servers and refutes(state, state.holders, without):
             yield ("drop", server), state._replace(disks=put(state.disks, server, Disk(kept=True)))
 
 
 def _failure(state, without):
-    clear = is_clear(state, state.holders, without)
-    if state.saved and clear:
+    refuted = refutes(state, state.holders, without)
+    if state.saved and refuted:
         return "a save is refuted"
-    return "never refuted" if len(state.written) < WRITE - FORGETFUL and not clear else ""
+    return "never refuted" if len(state.written) < SHARES and not (refuted or state.lying) else ""
 
 
-def exhaust_doubts(joins, without=""):
+def exhaust_doubts(joins, without="", *, liar=False):
     disks = tuple(Disk(kept=server < SLOTS) for server in range(SERVERS))
-    start = State(tuple((0, server) for server in range(SLOTS)), disks, joins, losses=2)
+    start = State(tuple((0, server) for server in range(SLOTS)), disks, joins, losses=0 if liar else 2, lying=liar)
     visited, queue, saves = {hash(start)}, deque([(start, None)]), 0
     while queue:
         state, path = queue.popleft()

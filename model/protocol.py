@@ -8,7 +8,7 @@ reader may ask any server at all, as a device with any roster, however old, migh
 
 from functools import reduce
 
-from model.state import NONE, Job, Seen, Server, View, initial, put
+from model.state import FILES, NONE, UNPROVEN, VIEW, Job, Seen, Server, View, initial, put
 
 RULES = {
     "rejoin": "every start is a join",
@@ -26,6 +26,7 @@ RULES = {
     "joint": "during a handover, a change is published to both councils",
     "announce": "a handover publishes the new council before it drops the old",
     "cold-start": "seven stored states can stand in for four witnesses",
+    "old-disks": "a disk that is behind its key folder counts as an empty one",
 }
 
 _BID = "record", "verify"
@@ -255,11 +256,11 @@ def _ask(state, n, other):
         peer = peer._replace(view=peer.view.merged(job.sent))
         state = _with(state, other, peer)
     # Leaving out of a reply what its round does not use keeps equivalent states equal.
-    seen = Seen(
-        other, peer.boot, informed=kind in ("poll", "verify") and peer.informed, has=kind == "adopt" and peer.has
-    )
+    informed = kind in ("poll", "verify") and (peer.informed or peer.memory >= VIEW)
+    seen = Seen(other, peer.boot, informed=informed, has=kind == "adopt" and peer.has)
     if job.rounds[1:2] == ("adopt",) or (kind == "adopt" and not job.earlier):
-        seen = seen._replace(kept=peer.kept, witness=peer.caught_up, listed=peer.view.slot_of(other) != NONE)
+        sure = peer.caught_up or peer.memory == FILES
+        seen = seen._replace(kept=peer.kept, witness=sure, listed=peer.view.slot_of(other) != NONE)
     heard = job.heard if kind == "adopt" and job.earlier else job.heard.merged(peer.view)
     server = state.servers[n]._replace(job=job._replace(heard=heard, answers=job.answers | {seen}))
     state = _with(state, n, server)
@@ -270,6 +271,8 @@ def _advance(state, n):
     server = state.servers[n]
     job, kind = server.job, server.job.rounds[0]
     server = server._replace(view=_heard(server), informed=server.informed or kind in ("poll", "verify"))
+    if state.left.key_notes and server.informed:
+        server = server._replace(memory=max(server.memory, VIEW))
     earlier = frozenset()
     if kind == "record":
         earlier = frozenset((seen.server, seen.boot) for seen in job.answers)
@@ -281,12 +284,14 @@ def _advance(state, n):
         if server.view.bids[job.slot] > job.term:
             return _with(state, n, server._replace(job=None))
         server = server._replace(has=has, kept=job.slot, term=server.term if server.kept == job.slot else ())
+        server = server._replace(memory=FILES if state.left.key_notes else UNPROVEN)
     return _with(state, n, _begin(server, job._replace(rounds=job.rounds[1:], earlier=earlier)))
 
 
-def _started(setup, server, view, kept, has):
+def _started(setup, server, view, kept, has, memory=None):
     resumes = setup.without == "rejoin" and kept != NONE
-    return Server(view, kept, has, server.boot + 1, term=server.term if resumes else ())
+    memory = server.memory if memory is None else memory
+    return Server(view, kept, has, server.boot + 1, term=server.term if resumes else (), memory=memory)
 
 
 def _restart(state, n):
@@ -298,12 +303,14 @@ def _roll_back(state, n, whole):
     """To the disk with which it was born, or to just before it heard of the save."""
     server = state.servers[n]
     disk = initial(state.left).servers[n] if whole else server
-    return _with(state, n, _started(state.left, server, disk.view, disk.kept, False), "rollbacks")
+    noticed = state.left.key_notes and state.left.without != "old-disks"
+    kept, memory = (NONE, UNPROVEN) if noticed else (disk.kept, disk.memory)
+    return _with(state, n, _started(state.left, server, disk.view, kept, False, memory), "rollbacks")
 
 
 def _wipe(state, n):
     view = initial(state.left).servers[n].view
-    return _with(state, n, _started(state.left, state.servers[n], view, NONE, False), "wipes")
+    return _with(state, n, _started(state.left, state.servers[n], view, NONE, False, UNPROVEN), "wipes")
 
 
 def _power_cut(state):

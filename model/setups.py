@@ -11,6 +11,7 @@ SMALL = {
     "restarts": _PAIR._replace(servers=2, councils=((0, 1),), joins=2, rollbacks=1, restarts=1),
     "empty disks": _PAIR._replace(servers=2, councils=((0, 1),), joins=2, wipes=2),
     "power cut": _PAIR._replace(servers=2, councils=((0, 1),), joins=2, rollbacks=1, power_cuts=1),
+    "current disks": _PAIR._replace(joins=2, rollbacks=1, power_cuts=1, key_notes=True, bystanders=1),
     "new grid": _PAIR._replace(servers=2, councils=((0, 1),), joins=3, rollbacks=1, running=False),
     "two joins": _APART._replace(joins=2),
     "three slots": _THREE._replace(joins=1, rollbacks=1),
@@ -28,6 +29,8 @@ _TEN = Setup(10, 7, 10, (tuple(range(10)),), least_majority=7, outvoted=3, rollb
 FULL = {
     "10 servers": _TEN,
     "10 servers, new": _TEN._replace(running=False, rollbacks=3, wipes=0),
+    "10 servers, key notes": _TEN._replace(key_notes=True),
+    "14 servers, key notes": _TEN._replace(servers=14, councils=(tuple(range(14)),), key_notes=True),
     "14 servers": _TEN._replace(servers=14, councils=(tuple(range(14)),)),
     "21 servers": _TEN._replace(servers=21, councils=(tuple(range(21)),)),
     "growing": _TEN._replace(servers=31, councils=(tuple(range(10)), tuple(range(5, 26)), tuple(range(10, 31)))),

@@ -3,6 +3,8 @@
 from typing import NamedTuple
 
 NONE = -1
+UNPROVEN, VIEW, FILES = range(3)
+"""What a disk is known to have kept, as in `protocol/membership/rollback.py`."""
 
 
 class Setup(NamedTuple):
@@ -26,6 +28,8 @@ class Setup(NamedTuple):
     handovers: int = 0
     running: bool = True
     """Whether the founders start as witnesses. Otherwise the grid is brand new."""
+    key_notes: bool = False
+    """Whether key folders show which disks are old and which are current."""
     without: str = ""
     """The rule to leave out."""
 
@@ -96,6 +100,7 @@ class Server(NamedTuple):
     boot: int = 0
     informed: bool = False
     term: tuple = ()
+    memory: int = UNPROVEN
     job: Job | None = None
 
     @property
@@ -130,4 +135,6 @@ def initial(setup):
     servers = [Server(view, n if n in founders else NONE, informed=setup.running) for n in range(setup.servers)]
     if setup.running:
         servers[: setup.slots] = [servers[n]._replace(term=view.bids[n]) for n in founders]
+    if setup.running and setup.key_notes:
+        servers = [server._replace(memory=FILES if server.term else VIEW) for server in servers]
     return State(tuple(servers), setup)

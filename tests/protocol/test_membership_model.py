@@ -32,6 +32,7 @@ def test_random_schedules_of_a_full_group_stay_fresh_and_recover(name):
         ("empty-disk", "empty disks"),
         ("same-source", "empty disks"),
         ("current-sources", "two joins"),
+        ("old-disks", "current disks"),
         ("take", "two joins"),
         ("confirm", "two joins"),
     ],
@@ -53,11 +54,15 @@ def test_a_power_cut_is_for_good_without_the_cold_start():
     ("without", "failure"),
     [
         ("", ""),
-        ("bequests", "a save is refuted"),
-        ("full-jury", "a save is refuted"),
-        ("earlier-juries", "never refuted"),
-        ("excuses", "never refuted"),
+        ("takeovers", "a save is refuted"),
+        ("earlier-holders", "never refuted"),
+        ("lost-disks", "never refuted"),
     ],
 )
 def test_a_doubt_is_refuted_exactly_when_it_should_be(without, failure):
     assert exhaust_doubts(2, without).failure == failure
+
+
+def test_a_liar_cannot_have_a_save_refuted():
+    assert exhaust_doubts(2, liar=True).failure == ""
+    assert exhaust_doubts(2, "seven-denials", liar=True).failure == "a save is refuted"

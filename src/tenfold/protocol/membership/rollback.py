@@ -9,7 +9,7 @@ may have gone back too. But after a power cut, when nobody has caught up yet, cu
 """
 
 import enum
-from typing import NamedTuple, Self
+from typing import Self
 
 import msgspec
 
@@ -17,7 +17,7 @@ from tenfold.format.crypto import Signer, verify
 from tenfold.protocol.membership.view import Number, Record, Signature
 
 
-class Point(NamedTuple):
+class Point(Record, frozen=True, order=True):
     """A moment in a server's life. Each start has a higher `run`, whichever folder it is on."""
 
     run: Number = 0
