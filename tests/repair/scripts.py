@@ -18,11 +18,11 @@ def budget(size):
 
 
 async def offers(world, file, version=None):
-    """Each (server, share number) with a copy of a version, or else of the newest that any server has."""
+    """Each (server, share number) with a complete copy of a version, or else of the newest that any server has."""
     states = await world.states(file.cap.index)
-    copies = [(copy.header.version, server, copy.share) for server, state in states.items() for copy in state.copies]
-    version = version or max(copy[0] for copy in copies)
-    return [(server, share) for held, server, share in copies if held == version]
+    copies = [(server, copy) for server, state in states.items() for copy in state.copies]
+    version = version or max((copy.header.version for _, copy in copies), default=None)
+    return [(server, copy.share) for server, copy in copies if copy.header.version == version and not copy.missing]
 
 
 async def restored(world, *files, shares=10, limit_s=20):

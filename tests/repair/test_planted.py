@@ -35,11 +35,11 @@ BUGS = {
         lambda: versions.test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(content=b""),
     ),
     "try a bad version again": (
-        edit("server.repair.miscoded.fetch_or_condemn", 'header.id, b"1"', "header.id, None"),
+        edit("server.repair.miscoded.is_miscoded", "return bool(", "return False and bool("),
         versions.test_a_version_that_does_not_re_encode_is_tried_once,
     ),
     "ask for rotten stretches whole": (
-        edit("server.repair.pull.Pull._take", "count == 1", "True"),
+        swap("server.repair.supply.Intake.pieces", lambda intake, span: [span]),
         rot.test_a_rebuild_gets_round_rot_in_different_chunks_of_its_sources,
     ),
     "never pin": (
@@ -47,7 +47,7 @@ BUGS = {
         catching_up.test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time,
     ),
     "drop what is staged": (
-        edit("server.serving.staging.Staging.keep_matching", "part.nodes.items() <= proved.items()", "False"),
+        edit("server.repair.mender.Mender._pull", "job.patch or ", ""),
         catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
     ),
     "list every difference at once": (

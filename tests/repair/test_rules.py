@@ -8,8 +8,8 @@ from types import SimpleNamespace
 import pytest
 
 from tenfold.format import tree
+from tenfold.peers.diff import Side, difference
 from tenfold.protocol.file import danger, recovery
-from tenfold.server.repair.diff import difference
 from tests.format import reference
 from tests.protocol.test_reading import V2, answers
 
@@ -19,7 +19,7 @@ def version(leaves):
         assert all(index << level < len(leaves) and level <= tree.height(len(leaves)) for level, index in nodes)
         return {node: reference.node(leaves, *node) for node in nodes}
 
-    return SimpleNamespace(chunks=len(leaves), root=reference.root(leaves)), hashes
+    return Side(SimpleNamespace(chunks=len(leaves), root=reference.root(leaves)), hashes)
 
 
 def chunks_in(spans):
@@ -42,9 +42,8 @@ async def test_a_difference_turns_the_base_into_the_version_and_wants_nothing_th
     count = rng.choice([len(old), *sizes])
     kept = (old + [tree.EMPTY] * count)[:count]
     new = scribble(kept.copy())
-    found = await difference(*version(new), *version(old))
-    wanted, holes = chunks_in(found.wanted), chunks_in(found.holes)
-    assert not wanted & holes
+    wanted = chunks_in(await difference(version(new), version(old), tree.merge([(0, count)])))
+    holes = {at for at in range(count) if new[at] == tree.EMPTY}
     assert [new[at] if at in wanted else tree.EMPTY if at in holes else kept[at] for at in range(count)] == new
     assert all(kept[at] != new[at] or new[at] == tree.EMPTY for at in wanted)
     assert all(set(new[at // 32 * 32 : at // 32 * 32 + 32]) != {tree.EMPTY} for at in wanted)

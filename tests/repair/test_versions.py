@@ -7,7 +7,7 @@ import pytest
 
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.peers.possession import proves
+from tenfold.peers.possession import gaps
 from tenfold.protocol.wire.messages import Write
 from tenfold.protocol.wire.repair_messages import Compare
 from tests.format import reference
@@ -146,8 +146,8 @@ async def test_check_shows_no_older_copy_when_the_proof_of_the_newest_is_lost(wo
         return [holding.sequence for holding in health.servers if holding.id == server.key.hex()]
 
     async def loses_one(peers, key, header, share):
-        return header != own.header and await proves(peers, key, header, share)
+        return None if header == own.header else await gaps(peers, key, header, share)
 
     assert await shown() == [own.header.sequence]
-    with mock.patch("tenfold.client.api.health.proves", loses_one):
+    with mock.patch("tenfold.client.api.health.gaps", loses_one):
         assert await shown() == ([] if left_behind else [own.header.sequence])

@@ -174,8 +174,8 @@ class SimServer(Machine):
                 note(index, state)
             return state
 
-        def recording_save(index, state, delta=None):
-            save(index, state, delta)
+        def recording_save(index, state, delta=None, **options):
+            save(index, state, delta, **options)
             note(index, state)
 
         store.load, store.save = recording_load, recording_save

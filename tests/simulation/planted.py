@@ -68,11 +68,12 @@ BUGS = {
     ),
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
-    "prune-early": edit("protocol.file.accept._pruned", "copy.header.version >= floor or ", ""),
-    "accept-older": together(
-        swap("protocol.file.accept.check_newer", nothing),
-        edit("server.serving.writes.Writes._store_version", "header.version < state.high", "False"),
+    "prune-early": edit(
+        "protocol.file.accept._pruned",
+        "c.header.version >= floor or not _replaces(saved.get(c.share), c)",
+        "c is state.copies[-1]",
     ),
+    "accept-older": swap("protocol.file.accept.is_stale", lambda state, header: False),
     "acknowledge-when-overtaken": swap("protocol.file.accept.acknowledges", lambda *_: True),
     "retry-applies-again": swap("client.write.edits.Batch.earlier_results", nothing),
     "unknown-called-failed": swap("client.write.edits.OutcomeUnknownError", UnavailableError),

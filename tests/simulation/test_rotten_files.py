@@ -125,7 +125,8 @@ async def test_it_is_left_alone_while_a_server_that_is_away_may_have_the_third_s
 @simulated(converges=False)
 async def test_it_is_left_alone_if_its_shares_are_rotten_in_different_places(world):
     file, content = await rotten_in_different_places(world)
-    await assert_left_alone(world, file, content)
+    assert await unrecorded(world, file, "revive", b"mine") is False
+    assert await unrecorded(world, file, "read") == content
 
 
 @simulated(converges=False)
@@ -159,7 +160,10 @@ async def test_a_liar_cannot_speak_for_the_third_share_of_a_holder_that_is_away(
 @simulated(converges=False)
 async def test_a_read_that_fails_meanwhile_does_not_hide_the_file_from_the_claim(world):
     """A read leaves word not to count on the servers that failed it, and shares that with the open file's saves."""
-    file, content = await rotten_in_different_places(world)
+    file, holders, content = await stored(world)
+    world.hold(Supply, Fetch, sources=holders)
+    await rot(world, file, holders[:7], 0)
+    holders[9].kill()
     device, claims = world.device(), world.hold(Propose)
 
     async def revive_beside_a_read():

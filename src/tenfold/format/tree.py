@@ -7,6 +7,7 @@ and not on the file's size. Every proof is a *tiling*: nodes that cover the file
 
 import bisect
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 from tenfold.format import _tree
 from tenfold.format.chunks import HASH_BYTES
@@ -84,6 +85,14 @@ def clip(spans: Sequence[Span], first: int, count: int) -> list[Span]:
     stop = first + count
     near = spans[bisect.bisect_right(spans, first, key=sum) : bisect.bisect_left(spans, (stop, 0))]
     return [(max(at, first), min(at + length, stop) - max(at, first)) for at, length in near if count > 0]
+
+
+def cut(span: Span, by: Iterable[Sequence[Span]]) -> list[Span]:
+    """The span in pieces, such that each of these lists of spans has all of a piece or none of it."""
+    edges = {span[0], sum(span)}
+    for spans in by:
+        edges.update(edge for first, count in clip(spans, *span) for edge in (first, first + count))
+    return [(first, stop - first) for first, stop in pairwise(sorted(edges))]
 
 
 def total(spans: Iterable[Span]) -> int:

@@ -1,10 +1,14 @@
 """Making a server prove that it holds a share, by sending chunks that it could not have known would be asked for."""
 
+from bisect import bisect_right
+from collections.abc import Sequence
 from functools import partial
+from itertools import accumulate
+from random import Random
 
 from tenfold.base.waiting import together
 from tenfold.errors import OverloadedError
-from tenfold.format import validate
+from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
@@ -14,7 +18,7 @@ from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import is_shed
 from tenfold.peers.suppliers import PIN_EVERY_S
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Message, Pin, Pinned, Refused
 
 WHOLE_CHUNKS = 2048
 SAMPLES = 300
@@ -23,32 +27,68 @@ _TIMEOUTS = 3
 
 
 async def proves(
-    peers: Peers, key: bytes, header: Header, share: int, samples: int = SAMPLES, whole_chunks: int = WHOLE_CHUNKS
+    peers: Peers,
+    key: bytes,
+    header: Header,
+    share: int,
+    samples: int = SAMPLES,
+    whole_chunks: int = WHOLE_CHUNKS,
+    excused: Sequence[Span] = (),
 ) -> bool:
-    pinned_at = peers.host.now()
+    """Whether a server has all of a share but for the `excused` chunks."""
+    missing = await gaps(peers, key, header, share, samples, whole_chunks)
+    return missing is not None and not tree.subtract(missing, excused)
 
-    async def challenge(first: int, count: int) -> None:
-        nonlocal pinned_at
+
+async def gaps(
+    peers: Peers, key: bytes, header: Header, share: int, samples: int = SAMPLES, whole_chunks: int = WHOLE_CHUNKS
+) -> list[Span] | None:
+    """The chunks of a share that a server admits to lacking, or None if it does not prove that it has the rest."""
+    pin, pinned_at = Pin(header.index, header.id), peers.host.now()
+    pinned = await _ask(peers, key, pin)
+    if not (isinstance(pinned, Pinned) and share in pinned.shares):
+        return None
+    missing = tree.merge(dict(zip(pinned.shares, pinned.missing, strict=False)).get(share, ()))
+
+    async def challenge(span: Span) -> None:
+        nonlocal pinned_at, missing
         if peers.host.now() - pinned_at > PIN_EVERY_S:
             pinned_at = peers.host.now()
-            peers.link(key).send(Pin(header.index, header.id), lambda _: None)
-        request = Fetch(header.index, header.id, share, first, count)
-        patience = Patience(peers.host, _TIMEOUTS * peers.timeout_s)
-        while is_shed(reply := await peers.ask(key, request, _TIMEOUTS * peers.timeout_s)):
-            if patience.spent():
-                raise OverloadedError
-            await patience.pause()
-        reply = records_in(reply, count * RECORD_BYTES)
-        check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
-        await compute(peers.host, count, check)
+            peers.link(key).send(pin, lambda _: None)
+        while pieces := tree.subtract([span], tree.clip(missing, *span)):
+            first, count = pieces[0]
+            reply = await _ask(peers, key, Fetch(header.index, header.id, share, first, count))
+            if isinstance(reply, Refused) and tree.clip(tree.merge(reply.missing), first, count):
+                missing = tree.merge([*missing, *reply.missing])
+                continue
+            reply = records_in(reply, count * RECORD_BYTES)
+            check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
+            await compute(peers.host, count, check)
+            span = first + count, sum(span) - first - count
 
-    spans: list[Span]
-    if header.chunks <= max(whole_chunks, samples):
+    present = tree.subtract([(0, header.chunks)], missing)
+    whole = tree.total(present) <= max(whole_chunks, samples)
+    if whole:
         spans = [(at, min(MAX_RUN_CHUNKS, header.chunks - at)) for at in range(0, header.chunks, MAX_RUN_CHUNKS)]
     else:
-        spans = [(at, 1) for at in sorted(peers.host.random.sample(range(header.chunks), samples))]
+        spans = [(at, 1) for at in _sample(peers.host.random, present, samples)]
     try:
-        await together((challenge(*span) for span in spans), 1 if header.chunks <= whole_chunks else 16)
+        await together(map(challenge, spans), 1 if whole else 16)
     except Refusal:
-        return False
-    return True
+        return None
+    return tree.clip(missing, 0, header.chunks)
+
+
+def _sample(random: Random, spans: Sequence[Span], count: int) -> list[int]:
+    before = [0, *accumulate(length for _, length in spans)]
+    places = sorted(random.sample(range(before[-1]), count))
+    return [spans[at][0] + place - before[at] for place in places for at in [bisect_right(before, place) - 1]]
+
+
+async def _ask(peers: Peers, key: bytes, request: Message) -> Message | None:
+    patience = Patience(peers.host, _TIMEOUTS * peers.timeout_s)
+    while is_shed(reply := await peers.ask(key, request, _TIMEOUTS * peers.timeout_s)):
+        if patience.spent():
+            raise OverloadedError
+        await patience.pause()
+    return reply

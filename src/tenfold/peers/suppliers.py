@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable, Container, Sequence
-from itertools import pairwise
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
@@ -78,10 +77,7 @@ class Suppliers:
 
     def pieces(self, span: Span) -> list[Span]:
         """The span, cut so that each source has all of a piece or none of it."""
-        cuts = {span[0], sum(span)}
-        for gaps in self.gaps.values():
-            cuts.update(edge for first, count in tree.clip(gaps, *span) for edge in (first, first + count))
-        return [(first, stop - first) for first, stop in pairwise(sorted(cuts))]
+        return tree.cut(span, self.gaps.values())
 
     def keep_pinned(self) -> None:
         """Ask the holders to keep this version readable. Call it often during a long read; it paces itself."""

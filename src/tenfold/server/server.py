@@ -10,6 +10,7 @@ from tenfold.server.membership import Membership
 from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connections, Handler
 from tenfold.server.serving.reads import Reads
+from tenfold.server.serving.relay import Relay
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
 from tenfold.server.status import Reporter
@@ -36,13 +37,13 @@ class Server:
     ) -> None:
         self.store = store
         self.peers = Peers(host, identity, roster, roster_raw)
-        self.shares = Shares(self.peers, store)
+        self.shares = Shares(self.peers, store, self._mark_share)
         self.membership = Membership(self.peers, store, keys, address, self.shares.update)
-        self.connections = Connections(host, identity.signer.key, lambda: self.membership.roster)
+        relay = Relay(host, identity, self.peers.groups.book.find)
+        self.connections = Connections(host, identity.signer.key, lambda: self.membership.roster, relay)
         self.reads = reads = Reads(self.shares, self.membership.standing)
-        self.writes = writes = Writes(self.shares, reads, self.membership.standing)
         self.quota = Quota(self.peers, store, lambda: self.membership.roster)
-        writes.admit = self.quota.admit
+        self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
         self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
         self.reporter = Reporter(self.peers, store, self.membership, self.connections, self.repair.stats)
         self._address = address
@@ -67,6 +68,9 @@ class Server:
 
     def handle(self, kind: type[Message], handler: Handler) -> None:
         self.connections.handlers[kind] = handler
+
+    def _mark_share(self, index: bytes, share: int) -> None:
+        self.repair.surplus.mark(self.membership.seat(index).group, share)
 
     async def start(self, listen_address: str | None = None) -> None:
         peers = self.peers

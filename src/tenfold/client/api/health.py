@@ -13,10 +13,11 @@ from tenfold.format.caps import ReadCap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
+from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
-from tenfold.peers.possession import proves
+from tenfold.peers.possession import gaps
 from tenfold.peers.round import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
@@ -43,14 +44,14 @@ class Holding(msgspec.Struct, frozen=True):
 
 class Health(msgspec.Struct, frozen=True):
     shares: int
-    """Distinct shares of `version`, at most one for each server. With fewer than three the file cannot be read."""
+    """Distinct shares of the chunk of `version` that has fewest, at most one for each server. Reading takes three."""
     servers: list[Holding]
     sequence: int | None = None
     version: str | None = None
     """The newest version that can be recovered or, if none can, the one nearest to it."""
     deleted: bool = False
     damaged: list[str] = []
-    """Servers that said they had a share and could not prove it."""
+    """Servers that said they had a share and could not prove all of it, because it has rotted or is on its way."""
     bygone: bool = False
     """The version is from before its group lost most of its disks, so the file cannot be read until it is revived."""
 
@@ -63,9 +64,9 @@ class Health(msgspec.Struct, frozen=True):
         elif self.bygone:
             text += ": a later save may have been lost, so the file cannot be read until 'tenfold revive'"
         elif self.shares < WRITE_QUORUM:
-            text += f": the file cannot be saved to until {WRITE_QUORUM} servers hold it"
+            text += f": a save needs {WRITE_QUORUM} servers"
         if self.damaged:
-            text += f"; {len(self.damaged)} more could not prove their data"
+            text += f"; {len(self.damaged)} could not prove all of their data"
         return f"deleted; {text}" if self.deleted else text
 
 
@@ -74,9 +75,16 @@ class _Inspection:
         self.peers = peers
         self.inquiry = Inquiry(peers, index)
         self.header: Header | None = None
-        self.offers: list[Source] = []
-        """The proved shares of `header`."""
-        self._proofs: dict[tuple[bytes, bytes, int], bool] = {}
+        self.gaps: dict[Source, list[Span]] = {}
+        """The proved shares of `header`, each with the chunks that it lacks."""
+        self.fewest = 0
+        """The distinct shares of its worst chunk."""
+        self._proofs: dict[tuple[bytes, bytes, int], list[Span] | None] = {}
+
+    @property
+    def offers(self) -> list[Source]:
+        """The complete ones."""
+        return [source for source, missing in self.gaps.items() if not missing]
 
     async def run(self) -> Health:
         inquiry, groups = self.inquiry, self.peers.groups
@@ -88,39 +96,41 @@ class _Inspection:
         await self.choose(recovery.candidates(inquiry.heard))
         holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
         servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
-        damaged = sorted({key.hex() for (key, _, _), proved in self._proofs.items() if not proved})
+        damaged = sorted({key.hex() for (key, _, _), missing in self._proofs.items() if missing != []})
         if not self.header:
             return Health(0, servers, damaged=damaged)
         chosen = self.header
-        shares = len(recovery.placed(self.offers))
+        shares = min(len(recovery.placed(sources)) for sources in recovery.by_chunk(chosen, self.gaps))
         bygone = not chosen.deleted and chosen.sequence < least_sequence(groups.view(inquiry.index))
         return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
 
     async def choose(self, headers: list[Header]) -> None:
-        """Take the first that proves three shares, or else the one with the most."""
+        """Take the first that proves three shares of every chunk, or else the one that comes nearest."""
         for header in headers:
-            offers = await self._prove_all(header)
-            if not self.header or distinct_shares(offers) > distinct_shares(self.offers):
-                self.header, self.offers = header, offers
-            if distinct_shares(offers) >= NEEDED_SHARES:
+            proved = await self._prove_all(header)
+            fewest = min(map(distinct_shares, recovery.by_chunk(header, proved)))
+            if not self.header or fewest > self.fewest:
+                self.header, self.gaps, self.fewest = header, proved, fewest
+            if fewest >= NEEDED_SHARES:
                 break
 
-    async def _prove_all(self, header: Header) -> list[Source]:
+    async def _prove_all(self, header: Header) -> dict[Source, list[Span]]:
         """Asking afresh finds the version where it has only just arrived, and holds it where it is superseded."""
 
-        async def prove(key: bytes) -> list[Source]:
+        async def prove(key: bytes) -> dict[Source, list[Span] | None]:
             reply = await self.peers.ask(key, Pin(header.index, header.id), LATE_S)
             # A copy that has been given up stays readable for a while, and must not be counted.
             held = dict.fromkeys(share for _, share in self.inquiry.answers[key].copies)
             shares = [share for share in held if isinstance(reply, Pinned) and share in reply.shares]
-            return [(key, share) for share in shares if await self._proves(key, header, share)]
+            return {(key, share): await self._gaps(key, header, share) for share in shares}
 
         keys = [key for key, answer in self.inquiry.answers.items() if answer.copies]
-        return [offer for offers in await together(map(prove, keys), len(keys) or 1) for offer in offers]
+        proofs = await together(map(prove, keys), len(keys) or 1)
+        return {source: missing for proof in proofs for source, missing in proof.items() if missing is not None}
 
-    async def _proves(self, key: bytes, header: Header, share: int) -> bool:
+    async def _gaps(self, key: bytes, header: Header, share: int) -> list[Span] | None:
         if (key, header.id, share) not in self._proofs:
-            self._proofs[key, header.id, share] = await proves(self.peers, key, header, share)
+            self._proofs[key, header.id, share] = await gaps(self.peers, key, header, share)
         return self._proofs[key, header.id, share]
 
     async def _holding(self, key: bytes) -> Holding | None:
@@ -131,7 +141,7 @@ class _Inspection:
         copies.sort(key=lambda copy: (copy[0].version, copy[1] == counted), reverse=True)
         newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
         for header, share in newest:
-            if await self._proves(key, header, share) or offered:
+            if await self._gaps(key, header, share) == [] or offered:
                 return Holding(key.hex(), share, header.sequence, header.id.hex())
         return None
 
@@ -147,25 +157,26 @@ async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:
     health = await inspection.run()
     if inspection.header:
         check_exists(inspection.header)
-    if distinct_shares(inspection.offers) < NEEDED_SHARES:
+    if inspection.fewest < NEEDED_SHARES:
         held = {header.version: header for answer in inspection.inquiry.heard for header, _ in answer.copies}
         await inspection.choose([held[version] for version in sorted(held, reverse=True)])
-    if not inspection.header or distinct_shares(inspection.offers) < NEEDED_SHARES:
+    if not inspection.header or inspection.fewest < NEEDED_SHARES:
         raise UnavailableError(health.summary())
-    return Snapshot(Fetcher(peers, inspection.header, inspection.offers), cap.read_key)
+    return Snapshot(Fetcher(peers, inspection.header, list(inspection.gaps)), cap.read_key)
 
 
 async def repair(peers: Peers, index: bytes) -> Health:
     """Have the servers restore the file now. Returns once every server that can keep a share has one."""
     now = peers.host.now
     progressed_at, best = now(), 0
-    hurried = False
+    hurried = tried = False
     while True:
         inspection = _Inspection(peers, index)
         health = await inspection.run()
         if not health.version and len(inspection.inquiry.counted) >= WRITE_QUORUM:
             raise absent_error()
-        if distinct_shares(inspection.offers) < NEEDED_SHARES:
+        # Incomplete copies may find the chunks that they lack under other versions, so they get one try.
+        if inspection.fewest < NEEDED_SHARES and (tried or distinct_shares(inspection.gaps) < NEEDED_SHARES):
             raise UnavailableError(health.summary())
         if not hurried and any(key not in inspection.inquiry.answers for key in peers.groups.holders(index).servers):
             hurried = True
@@ -181,6 +192,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
             if now() > deadline:
                 raise UnavailableError(f"{health.summary()}; the repair is slow, and the servers go on with it")
             replies = await together((ask(key, Mend(index, share)) for key, share in tasks), len(tasks))
+        tried = True
         if health.shares > best:
             progressed_at, best = now(), health.shares
         if now() - progressed_at > STALL_S:

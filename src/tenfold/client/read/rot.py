@@ -1,8 +1,7 @@
 """Telling a version that has rotted beyond repair from one that is only out of reach.
 
 Servers check every record before they send it, and say so if one fails. A chunk is lost when it has fewer than three
-shares even if silent servers have every share that its own holder does not list. No other server's word settles that,
-or one liar could list all ten and call them damaged.
+shares even if every server that is silent, or that still has an older version, has one more.
 """
 
 import asyncio
@@ -10,6 +9,7 @@ import asyncio
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
+from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import LATE_S
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
@@ -24,7 +24,11 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
     answers = {key: pin.shares for key, pin in zip(keys, pins, strict=True) if isinstance(pin, Pinned)}
     sources = [(key, share) for key, shares in answers.items() for share in set(shares)]
     unlisted = sum(share not in answers.get(key, ()) for share, key in enumerate(holders))
-    hoped_for = min(unlisted, len(keys) - len(answers)) if saved else unlisted
+    inquiry = Inquiry(peers, index)
+    await inquiry.take(answers)
+    behind = sum(any(held.version < header.version for held, _ in answer.copies) for answer in inquiry.heard)
+    silent = len(keys) - len(answers)
+    hoped_for = silent + behind if saved else max(silent, unlisted)
 
     async def is_lost(first: int, count: int) -> bool:
         """One rotten chunk spoils a whole reply, so shares that are rotten in different places must be told apart."""

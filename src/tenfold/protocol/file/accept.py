@@ -4,15 +4,25 @@ Every statement passed in has been verified, and every share proved by `format/v
 the next state and leaves the old one alone. Whether the owner has room is for `server/limits/quota.py` to say.
 
 1. A share is kept only if it is newer than any ever held, or is the same again.
-2. An older version is dropped only once its writer has signed that a newer one is saved.
+2. An older version is dropped only once its writer has signed that a newer one is saved, and this server's copy of
+   that one has every chunk that the older copy has.
 3. A claim is granted only above every number already promised. Holding version n promises the next few to its session.
 4. A version is acknowledged only while nothing higher is known or promised.
+5. A copy may start without chunks that it has in common with a saved version, and without no others.
+
+Rule 5 is what lets a server acknowledge a change before it has the rest of the file. Seven acknowledgements then
+show seven shares of each chunk that has changed since the last save. Any other chunk had its seven when it was first
+saved, and by rule 2 no later version takes one of them away. `model/chunks.py` checks this.
 """
+
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from tenfold.format import tree
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Claim, Header, Notice, Statement
+from tenfold.format.statements import NO_ID, Claim, Header, Notice, Statement, Version
+from tenfold.format.tree import Span
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.view import Standing
 
@@ -20,10 +30,16 @@ PROMISED = 16
 """How many numbers above a saved version its session may use, each on the one before, without waiting for any."""
 MAX_HEADERS_BYTES = 3 << 19
 """A state that outgrew a message could be neither read, nor saved to, nor listed for a server that joins its group."""
+MAX_GAPS = 2048
+"""Of one copy. Each edit can split a span of missing chunks, and the list is written with every change."""
+
+
+def is_stale(state: FileState, header: Header) -> bool:
+    return header.version < state.high
 
 
 def check_newer(state: FileState, header: Header) -> None:
-    if header.version < state.high:
+    if is_stale(state, header):
         raise Refusal(Reason.STALE, "this server has held a newer version")
 
 
@@ -33,8 +49,25 @@ def check_room(state: FileState, header: Header) -> None:
         raise Refusal(Reason.TOO_LARGE, "too many of this file's versions are unconfirmed")
 
 
+def changed_copy(base: Copy | None, header: Header, share: int, written: Sequence[Span], holes: Sequence[Span]) -> Copy:
+    """The copy that a change makes of its base. It lacks whatever the base lacks and the change leaves alone."""
+    if not (base and base.missing):
+        return Copy(header, share, tree.total(written))
+    missing = tree.subtract(tree.clip(base.missing, 0, header.chunks), tree.merge([*written, *holes]))
+    if len(missing) > MAX_GAPS:
+        raise Refusal(Reason.UNKNOWN_BASE, "this server has yet to fetch most of the base")
+    return Copy(header, share, tree.total(written), tuple(missing))
+
+
+def with_empty_copy(state: FileState, header: Header, share: int) -> FileState:
+    """Keep the saved version by its header alone, so that a change to it can be taken at once."""
+    if header.version != state.floor() or is_stale(state, header):
+        return state
+    return with_copy(state, Copy(header, share, 0, tuple(tree.merge([(0, header.chunks)]))))
+
+
 def with_copy(state: FileState, copy: Copy) -> FileState:
-    """Keep a whole, validated share."""
+    """Keep a validated share."""
     header = copy.header
     if state.find(header.id, copy.share):
         return state
@@ -44,6 +77,40 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
     if len(kept.copies) > 2 and not _fits(kept):
         raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
     return kept
+
+
+def with_records(state: FileState, version_id: bytes, share: int, spans: Sequence[Span]) -> FileState:
+    """These chunks of a copy have been stored, or found to be sound."""
+    copy = state.copy(version_id, share)
+    return _with_missing(state, copy, tree.subtract(copy.missing, spans)) if copy else state
+
+
+def with_rot(state: FileState, version_id: bytes, share: int, spans: Sequence[Span]) -> FileState:
+    """These chunks of a copy no longer validate. Those that do not fit in its list will be found again."""
+    copy = state.copy(version_id, share)
+    if not copy:
+        return state
+    return _with_missing(state, copy, tree.merge([*copy.missing, *spans[: max(0, MAX_GAPS - len(copy.missing))]]))
+
+
+def _with_missing(state: FileState, copy: Copy, missing: Sequence[Span]) -> FileState:
+    if tuple(missing) == copy.missing:
+        return state
+    copies = tuple(replace(copy, missing=tuple(missing)) if other is copy else other for other in state.copies)
+    return _pruned(replace(state, copies=copies))
+
+
+def to_fill(state: FileState, share: int) -> list[Copy]:
+    """The incomplete copies that a read could still need, newest first."""
+    floor = state.floor()
+    return [c for c in reversed(state.copies) if c.missing and c.share == share and c.header.version >= floor]
+
+
+def has_lost_change(state: FileState, copy: Copy) -> bool:
+    """Whether a copy of an unsaved version lacks chunks of its own, which by rule 5 means that they have rotted."""
+    floor = state.floor()
+    saved = state.copy(floor.id, copy.share)
+    return bool(tree.subtract(copy.missing, saved.missing) if saved else copy.missing and not floor.sequence)
 
 
 def with_notice(state: FileState, notice: Notice | Header) -> FileState:
@@ -84,11 +151,20 @@ def _fits(state: FileState, part: float = 1) -> bool:
     return sum(len(header.raw) for header in state.headers()) <= part * MAX_HEADERS_BYTES
 
 
+def _is_floor(header: Header, floor: Version) -> bool:
+    """A floor that was forced to make room has only a number."""
+    return header.sequence == floor.sequence and floor.id in (header.id, NO_ID)
+
+
+def _replaces(saved: Copy | None, older: Copy) -> bool:
+    """Until then the older copy may have some of the saved version's chunks, and catching up from it moves little."""
+    return saved is not None and not (saved.missing and tree.intersect(saved.missing, older.present()))
+
+
 def _pruned(state: FileState) -> FileState:
     floor = state.floor()
-    # The newest copy of a share stays even below the floor: catching up from it moves only what changed.
-    newest = {copy.share: copy for copy in state.copies}
-    copies = tuple(copy for copy in state.copies if copy.header.version >= floor or newest[copy.share] is copy)
+    saved = {copy.share: copy for copy in state.copies if _is_floor(copy.header, floor)}
+    copies = tuple(c for c in state.copies if c.header.version >= floor or not _replaces(saved.get(c.share), c))
     doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.version >= floor)
     notice = state.notice if state.notice and state.notice.saved == floor else None
     # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.

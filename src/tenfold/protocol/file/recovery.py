@@ -1,9 +1,11 @@
 """Which version repair restores, and how healthy it is. Data proves itself, so no rule here counts witnesses."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
+from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.format.tree import Span
 from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources
 
 
@@ -16,6 +18,16 @@ def candidates(answers: Sequence[Answer]) -> list[Header]:
     floor = floor_of(answers)
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
     return [known[version] for version in sorted(known, reverse=True)]
+
+
+def saved_header(answers: Sequence[Answer]) -> Header | None:
+    floor = floor_of(answers)
+    return next((answer.known[floor] for answer in answers if floor in answer.known), None)
+
+
+def is_current(answer: Answer, header: Header) -> bool:
+    """Whether a server has what was saved before this version, or something newer."""
+    return any(held.version >= header.saved for held, _ in answer.copies)
 
 
 def is_recoverable(answers: Sequence[Answer], header: Header) -> bool:
@@ -59,6 +71,12 @@ def placed(offers: Iterable[Source]) -> dict[int, bytes]:
     for server in shares_of:
         seat(server, set())
     return owners
+
+
+def by_chunk(header: Header, gaps: Mapping[Source, Sequence[Span]]) -> set[frozenset[Source]]:
+    """Which copies have a chunk, for every chunk of a version. It is only as healthy as the worst of these."""
+    pieces = tree.cut((0, header.chunks), gaps.values()) or [(0, 0)]
+    return {frozenset(copy for copy, missing in gaps.items() if not tree.clip(missing, *piece)) for piece in pieces}
 
 
 def replacement(header: Header, share: int, holder: Answer) -> Header | None:

@@ -6,6 +6,7 @@ from typing import Self
 
 import msgspec
 
+from tenfold.format import tree
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_VERSION, Claim, Header, Notice, Version, parse_statement
@@ -32,6 +33,9 @@ class Copy(msgspec.Struct, frozen=True, gc=False):
     """How many of its chunks it does not have in common with its base."""
     missing: tuple[Span, ...] = ()
     """Chunks that have no sound record here, in order: they rotted, or this server has only taken a change."""
+
+    def present(self) -> list[Span]:
+        return tree.subtract([(0, self.header.chunks)], self.missing)
 
 
 Receipt = tuple[bytes, int]
@@ -90,11 +94,15 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
                 floor = header.saved
         return floor
 
-    def find(self, version_id: bytes, share: int) -> Header | None:
+    def copy(self, version_id: bytes, share: int) -> Copy | None:
         for copy in reversed(self.copies):
             if copy.header.id == version_id and copy.share == share:
-                return copy.header
+                return copy
         return None
+
+    def find(self, version_id: bytes, share: int) -> Header | None:
+        copy = self.copy(version_id, share)
+        return copy.header if copy else None
 
     def held(self, share: int) -> Header | None:
         """The newest version of which this share number is held."""

@@ -200,7 +200,6 @@ class Stored(Message):
     highest: bytes = b""
     contended: bool = False
     """Another session is waiting for its turn."""
-    watched: bool = False
 
 
 class Hashes(Message):

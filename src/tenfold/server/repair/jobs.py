@@ -10,11 +10,10 @@ from dataclasses import dataclass
 
 from tenfold.base.tasks import stop
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.tree import Span
 from tenfold.net.host import Host
 from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
 from tenfold.protocol.membership.placement import Group, bucket_of
-from tenfold.server.repair.pull import Pull
+from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
 
@@ -51,7 +50,8 @@ class Job:
     """The share is not that of this server's slot."""
     verify: bool = False
     """Read the whole share for rot as well."""
-    damaged: tuple[Span, ...] = ()
+    rotten: bool = False
+    """It has failed to mend a chunk that an unsaved version changed."""
     waited_at: float = -_FAR
     """When a member last waited for it."""
     failures: int = 0
@@ -66,7 +66,7 @@ class Job:
     """There has been news since this run began."""
     due_at: float = _FAR
     express_at: float = -_FAR
-    pull: Pull | None = None
+    patch: Patch | None = None
     """What earlier attempts have staged."""
     outcome: asyncio.Future[Refusal | None] | None = None
 
@@ -257,10 +257,10 @@ class Jobs:
         job.failures = job.failures + 1 if failure else 0
         if job.failures == 1:
             job.failing_since = self._now()
-        if job.pull and not 0 < job.failures <= _FAILURES_WITH_PARTS:
-            job.pull.close()
-            job.pull = None
-        if not (failure or job.again or job.damaged or job.verify):
+        if job.patch and not 0 < job.failures <= _FAILURES_WITH_PARTS:
+            job.patch.close()
+            job.patch = None
+        if not (failure or job.again or job.verify):
             del self.jobs[job.index, job.share]
             return
         rest_s = _LATE_BASE_S * 2 ** min(job.failures + job.in_vain, 5)

@@ -1,27 +1,31 @@
 """Bringing one share of one file up to the newest version that can be recovered."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import partial
 
-from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
+from tenfold.format import tree
+from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.format.tree import Span
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, danger, recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
-from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.wire.messages import Report
 from tenfold.protocol.wire.repair_messages import Mend, Mending
 from tenfold.server.membership import Membership
-from tenfold.server.repair.jobs import REVIEW_S, Job
-from tenfold.server.repair.miscoded import fetch_or_condemn, is_miscoded
+from tenfold.server.repair import rot
+from tenfold.server.repair.jobs import REVIEW_S, Job, Jobs
+from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.pace import Pace
-from tenfold.server.repair.pull import Pull
-from tenfold.server.repair.refill import Refiller
+from tenfold.server.repair.patch import Patch
+from tenfold.server.repair.pull import Pull, window_of
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
-from tenfold.store.store import DamagedError, DiskFullError
+from tenfold.store.store import DiskFullError, Urgency
 
 MEND_S = 5.0
 """How long a server works on a Mend before it answers that it is still at it."""
@@ -30,13 +34,32 @@ _PRESSING_S = 120.0
 _UPLOAD_QUIET_S = 3.0
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
+_OTHER_VERSIONS = 4
+"""How many more versions are searched for a chunk that too few have under the one that needs it."""
+
+
+class _Turn:
+    """A pull goes before all other repair while a save needs it, and otherwise by its file's danger."""
+
+    def __init__(self, jobs: Jobs, job: Job, is_needed: Callable[[int], bool]) -> None:
+        self._jobs = jobs
+        self._job = job
+        self._is_needed = is_needed
+        self._chunks = 0
+
+    def start(self, chunks: int) -> None:
+        self._chunks = chunks
+        if not self._is_needed(chunks):
+            self._jobs.demote(self._job)
+
+    def rank(self) -> int:
+        return danger.WAITED_FOR if self._is_needed(self._chunks) else self._job.rank
 
 
 class Mender:
-    def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace) -> None:
-        self.demote: Callable[[Job], None] = lambda job: None
+    def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace, jobs: Jobs) -> None:
         self.rebuilt = 0
-        self.refiller = Refiller(shares, pace)
+        self._jobs = jobs
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
@@ -47,30 +70,87 @@ class Mender:
         self._pace = pace
 
     async def mend(self, job: Job) -> None:
-        """Raises a refusal that says why, if there is more to do."""
-        own = self._membership.seat(job.index).share == job.share
-        job.spare = job.spare and not own
-        if not (own or job.spare):
-            job.damaged, job.verify, job.again = (), False, False
-            return
+        """Returns once the share is complete and current. Raises a refusal that says why, if there is more to do."""
         try:
-            if job.verify:
-                await self.refiller.verify(job)
-            await (self._refill_or_move_on(job) if job.damaged else self._catch_up(job))
+            with self._store.working_for(Urgency.REPAIR):
+                await self._mend(job)
         except FetchError as error:
             raise Refusal(Reason.NOT_HELD, str(error)) from None
         except DiskFullError as error:
             raise Refusal(Reason.DISK_FULL, str(error)) from None
-        except (DamagedError, KeyError):
-            raise Refusal(Reason.DAMAGED, "this server's own copy was lost meanwhile") from None
+        except KeyError:
+            raise Refusal(Reason.NOT_HELD, "this server's own copy was dropped meanwhile") from None
 
-    async def _catch_up(self, job: Job) -> None:
-        """Get this share of each version that may be the newest recoverable one, from the top down.
+    async def _mend(self, job: Job) -> None:
+        """A large share is filled a window at a time. Newer versions come first, since writes may wait for them."""
+        start, rebuilt = 0, self.rebuilt
+        while self._is_wanted(job):
+            if job.verify:
+                job.verify = False
+                async for _ in rot.walk(self._shares, job.index, job.share):
+                    await asyncio.sleep(0)
+            inquiry, failure = await self._inquiry(job), None
+            try:
+                await self._catch_up(job, inquiry)
+            except (FetchError, Refusal) as error:
+                failure = error
+            if window := await self._window(job, start):
+                again, job.again = job.again, False
+                await self._fill(job, inquiry, window, merge=not start)
+                start = 0 if job.again else sum(window[-1])
+                if await self._window(job, start):
+                    job.again = False
+                    continue
+                job.again |= again
+                self.rebuilt += self.rebuilt == rebuilt
+            state = await self._store.load(job.index)
+            job.rotten = any(accept.has_lost_change(state, copy) for copy in accept.to_fill(state, job.share))
+            if failure:
+                raise failure
+            if await self._window(job, 0):
+                raise Refusal(Reason.DAMAGED, "some chunks have fewer than three shares within reach")
+            return
+        job.verify = job.again = False
+
+    def _is_wanted(self, job: Job) -> bool:
+        own = self._membership.seat(job.index).share == job.share
+        job.spare = job.spare and not own
+        return own or job.spare
+
+    async def _to_fill(self, job: Job) -> list[Copy]:
+        copies = accept.to_fill(await self._store.load(job.index), job.share)
+        return [copy for copy in copies if not is_miscoded(self._store, copy.header)]
+
+    async def _window(self, job: Job, start: int) -> list[Span]:
+        """The next chunks that any copy lacks."""
+        missing = tree.merge(span for copy in await self._to_fill(job) for span in copy.missing)
+        return window_of(tree.clip(missing, start, MAX_CHUNKS))
+
+    async def _fill(self, job: Job, inquiry: Inquiry, window: list[Span], *, merge: bool) -> None:
+        """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
+        pull = self._pull(job, inquiry, lambda chunks: chunks <= SEGMENT_CHUNKS and job.is_awaited(self._now()))
+        listed = {held.version: held for answer in inquiry.heard for held, _ in answer.copies}
+        failure = None
+        for header in [copy.header for copy in reversed(await self._to_fill(job))]:
+            others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
+            fetcher = inquiry.fetcher(header)
+            try:
+                if merge:
+                    await pull.merge(fetcher)
+                with condemning(self._store, header):
+                    spares = list(map(inquiry.fetcher, others[:_OTHER_VERSIONS]))
+                    await pull.fill(fetcher, spares, window, lambda: job.again)
+            except FetchError as error:
+                failure = error
+        if failure and await self._window(job, window[0][0]) == window:
+            raise failure
+
+    async def _catch_up(self, job: Job, inquiry: Inquiry) -> None:
+        """Get a copy of each version that may be the newest recoverable one, from the top down.
 
         Three servers may list a version whose shares have rotted, or that they will not give. That must not cost
         the versions below it a share, even if this server has it.
         """
-        inquiry = await self._inquiry(job)
         await self._learn_floor(job, inquiry)
         heard, failures = inquiry.heard, []
         for header in recovery.candidates(heard):
@@ -97,7 +177,7 @@ class Mender:
         state = await self._store.load(job.index)
         if state.find(header.id, job.share) or header.version < state.floor():
             return False
-        refused_here = header.version < state.high
+        refused_here = accept.is_stale(state, header)
         if (job.spare or refused_here) and job.share in {share for _, share in inquiry.sources(header)}:
             return False
         if refused_here:
@@ -108,7 +188,7 @@ class Mender:
             job.failures = 0
             raise Refusal(Reason.BUSY, "the writer is still sending this version")
         self._shares.check_header(state, header)
-        await self._pull(job, inquiry, header, state.held(job.share))
+        await self._begin(job, inquiry, header)
         return True
 
     async def _inquiry(self, job: Job) -> Inquiry:
@@ -157,13 +237,12 @@ class Mender:
         return not await inquiry.disproves(header, self._membership.seat(header.index).witness)
 
     async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
-        state = await self._store.load(job.index)
         proof = inquiry.floor_statement()
-        if not (proof and (state.copies or state.doubts)):
-            return state
-        learnt = accept.with_notice(state, proof)
-        self._shares.update(job.index, state, learnt)
-        return learnt
+
+        def learnt(state: FileState) -> FileState:
+            return accept.with_notice(state, proof) if proof and (state.copies or state.doubts) else state
+
+        return await self._shares.learn(job.index, learnt)
 
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Nothing more can be had now. Raise if there is reason to look again.
@@ -192,39 +271,38 @@ class Mender:
             job.again = True
             job.in_vain += 1
 
-    async def _pull(self, job: Job, inquiry: Inquiry, header: Header, base: Header | None) -> None:
-        live = {
-            answer.server: None
-            for answer in inquiry.heard
-            if answer.server != self._key and any(held.version >= header.saved for held, _ in answer.copies)
-        }
-        pull = job.pull = job.pull or Pull(self._shares, self._pace, job.share)
-        pull.rank = partial(self._rank, job, pull, [key for key in live if key in inquiry.counted])
-        if not job.listed:
-            job.rank = min(job.rank, danger.rank(job.index, job.share, len(live), ()))
+    async def _begin(self, job: Job, inquiry: Inquiry, header: Header) -> None:
+        """Get a version's first copy. A spare copy is of use only once it is complete."""
+        live = [answer.server for answer in inquiry.heard if recovery.is_current(answer, header)]
+        witnesses = [key for key in live if key != self._key and key in inquiry.counted]
+
+        def is_needed(chunks: int) -> bool:
+            if self._now() - job.waited_at > _PRESSING_S:
+                return False
+            able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
+            return len(able) < WRITE_QUORUM or chunks <= SEGMENT_CHUNKS
+
+        saved = None
         fetcher = inquiry.fetcher(header)
-        await pull.aim(fetcher, base)
-        if pull.rank() != danger.WAITED_FOR:
-            self.demote(job)
-        await fetch_or_condemn(self._store, pull, fetcher)
-        if job.spare:
-            self._shares.on_other_share(job.index, job.share)
-        before = (await self._store.load(job.index)).fingerprint()
-        await pull.commit()
-        # Whoever had news during the pull will see the digest change, and ask again if this was not enough.
-        # It does not change for a version below the floor, or for a second share of one.
-        job.again = (await self._store.load(job.index)).fingerprint() == before
+        with condemning(self._store, header):
+            await self._pull(job, inquiry, is_needed).begin(
+                fetcher, saved, lambda: not job.spare and job.is_awaited(self._now())
+            )
         job.in_vain = 0
         self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
         job.again |= header.version < state.floor()
 
-    def _rank(self, job: Job, pull: Pull, witnesses: list[bytes]) -> int:
-        if self._now() - job.waited_at > _PRESSING_S:
-            return job.rank
-        able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
-        needed = len(able) < WRITE_QUORUM or sum(count for _, count in pull.wanted[:64]) <= SEGMENT_CHUNKS
-        return danger.WAITED_FOR if needed else job.rank
+    def _pull(self, job: Job, inquiry: Inquiry, is_needed: Callable[[int], bool]) -> Pull:
+        if not job.listed and (header := inquiry.newest_recoverable()):
+            complete = (
+                key for key, reply in inquiry.replies.items() if isinstance(reply, Report) and not reply.incomplete
+            )
+            answers = (inquiry.answers.get(key) for key in complete if key != self._key)
+            live = sum(recovery.is_current(answer, header) for answer in answers if answer)
+            job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
+        job.patch = job.patch or Patch(self._shares)
+        return Pull(self._shares, self._pace, job.patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""
@@ -244,11 +322,3 @@ class Mender:
             if isinstance(reply, Mending):
                 break
         raise Refusal(Reason.STALE, "this server has held a newer version, and no other has a spare copy yet")
-
-    async def _refill_or_move_on(self, job: Job) -> None:
-        """The other servers may have dropped the damaged version. Its successor is refilled once it is here."""
-        try:
-            await self.refiller.refill(job)
-        except FetchError:
-            await self._catch_up(job)
-            raise

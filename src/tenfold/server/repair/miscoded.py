@@ -1,11 +1,12 @@
 """Remembering the versions that their writers coded wrongly, so that repair fetches each only once."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.peers.fetch import Fetcher
-from tenfold.server.repair.pull import BadVersionError, Pull
+from tenfold.server.repair.supply import BadVersionError
 from tenfold.store.store import Store
 
 log = logging.getLogger(__name__)
@@ -18,11 +19,12 @@ def is_miscoded(store: Store, header: Header) -> bool:
     return bool(store.get_meta(_BAD + header.id))
 
 
-async def fetch_or_condemn(store: Store, pull: Pull, fetcher: Fetcher) -> None:
+@contextlib.contextmanager
+def condemning(store: Store, header: Header) -> Iterator[None]:
+    """Around the fetching of a version."""
     try:
-        await pull.fetch(fetcher)
+        yield
     except BadVersionError:
-        header = fetcher.header
         log.warning("a version does not re-encode to its own leaves", extra={"version": header.id.hex()})
         for key, _ in store.meta_items(_BAD)[_MAX_BAD:]:
             store.put_meta(key, None)

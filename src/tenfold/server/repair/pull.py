@@ -1,139 +1,245 @@
-"""Building one share of one version from other servers' shares. It enters through staging, like any large write."""
+"""Getting one share of one file from other servers' shares: a version's first copy, or the chunks that one lacks."""
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from functools import partial
+from typing import Protocol
 
 from tenfold.base.waiting import together
 from tenfold.format import tree
-from tenfold.format.refusal import Refusal
+from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node, Span
+from tenfold.format.tree import EMPTY, Node, Span
+from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
+from tenfold.peers.gathering import FetchError
 from tenfold.peers.round import LATE_S
-from tenfold.protocol.file.danger import ROUTINE
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
-from tenfold.server.repair.diff import difference, stored_hashes
 from tenfold.server.repair.pace import Pace
-from tenfold.server.repair.supply import DamagedSourceError, Intake
-from tenfold.server.serving.shares import Shares
-from tenfold.server.serving.staging import Staging
+from tenfold.server.repair.patch import Fit, Patch
+from tenfold.server.repair.supply import Intake
+from tenfold.server.serving.shares import Shares, Step
 
+WINDOW_CHUNKS = 8192
+"""How many chunks are fetched before they are put into the copy."""
 _PORTIONS_AT_ONCE = 6
 _PIN_AFTER_S = 1.0
 """A superseded version stays readable for a few seconds anyway."""
+_MAX_SOURCES = 16
 
 
-class BadVersionError(Exception):
-    """Valid shares of the version do not re-encode to its leaves, so its writer coded it wrongly."""
+class Turn(Protocol):
+    """What a pull asks of the job that it works for."""
+
+    def start(self, chunks: int) -> None:
+        """This many chunks are about to be fetched. Raises if other files must go first."""
+
+    def rank(self) -> int: ...
 
 
-def _inside(nodes: list[Node], header: Header) -> list[Node]:
-    return [node for node in nodes if sum(tree.span_of(node)) <= header.chunks]
+def window_of(spans: Sequence[Span]) -> list[Span]:
+    """The start of some spans."""
+    window, room = [], WINDOW_CHUNKS
+    for first, count in spans:
+        if room:
+            window.append((first, min(count, room)))
+            room -= window[-1][1]
+    return window
 
 
 class Pull:
-    """It may be aimed at one version after another, and keeps every staged part that the next one has too."""
+    """`patch` may still have what an earlier attempt fetched."""
 
-    def __init__(self, shares: Shares, pace: Pace, share: int) -> None:
-        self.rank: Callable[[], int] = lambda: ROUTINE
-        self.staging: Staging | None = None
-        self.wanted: list[Span] = []
+    def __init__(self, shares: Shares, pace: Pace, patch: Patch, index: bytes, share: int, turn: Turn) -> None:
         self._shares = shares
+        self._store = shares.store
         self._pace = pace
+        self._patch = patch
+        self._index = index
         self._share = share
-        self._holes: list[Span] = []
-        self._base: Header | None = None
-        self._aimed_at = 0.0
+        self._turn = turn
+        self._started_at = shares.peers.host.now()
+        self._fetched_chunks = 0
 
-    async def aim(self, fetcher: Fetcher, base: Header | None) -> None:
-        """Work out what is `wanted` to get from a version held here to the fetcher's."""
-        staging = self._restage(fetcher)
-        found = await difference(
-            fetcher.header, partial(self._theirs, fetcher), base, stored_hashes(self._shares, base, self._share)
-        )
-        if staging.parts:
-            nodes = [node for part in staging.parts.values() for node in part.nodes]
-            staging.keep_matching(await self._theirs(fetcher, _inside(nodes, fetcher.header)))
-        staged = sorted((first, part.count) for first, part in staging.chosen.items())
-        self._base, self._holes = base, tree.subtract(found.holes, staged)
-        self.wanted = tree.subtract(found.wanted, staged)
+    async def begin(self, fetcher: Fetcher, saved: Fetcher | None, pressed: Callable[[], bool]) -> None:
+        """Keep a copy of a version. A large one, or one that a write waits for, may lack what the `saved` one has."""
+        header = fetcher.header
+        everything = tree.merge([(0, header.chunks)])
+        if header.chunks <= WINDOW_CHUNKS or await self._sources(header):
+            wanted = await self._plan(fetcher, everything)
+            if tree.total(wanted) <= WINDOW_CHUNKS:
+                await self._fetch(fetcher, wanted, bool if tree.total(wanted) <= SEGMENT_CHUNKS else pressed)
+        fit = await self._fit(header, everything)
+        if missing := tree.subtract(everything, fit.filled):
+            needed = left = tree.intersect(missing, await unsaved_chunks(self._thrifty(fetcher), saved))
+            while window := window_of(left):
+                if await self._fetch(fetcher, await self._plan(fetcher, window), bool):
+                    break
+                left = tree.subtract(left, window)
+            fit = await self._fit(header, everything)
+            if tree.subtract(needed, fit.filled):
+                raise FetchError("some of the chunks that this version changed have fewer than three shares in reach")
+        copy = Copy(header, self._share, self._fetched_chunks, tuple(tree.subtract(everything, fit.filled)))
 
-    def aim_at_damage(self, fetcher: Fetcher, damaged: list[Span]) -> None:
-        self.close()
-        self._restage(fetcher)
-        self._base, self._holes, self.wanted = fetcher.header, [], damaged
+        def keep(state: FileState) -> Step:
+            if state.find(header.id, self._share):
+                return state
+            self._shares.check_header(state, header)
+            return accept.with_copy(state, copy), fit.delta
 
-    async def fetch(self, fetcher: Fetcher) -> None:
-        intake = Intake(fetcher, self._share, self._pace, self.rank)
-        assert self.staging
-        small = not self.staging.parts and sum(count for _, count in self.wanted) <= MAX_SUPPLY_CHUNKS
-        self.staging.memory_chunks = MAX_SUPPLY_CHUNKS if small else 0
-        portions = (self._take(intake, first, count) for first, count in self._portions(intake))
-        try:
-            await together(portions, _PORTIONS_AT_ONCE)
-        except BaseException:
-            if small:  # Its parts are in memory, where those of many waiting jobs would add up.
-                self.close()
-            raise
+        await self._shares.learn(self._index, keep)
+        if not copy.missing:
+            self._patch.close()
 
-    async def commit(self) -> None:
-        assert self.staging
-        await self.staging.commit(self._base, self._holes)
-        self.close()
+    async def merge(self, fetcher: Fetcher) -> None:
+        """Fill a copy from this server's other copies. Only hashes are fetched, to tell where they are the same."""
+        sources = await self._sources(fetcher.header)
+        if len(sources) > 1 and sources[0].header.id == fetcher.header.id:
+            await self._compare(fetcher, sources[1:], sources[0].missing)
+            await self.commit()
 
-    async def commit_refill(self, newest: Header | None) -> None:
-        """If the version has been superseded meanwhile, refill its successor, wherever that has the same chunks."""
-        staging = self.staging
-        assert staging
-        if newest and not (await self._shares.store.load(newest.index)).find(staging.header.id, self._share):
-            staging.aim(newest)
-            nodes = [node for part in staging.parts.values() for node in part.nodes]
-            staging.keep_matching(await stored_hashes(self._shares, newest, self._share)(_inside(nodes, newest)))
-        await staging.commit(staging.header, [])
-
-    def close(self) -> None:
-        if self.staging:
-            self.staging.close()
-        self.staging = None
-
-    def _restage(self, fetcher: Fetcher) -> Staging:
-        fetcher.hedge_s, fetcher.thrifty = LATE_S / 4, True
-        self._aimed_at = self._shares.peers.host.now()
-        self.staging = self.staging or Staging(self._shares, fetcher.header, self._share)
-        self.staging.aim(fetcher.header)
-        return self.staging
-
-    async def _theirs(self, fetcher: Fetcher, nodes: Sequence[Node]) -> dict[Node, bytes]:
-        self._hold(fetcher)
-        self._pace.charge(len(nodes) * len(tree.EMPTY))
-        return await fetcher.hashes(nodes)
-
-    def _hold(self, fetcher: Fetcher) -> None:
-        if self._shares.peers.host.now() - self._aimed_at > _PIN_AFTER_S:
-            fetcher.keep_pinned()
-
-    def _portions(self, intake: Intake) -> Iterator[Span]:
-        """Aligned, so that their proofs are short and the store can graft them without a read."""
-        for first, count in self.wanted:
-            stop = first + count
-            while first < stop:
-                size = intake.portion_chunks()
-                count = min(stop - first, size - first % size)
-                yield first, count
-                first += count
-
-    async def _take(self, intake: Intake, first: int, count: int) -> None:
-        assert self.staging
-        self._hold(intake.fetcher)
-        try:
-            records, proof = await intake.records(first, count)
-        except DamagedSourceError:
-            if count == 1:
-                raise
-            await self._take(intake, first, count // 2)
-            await self._take(intake, first + count // 2, count - count // 2)
+    async def fill(
+        self, fetcher: Fetcher, others: Sequence[Fetcher], window: Sequence[Span], pressed: Callable[[], bool]
+    ) -> None:
+        """Fetch what a copy lacks in a window. Servers that have only `others` of the versions may have it too."""
+        copy = (await self._store.load(self._index)).copy(fetcher.header.id, self._share)
+        if not (copy and (wanted := tree.intersect(copy.missing, window))):
             return
         try:
-            await self.staging.add(first, records, proof)
-        except Refusal:
-            raise BadVersionError from None
+            lost = await self._fetch(fetcher, await self._plan(fetcher, wanted), pressed, at_least_some=True)
+            if lost and others:
+                same = []
+                for other in others:
+                    with suppress(FetchError):
+                        same.append((other, await difference(self._side(fetcher), self._side(other), lost)))
+                self._patch.learn(fetcher.header, fetcher.nodes)
+                lost = await self._fetch(fetcher, lost, pressed, others=same)
+        except Exception:
+            await self.commit()
+            raise
+        await self.commit()
+        for first, count in lost:  # Perhaps this disk only failed to read them.
+            for at in range(first, first + count, MAX_SUPPLY_CHUNKS):
+                await self._shares.examine(self._index, self._share, (at, min(MAX_SUPPLY_CHUNKS, first + count - at)))
+
+    async def commit(self) -> None:
+        """Put what is at hand into every copy that lacks it."""
+        for copy in accept.to_fill(await self._store.load(self._index), self._share):
+            fit = await self._fit(copy.header, copy.missing)
+            if fit.filled and fit.delta.base == copy.header.id:
+                await self._shares.learn(self._index, partial(self._filled, fit))
+        self._patch.close()
+
+    def _filled(self, fit: Fit, state: FileState) -> Step:
+        if not state.find(fit.delta.version, self._share):
+            return state
+        return accept.with_records(state, fit.delta.version, self._share, fit.filled), fit.delta
+
+    async def _sources(self, header: Header) -> list[Copy]:
+        """This version's copy if there is one, and then those that may have chunks that it lacks, newest first."""
+        state = await self._store.load(self._index)
+        own = state.copy(header.id, self._share)
+        wanted = own.missing if own else [(0, header.chunks)]
+        copies = (copy for copy in reversed(state.copies) if copy.share == self._share)
+        others = [copy for copy in copies if tree.intersect(copy.present(), wanted)]
+        return [*filter(None, [own]), *others[: _MAX_SOURCES // 2], *others[_MAX_SOURCES // 2 :][-_MAX_SOURCES // 2 :]]
+
+    async def _fit(self, header: Header, wanted: Sequence[Span]) -> Fit:
+        return await self._patch.fit(header, self._share, await self._sources(header), wanted)
+
+    async def _plan(self, fetcher: Fetcher, wanted: Sequence[Span]) -> list[Span]:
+        """Those of these chunks that have to be fetched: not holes, nor in another copy, nor fetched already."""
+        header = fetcher.header
+        others = [copy for copy in await self._sources(header) if copy.header.id != header.id]
+        await self._compare(fetcher, others, wanted)
+        return tree.subtract(wanted, (await self._fit(header, wanted)).filled)
+
+    async def _compare(self, fetcher: Fetcher, others: Sequence[Copy], wanted: Sequence[Span]) -> None:
+        """Learn the version's hashes, as far down as it takes to tell them from those of other copies, and holes."""
+        unseen = wanted
+        for copy in others:
+            await self._open(fetcher, self._held_side(copy), tree.subtract(wanted, copy.missing))
+            unseen = tree.intersect(unseen, copy.missing)
+        if SEGMENT_CHUNKS < tree.total(unseen) <= WINDOW_CHUNKS:
+            await self._open(fetcher, None, unseen)
+
+    async def _open(self, fetcher: Fetcher, old: Side | None, within: Sequence[Span]) -> None:
+        if len(fetcher.nodes) > WINDOW_CHUNKS:
+            fetcher.nodes = {}  # Or its cache could overflow halfway.
+        await difference(self._side(fetcher), old, within)
+        self._patch.learn(fetcher.header, fetcher.nodes)
+
+    def _held_side(self, copy: Copy) -> Side:
+        """A copy's tree, in which what it lacks looks like holes."""
+
+        async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+            held = [node for node in nodes if tree.clip(present, *tree.span_of(node))]
+            return dict.fromkeys(nodes, EMPTY) | await self._shares.side(copy).hashes(held)
+
+        present = copy.present()
+        return Side(copy.header, hashes)
+
+    def _side(self, fetcher: Fetcher) -> Side:
+        async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+            self._hold(fetcher)
+            self._pace.charge(len(nodes) * len(EMPTY))
+            return await fetcher.hashes(nodes)
+
+        return Side(self._thrifty(fetcher).header, hashes)
+
+    def _thrifty(self, fetcher: Fetcher) -> Fetcher:
+        fetcher.hedge_s, fetcher.thrifty = LATE_S / 4, True
+        return fetcher
+
+    def _hold(self, fetcher: Fetcher) -> None:
+        if self._shares.peers.host.now() - self._started_at > _PIN_AFTER_S:
+            fetcher.keep_pinned()
+
+    async def _fetch(
+        self,
+        fetcher: Fetcher,
+        wanted: Sequence[Span],
+        pressed: Callable[[], bool],
+        *,
+        at_least_some: bool = False,
+        others: Sequence[tuple[Fetcher, list[Span]]] = (),
+    ) -> list[Span]:
+        """Add chunks to the patch, until something more `pressed` comes up. Returns those that could not be had."""
+        if not wanted or (pressed() and not at_least_some):
+            return []
+        self._turn.start(tree.total(wanted))
+        intake = Intake(fetcher, others, self._share, self._pace, self._turn.rank)
+        small = self._patch.is_empty and tree.total(wanted) <= MAX_SUPPLY_CHUNKS
+        lost: list[Span] = []
+
+        def portions() -> Iterator[Span]:
+            """Aligned, so that their proofs are short."""
+            for first, count in wanted:
+                stop = first + count
+                while first < stop and not (pressed() and self._fetched_chunks):
+                    size = intake.portion_chunks()
+                    count = min(stop - first, size - first % size)
+                    yield first, count
+                    first += count
+
+        async def take(span: Span) -> None:
+            self._hold(fetcher)
+            if fetched := await intake.records(*span):
+                self._patch.learn(fetched.header, fetched.proved)
+                await self._patch.add(fetched.run, in_memory=small)
+                self._fetched_chunks += span[1]
+            elif len(pieces := intake.pieces(span)) > 1:
+                for piece in pieces:
+                    await take(piece)
+            else:
+                lost.append(span)
+
+        try:
+            await together(map(take, portions()), _PORTIONS_AT_ONCE)
+        except BaseException:
+            if small:  # Its parts are in memory, where those of many waiting jobs would add up.
+                self._patch.close()
+            raise
+        return tree.merge(lost)

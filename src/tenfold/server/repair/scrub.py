@@ -1,17 +1,15 @@
 """Reading every share, slowly and for ever, to find rot before a reader or a repair needs the chunks."""
 
 import asyncio
-from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.format.tree import Span
 from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.server.repair import rot, stock
 from tenfold.server.serving.shares import Shares
-from tenfold.store.store import DiskFullError, StoreError
+from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 PASS_S = 14 * 86400.0
 SLOWEST_BYTES_S = 256 << 10
@@ -33,13 +31,12 @@ class _Place(msgspec.Struct, array_like=True):
 
 
 class Scrubber:
-    def __init__(self, shares: Shares, on_rot: Callable[[bytes, int, list[Span]], None]) -> None:
+    def __init__(self, shares: Shares) -> None:
         self.scrubbed_bytes = 0
         self.passes = 0
         self._shares = shares
         self._store = shares.store
         self._host = shares.peers.host
-        self._on_rot = on_rot
         raw = self._store.get_meta(_PLACE)
         self._place = msgspec.msgpack.decode(raw, type=_Place) if raw else _Place()
         self._owed_s = 0.0
@@ -47,7 +44,7 @@ class Scrubber:
 
     async def run(self) -> None:
         rest_s = REST_S[0] * self._host.random.uniform(0.25, 1.0)
-        with suppress(StoreError):
+        with suppress(StoreError), self._store.working_for(Urgency.SCRUB):
             while True:
                 await asyncio.sleep(rest_s)
                 started_at = self._host.now()
@@ -58,10 +55,8 @@ class Scrubber:
         async for index, state in stock.scan(self._store, 0, 1 << BUCKET_BITS, self._place.after):
             shares = sorted({copy.share for copy in state.copies})
             for share in shares:
-                async for first, count, damaged in rot.walk(self._shares, index, share, self._place.chunk):
+                async for first, count in rot.walk(self._shares, index, share, self._place.chunk):
                     self.scrubbed_bytes += count * RECORD_BYTES
-                    if damaged:
-                        self._on_rot(index, share, damaged)
                     if len(shares) == 1:
                         self._place.chunk = first + count
                     await self._pay(count * RECORD_BYTES)

@@ -5,11 +5,8 @@ from contextlib import suppress
 
 import msgspec
 
-from tenfold.format import tree
-from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.tree import Span
 from tenfold.protocol.file.danger import LAST_SHARE
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import repair_messages as asked
@@ -34,7 +31,6 @@ TICK_S = 2.0
 _MEMBERS_QUIET_S = 0.25
 _AFTER_NOTICE_S = 0.5
 """A notice may overtake the last of the writes that it speaks of."""
-_MAX_DAMAGED_SPANS = 4096
 
 
 class Stats(msgspec.Struct, frozen=True):
@@ -66,24 +62,20 @@ class Repair:
         self._tasks: list[asyncio.Task[None]] = []
         self.inward = Pace(host, bandwidth_bytes_s, self._members_active)
         self.outward = Pace(host, bandwidth_bytes_s, self._members_active)
-        self.mender = Mender(shares, writes, membership, self.inward)
-        self.jobs = Jobs(host, self.mender.mend)
+        self.jobs = Jobs(host, lambda job: self.mender.mend(job))
+        self.mender = Mender(shares, writes, membership, self.inward, self.jobs)
         gaps = Gaps(shares, membership, self.jobs)
         self.comparer = Comparer(shares, membership, self.jobs, gaps)
         self.surplus = Surplus(shares, membership, self.jobs)
         self.shelters = Shelters(shares, membership, gaps)
-        self.scrubber = Scrubber(shares, self._on_rot)
-        self.mender.demote = self.jobs.demote
-        shares.on_other_share = lambda index, share: self.surplus.mark(membership.seat(index).group, share)
-        shares.on_behind = self._on_behind
-        shares.on_damage = lambda header, share, span: self._on_rot(header.index, share, [span])
+        self.scrubber = Scrubber(shares)
         membership.copier = gaps.copy
         membership.is_rotten = self._is_rotten
         membership.on_change(self._on_change)
         connections.handlers |= dict.fromkeys(asked.RepairRequest.__args__, self._answer)
 
     def start(self) -> None:
-        self._tasks = [asyncio.create_task(work) for work in (self._run(), self.scrubber.run())]
+        self._tasks = [asyncio.create_task(work) for work in (self._run(), self._meet_needs(), self.scrubber.run())]
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -100,7 +92,7 @@ class Repair:
             self.mender.rebuilt,
             self.inward.moved_bytes,
             self.scrubber.scrubbed_bytes,
-            self.mender.refiller.refilled_chunks,
+            self._shares.rotten_chunks,
         )
 
     async def _run(self) -> None:
@@ -121,26 +113,22 @@ class Repair:
         self.surplus.reconsider(group)
         self.jobs.retry(group)
 
-    def _on_behind(self, index: bytes, waiting: bool) -> None:
-        share = self._membership.seat(index).share
-        if share is not None and waiting:
-            self.jobs.hurry(index, share)
-        elif share is not None:
-            self.jobs.want(index, share, LAST_SHARE, after_s=_AFTER_NOTICE_S)
+    async def _meet_needs(self) -> None:
+        while True:
+            need = await self._shares.needs.get()
+            own = self._membership.seat(need.index).share
+            if need.rotten_share is not None:
+                if job := self.jobs.want(need.index, need.rotten_share, LAST_SHARE, after_s=0.01):
+                    job.spare = need.rotten_share != own
+            elif own is not None and need.awaited:
+                self.jobs.hurry(need.index, own)
+            elif own is not None:
+                self.jobs.want(need.index, own, LAST_SHARE, after_s=_AFTER_NOTICE_S)
 
     def _is_rotten(self, index: bytes) -> bool:
         share = self._membership.seat(index).share
         job = None if share is None else self.jobs.jobs.get((index, share))
-        return bool(job and job.damaged and job.failures)
-
-    def _on_rot(self, index: bytes, share: int, spans: list[Span]) -> None:
-        job = self.jobs.jobs.get((index, share))
-        # Readers that keep meeting rot which cannot be mended must not make the server keep trying.
-        job = job if job and job.damaged else self.jobs.want(index, share, LAST_SHARE, after_s=0.01)
-        if job:
-            job.spare = share != self._membership.seat(index).share
-            spans = tree.merge([*job.damaged, *spans])
-            job.damaged = tuple(spans) if len(spans) <= _MAX_DAMAGED_SPANS else ((0, MAX_CHUNKS),)
+        return bool(job and job.rotten)
 
     async def _answer(self, peer: Connection, request: Message) -> Message:
         match request:

@@ -2,22 +2,24 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
+from typing import NamedTuple
 
-from tenfold.format import chunks, validate
+from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
-from tenfold.peers.gathering import FetchError
 from tenfold.peers.round import LATE_S
 from tenfold.peers.suppliers import cost
 from tenfold.protocol.file.danger import WAITED_FOR
-from tenfold.protocol.file.reading import Source
 from tenfold.protocol.wire.messages import Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
 from tenfold.server.repair.pace import Pace
 from tenfold.server.serving.shares import Shares
+from tenfold.store.store import Run, Urgency
 
 _QUEUE_S = 2.0
 """How long a request waits for the supplier's pace before it is told to try elsewhere."""
@@ -28,15 +30,35 @@ _BUSY_TRIES = 300
 _BUSY_PAUSE_S = 0.1
 
 
-class DamagedSourceError(FetchError):
-    """Some sources have rot in these chunks, though perhaps not in the same ones."""
+class BadVersionError(Exception):
+    """Valid shares of the version do not re-encode to its leaves, so its writer coded it wrongly."""
+
+
+class Fetched(NamedTuple):
+    run: Run
+    header: Header
+    proved: dict[Node, bytes]
+    """The hashes of that version which came with the records."""
+
+
+class _Offer(NamedTuple):
+    key: bytes
+    share: int
+    fetcher: Fetcher
+    """Of the version under which the server has the records."""
+
+
+def urgency_of(rank: int) -> Urgency:
+    return Urgency.MEMBER if rank == WAITED_FOR else Urgency.REPAIR
 
 
 async def supply(shares: Shares, pace: Pace, request: Supply) -> Records:
-    header = await shares.readable(request.index, request.version, request.share)
+    copy = await shares.readable(request.index, request.version, request.share)
+    shares.check_present(copy, request.first, request.count)
     try:
         async with pace.transfer(request.count * RECORD_BYTES, request.rank, shares.peers.host.now(), _QUEUE_S):
-            records, proof = await shares.records(header, request.share, request.first, request.count)
+            with shares.store.working_for(urgency_of(request.rank)):
+                records, proof = await shares.records(copy, request.first, request.count)
     except TimeoutError:
         raise Refusal(Reason.BUSY, "this server is at its limit for repair traffic") from None
     pace.charge(len(proof))
@@ -47,47 +69,67 @@ class Intake:
     """Gets one share's records of one version: from a server that has that very share, or else from three others.
 
     A reader asks a further server as soon as one is slow. Here time matters less than bytes, so nothing is asked twice.
+    Each of the `others` is another version that will do as well, and the chunks in which it differs.
     """
 
-    def __init__(self, fetcher: Fetcher, share: int, pace: Pace, rank: Callable[[], int]) -> None:
-        self.fetcher = fetcher
+    def __init__(
+        self,
+        fetcher: Fetcher,
+        others: Sequence[tuple[Fetcher, list[Span]]],
+        share: int,
+        pace: Pace,
+        rank: Callable[[], int],
+    ) -> None:
+        self._fetcher = fetcher
+        self._differing = dict([(fetcher, []), *others])
         self._peers = fetcher.peers
         self._share = share
         self._pace = pace
         self._rank = rank
         self._since = fetcher.peers.host.now()
         self._busy: dict[bytes, int] = {}
+        self._gaps: dict[_Offer, list[Span]] = {}
+        """The chunks that are not worth asking for again."""
+        self._searched = False
+        self._sources_in_doubt = False
+        self._checking = asyncio.Lock()
 
     def portion_chunks(self) -> int:
         fitting = self._pace.portion_bytes(self._rank()) // (NEEDED_SHARES * RECORD_BYTES)
         return min(MAX_SUPPLY_CHUNKS, 1 << max(1, fitting).bit_length() - 1)
 
-    async def records(self, first: int, count: int) -> tuple[bytes, bytes]:
-        """The records and their proof. They are valid unless the writer coded the version wrongly."""
-        good: dict[int, Records] = {}
-        failed: dict[Source, str] = {}
-        searched = False
+    def pieces(self, span: Span) -> list[Span]:
+        return tree.cut(span, [*self._gaps.values(), *self._differing.values()])
+
+    async def records(self, first: int, count: int) -> Fetched | None:
+        """None if too few servers have all of these chunks. They may still have some `pieces` of them."""
+        span, good = (first, count), dict[int, Fetched]()
         for attempt in range(_BUSY_TRIES):
             if attempt > TOTAL_SHARES:
-                self.fetcher.keep_pinned()
+                self._fetcher.keep_pinned()
                 await asyncio.sleep(_BUSY_PAUSE_S)
-            if sources := self._choose(good, failed):
-                size = len(sources) * count * RECORD_BYTES
-                async with self._turn(size):
-                    await asyncio.gather(*(self._ask(source, first, count, good, failed) for source in sources))
+            await self._check_sources()
+            if offers := self._choose(span, good):
+                async with self._turn(len(offers) * count * RECORD_BYTES):
+                    await asyncio.gather(*(self._ask(offer, span, good) for offer in offers))
                     if self._share in good:
-                        return good[self._share].records, good[self._share].proof
+                        return good[self._share]
                     if len(good) >= NEEDED_SHARES:
-                        return await self._recode(good, count)
-            elif searched:
-                break
+                        return await compute(self._peers.host, count, partial(self._recode, good))
+            elif self._searched or len(self.pieces(span)) > 1:
+                return None
             else:
-                searched = True
-                await self.fetcher.find_sources(beyond=list(failed))
-        else:
-            raise Refusal(Reason.BUSY, "the servers that have it are busy with files in more danger")
-        error = DamagedSourceError if Reason.DAMAGED in failed.values() else FetchError
-        raise error(f"only {len(good)} of the {NEEDED_SHARES} shares needed could be fetched")
+                await self._fetcher.find_sources(beyond=[offer[:2] for offer in self._gaps])
+                self._searched = True
+        raise Refusal(Reason.BUSY, "the servers that have it are busy with files in more danger")
+
+    async def _check_sources(self) -> None:
+        """When one source has failed, the version may be going everywhere. Two shares of a portion would be wasted."""
+        async with self._checking:
+            if self._sources_in_doubt:
+                self._fetcher.sources = []
+                await self._fetcher.find_sources()
+                self._sources_in_doubt = self._searched = False
 
     @contextlib.asynccontextmanager
     async def _turn(self, size: int) -> AsyncIterator[None]:
@@ -99,56 +141,65 @@ class Intake:
                     break
             yield
 
-    def _choose(self, good: dict[int, Records], failed: dict[Source, str]) -> list[Source]:
-        own, let_down = self._peers.key, self.fetcher.let_down
-        usable = [source for source in self.fetcher.sources if source not in failed and source[1] not in good]
+    def _choose(self, span: Span, good: dict[int, Fetched]) -> list[_Offer]:
+        own = self._peers.key
+        fetchers = (fetcher for fetcher, differing in self._differing.items() if not tree.clip(differing, *span))
+        offers = (_Offer(*source, fetcher) for fetcher in fetchers for source in fetcher.sources)
+        usable = [
+            offer
+            for offer in offers
+            if offer.share not in good and offer[:2] != (own, self._share)
+            if not tree.clip(self._gaps.get(offer, []), *span)
+        ]
         self._peers.host.random.shuffle(usable)
         usable.sort(
-            key=lambda source: (
-                source[0] in let_down,
-                self._busy.get(source[0], 0),
-                source[1] != self._share,
-                source[0] != own,
-                int(20 * cost(self._peers.link(source[0]))),
+            key=lambda offer: (
+                offer.key in offer.fetcher.let_down,
+                self._busy.get(offer.key, 0),
+                offer.share != self._share,
+                offer.key != own,
+                int(20 * cost(self._peers.link(offer.key))),
             )
         )
-        best = {source[1]: source for source in reversed(usable) if source != (own, self._share)}
-        ranked = [source for source in usable if best.get(source[1]) == source]
-        wanted = ranked[: NEEDED_SHARES - len(good)]
+        best = {offer.share: offer for offer in reversed(usable)}
+        wanted = [offer for offer in usable if best[offer.share] == offer][: NEEDED_SHARES - len(good)]
         if self._share in best and (best[self._share] in wanted or len(good) + len(wanted) < NEEDED_SHARES):
             return [best[self._share]]
         return wanted if len(good) + len(wanted) >= NEEDED_SHARES else []
 
-    async def _ask(
-        self, source: Source, first: int, count: int, good: dict[int, Records], failed: dict[Source, str]
-    ) -> None:
-        key, share = source
-        header, rank = self.fetcher.header, self._rank()
+    async def _ask(self, offer: _Offer, span: Span, good: dict[int, Fetched]) -> None:
+        (key, share, fetcher), (first, count) = offer, span
+        header, rank = fetcher.header, self._rank()
         request = Supply(header.index, header.id, share, first, count, rank)
-        hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in self.fetcher.let_down
+        hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in fetcher.let_down
         reply = await self._peers.ask(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
+        if not isinstance(reply, Records):
+            self._pace.charge(-count * RECORD_BYTES)
+        if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
+            self._busy[key] = self._busy.get(key, 0) + 1
+            return
+        if isinstance(reply, Refused) and tree.clip(missing := tree.merge(reply.missing), *span):
+            self._gaps[offer] = tree.merge([*self._gaps.get(offer, ()), *missing])
+            return
         try:
-            if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
-                self._busy[key] = self._busy.get(key, 0) + 1
-                self._pace.charge(-count * RECORD_BYTES)
-                return
             reply = records_in(reply, count * RECORD_BYTES)
             self._pace.charge(len(reply.proof))
-            check = partial(validate.check_records, header, share, first, reply.records, reply.proof)
-            await compute(self._peers.host, count, check)
+            leaves = await compute(self._peers.host, count, partial(validate.leaves_of, reply.records, share))
+            proved = validate.check_leaves(header, first, leaves, reply.proof)
         except Refusal:
-            failed[source] = reply.reason if isinstance(reply, Refused) else ""
-            if not isinstance(reply, Records):
-                self._pace.charge(-count * RECORD_BYTES)
-            if failed[source] != Reason.DAMAGED:
-                self.fetcher.let_down[key] = None
+            # One that fails once may only have been slow. It goes last, and is given up if it fails again.
+            self._gaps[offer] = tree.merge([*self._gaps.get(offer, ()), span])
+            if key in fetcher.let_down:
+                self._gaps[offer] = [(0, header.chunks)]
+            fetcher.let_down[key] = None
+            self._sources_in_doubt = True
         else:
-            good[share] = reply
+            good[share] = Fetched(Run(first, reply.records, leaves), header, proved)
 
-    async def _recode(self, good: dict[int, Records], count: int) -> tuple[bytes, bytes]:
-        def recode() -> bytes:
-            sealed = chunks.decode(*((share, reply.records) for share, reply in good.items()))
-            return chunks.records(chunks.encode(sealed), self._share)
-
-        records = await compute(self._peers.host, count, recode)
-        return records, next(iter(good.values())).proof
+    def _recode(self, good: dict[int, Fetched]) -> Fetched:
+        sealed = chunks.decode(*((share, fetched.run.records) for share, fetched in good.items()))
+        records = chunks.records(chunks.encode(sealed), self._share)
+        run, header, proved = next(iter(good.values()))
+        if validate.leaves_of(records, self._share) != run.leaves:
+            raise BadVersionError
+        return Fetched(Run(run.first, records, run.leaves), header, proved)

@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import Callable
 
-from tenfold.format import validate
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.fetch import INLINE_CHUNKS
@@ -36,7 +35,6 @@ def _mark(state: FileState) -> int:
 
 class Reads:
     def __init__(self, shares: Shares, standing: StandingOf) -> None:
-        self.watchers: dict[bytes, int] = {}
         self._shares = shares
         self._store = shares.store
         self._standing = standing
@@ -58,13 +56,14 @@ class Reads:
             _mark(state),
             granted,
             receipt=state.receipt,
+            incomplete=bool(state.copies and state.copies[-1].missing),
         )
         if count and state.copies:
             head = state.copies[-1]
             first = head.header.chunks - 1 if first is None else first
             count = min(count, head.header.chunks - first, INLINE_CHUNKS)
             with contextlib.suppress(Refusal):
-                report.data = Records(first, *await self._shares.records(head.header, head.share, first, count))
+                report.data = Records(first, *await self._shares.records(head, first, count))
         await self._store.durable(index)
         return report
 
@@ -75,38 +74,29 @@ class Reads:
             return await self._records(request)
 
     async def _records(self, request: Fetch) -> Records:
-        header = await self._shares.readable(request.index, request.version, request.share)
-        records, proof = await self._shares.records(header, request.share, request.first, request.count)
+        copy = await self._shares.readable(request.index, request.version, request.share)
+        records, proof = await self._shares.records(copy, request.first, request.count)
         if request.salts:
             salts = b"".join([records[at : at + SALT_BYTES] for at in range(0, len(records), RECORD_BYTES)])
             return Records(request.first, salts, b"")
         return Records(request.first, records, proof)
 
     async def get_hashes(self, peer: Connection, request: GetHashes) -> Hashes:
-        """The nodes must tile the file, so that they can be validated on the way out."""
-        header = await self._shares.readable(request.index, request.version, request.share)
-        hashes = await self._shares.hashes(header, request.share, request.nodes)
-        validate.check_tiling(header, dict(zip(request.nodes, hashes, strict=True)))
-        return Hashes(b"".join(hashes))
+        copy = await self._shares.readable(request.index, request.version, request.share)
+        return Hashes(b"".join(await self._shares.tiling(copy, request.nodes)))
 
     async def pin(self, peer: Connection, request: Pin) -> Pinned:
         state = await self._store.load(request.index)
         shares = [share for share in range(TOTAL_SHARES) if self._store.has(request.index, request.version, share)]
-        if shares:
-            header = await self._shares.readable(request.index, request.version, shares[0])
-            self._shares.pin(header, peer.admission.key, state)
+        copies = [await self._shares.readable(request.index, request.version, share) for share in shares]
+        if copies:
+            self._shares.pin(copies[0].header, peer.admission.key, state)
             await self._store.durable(request.index)
-        return Pinned(shares)
+        return Pinned(shares, [list(copy.missing) for copy in copies])
 
     async def watch(self, peer: Connection, request: Watch) -> Done:
         index, now = request.index, self._shares.peers.host.now
         deadline = now() + WATCH_S
-        self.watchers[index] = self.watchers.get(index, 0) + 1
-        try:
-            while _mark(await self._store.load(index)) == request.mark and now() < deadline and not peer.closed:
-                await self._shares.changed(index, deadline - now() + 0.01)
-        finally:
-            self.watchers[index] -= 1
-            if not self.watchers[index]:
-                del self.watchers[index]
+        while _mark(await self._store.load(index)) == request.mark and now() < deadline and not peer.closed:
+            await self._shares.changed(index, deadline - now() + 0.01)
         return Done()

@@ -2,26 +2,52 @@
 
 import asyncio
 import contextlib
+import logging
 from collections import OrderedDict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import cached_property, partial
+from typing import TypeVar
+
+import msgspec
 
 from tenfold.errors import TenfoldError
 from tenfold.format import tree, validate
+from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import verify_deed
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
+from tenfold.peers.diff import Side
 from tenfold.peers.fetch import compute
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+from tenfold.server.serving import rot
 from tenfold.server.serving.eager import Eager
 from tenfold.server.serving.pins import PIN_S, Pins
-from tenfold.store.errors import DamagedError
-from tenfold.store.store import Delta, Extent, Run, Store
+from tenfold.store.errors import DamagedError, DiskFullError
+from tenfold.store.store import Delta, Store
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+Step = FileState | tuple[FileState, Delta]
+"""A file's next state, and the records that come with it, if any."""
+Rule = Callable[[FileState], Step]
+"""It cannot wait for anything, so the state that it is given is still the file's when its result is saved."""
 
 _GRACE_S = 6.0
+
+
+class Need(msgspec.Struct, frozen=True):
+    """Word to repair that this server lacks something of a file."""
+
+    index: bytes
+    awaited: bool = False
+    """A write is waiting for it, or readers soon will be."""
+    rotten_share: int | None = None
 
 
 def _wake(waiter: asyncio.Future[None]) -> None:
@@ -29,16 +55,25 @@ def _wake(waiter: asyncio.Future[None]) -> None:
         waiter.set_result(None)
 
 
+def _dropped() -> Refusal:
+    return Refusal(Reason.NOT_HELD, "that version has just been dropped")
+
+
+def _lacking(missing: Sequence[Span], first: int) -> Refusal:
+    near = tree.clip(missing, first, MAX_CHUNKS)[:MAX_RUN_CHUNKS]
+    return Refusal(Reason.DAMAGED, "this server's copy lacks some of those chunks", near)
+
+
 class Shares:
-    def __init__(self, peers: Peers, store: Store) -> None:
+    """`mark` is called with a file and a share number before the first copy under that number is stored."""
+
+    def __init__(self, peers: Peers, store: Store, mark: Callable[[bytes, int], None]) -> None:
         self.peers = peers
         self.store = store
-        self.on_behind: Callable[[bytes, bool], None] = lambda index, waiting: None
-        """Called when a request shows that a file has a version that this server lacks, and whether it waits for it."""
-        self.on_damage: Callable[[Header, int, Span], None] = lambda header, share, span: None
-        """Called when stored chunks fail validation."""
-        self.on_other_share: Callable[[bytes, int], None] = lambda index, share: None
-        """Called before a file's first copy is stored, and before one whose share number differs from the last."""
+        self.needs: asyncio.Queue[Need] = asyncio.Queue()
+        self.rotten_chunks = 0
+        """How many have been found since the start."""
+        self._mark = mark
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
         self._superseded: OrderedDict[bytes, tuple[Header, float]] = OrderedDict()
         """A plain dict would find its oldest entry only by stepping over all those deleted before it."""
@@ -64,34 +99,39 @@ class Shares:
         if not (state.head and state.head.deed == header.deed):
             verify_deed(header.deed, header.index, self.peers.groups.roster.cooperative)
 
-    def keep(
-        self,
-        state: FileState,
-        header: Header,
-        share: int,
-        base: bytes | None,
-        runs: Sequence[Run] = (),
-        extents: Sequence[Extent] = (),
-        holes: Sequence[Span] = (),
-        added_chunks: int = 0,
-    ) -> FileState:
-        """Store a validated share, or with its own id as `base`, refill it. `state` is the one just loaded."""
-        kept = accept.with_copy(state, Copy(header, share, added_chunks))
-        if not state.copies or state.copies[-1].share != share:
-            self.on_other_share(header.index, share)
-        delta = Delta(header.id, share, header.chunks, base, tuple(runs), tuple(extents), tuple(holes))
-        self.update(header.index, state, kept, delta)
-        return kept
+    async def change(self, index: bytes, rule: Rule, answer: Callable[[FileState, FileState], Awaitable[T]]) -> T:
+        """Apply a rule to a file's state for someone who is owed an answer, and give that once the disk has the change.
 
-    def update(self, index: bytes, old: FileState, new: FileState, delta: Delta | None = None) -> None:
-        """Replace the state just loaded. Nothing may be said of the new one before `store.durable`."""
+        `answer` gets the states before and after, and starts before anything else can happen to the file.
+        """
+        reply = await answer(*await self._apply(index, rule, lazy=False))
+        await self.store.durable(index)
+        return reply
+
+    async def learn(self, index: bytes, rule: Rule, *, lazy: bool = False) -> FileState:
+        """The same where nobody is owed one. Later answers about the file wait for the disk, unless this is `lazy`."""
+        return (await self._apply(index, rule, lazy=lazy))[1]
+
+    async def _apply(self, index: bytes, rule: Rule, *, lazy: bool) -> tuple[FileState, FileState]:
+        old = await self.store.load(index)
+        step = rule(old)
+        new, delta = step if isinstance(step, tuple) else (step, None)
+        if new is not old or delta:
+            if delta and not (old.copies and old.copies[-1].share == delta.share):
+                self._mark(index, delta.share)
+            self.update(index, old, new, delta, lazy=lazy)
+        return old, new
+
+    def update(
+        self, index: bytes, old: FileState, new: FileState, delta: Delta | None = None, *, lazy: bool = False
+    ) -> None:
         if new is old and not delta:
             return
-        self.store.save(index, new, delta)
+        self.store.save(index, new, delta, lazy=lazy)
         now = self.peers.host.now()
         superseded = self._superseded
         for copy in old.copies:
-            if copy not in new.copies:
+            if not new.copy(copy.header.id, copy.share):
                 superseded[copy.header.id] = copy.header, now
         while superseded and (oldest := next(iter(superseded.values())))[1] < now - _GRACE_S:
             del superseded[oldest[0].id]
@@ -116,15 +156,16 @@ class Shares:
 
     # ---- Out ----
 
-    async def readable(self, index: bytes, version: bytes, share: int) -> Header:
-        """The header of a copy that can be read: one that is held, pinned or only just superseded."""
-        header = (await self.store.load(index)).find(version, share)
-        if not header and self.store.has(index, version, share):
+    async def readable(self, index: bytes, version: bytes, share: int) -> Copy:
+        """A copy that can be read: one that is held, pinned or only just superseded."""
+        copy = (await self.store.load(index)).copy(version, share)
+        if not copy and self.store.has(index, version, share):
             remembered = self._superseded.get(version)
             header = remembered[0] if remembered else self._pins.header(version)
-        if not header:
+            copy = Copy(header, share, 0) if header else None
+        if not copy:
             raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
-        return header
+        return copy
 
     def pin(self, header: Header, reader: bytes, state: FileState) -> None:
         now, superseded = self.peers.host.now(), self._superseded.get(header.id)
@@ -133,22 +174,59 @@ class Shares:
         if self._pins.take(header, reader, now, outlived=outlived):
             self.store.pin(header.index, header.id, PIN_S)
 
-    async def records(self, header: Header, share: int, first: int, count: int) -> tuple[bytes, bytes]:
+    def check_present(self, copy: Copy, first: int, count: int) -> None:
+        validate.check_spans([(first, count)], copy.header.chunks)
+        if copy.missing and tree.clip(copy.missing, first, count):
+            raise _lacking(copy.missing, first)
+
+    async def records(self, copy: Copy, first: int, count: int) -> tuple[bytes, bytes]:
         """Records and their proof, validated again because disks rot."""
-        validate.check_spans([(first, count)], header.chunks)
+        header = copy.header
+        self.check_present(copy, first, count)
         self._fetched.append(header.id)
         try:
-            around = tree.around([(first, count)], header.chunks)
-            records, hashes = await self.store.read_with_nodes(header.index, header.id, share, first, count, around)
-            proof = b"".join(hashes)
-            check = partial(validate.check_records, header, share, first, records, proof)
+            records, proof = await rot.read(self.store, copy, first, count)
+            check = partial(validate.check_records, header, copy.share, first, records, proof)
             await compute(self.peers.host, count, check)
         except KeyError:
-            raise Refusal(Reason.NOT_HELD, "that version has just been dropped") from None
+            raise _dropped() from None
         except (Refusal, DamagedError):
-            self.on_damage(header, share, (first, count))
-            raise Refusal(Reason.DAMAGED, "this server's copy of those chunks is damaged") from None
+            rotten = await self.examine(header.index, copy.share, (first, count), also=copy)
+            raise _lacking(tree.merge([*copy.missing, *rotten]), first) from None
         return records, proof
+
+    async def examine(self, index: bytes, share: int, span: Span, also: Copy | None = None) -> list[Span]:
+        """Validate some chunks in every copy of a share, and note exactly which of them each lacks.
+
+        That includes those it was known to lack, in case the disk only failed to read them. Returns the rot in `also`.
+        """
+        held = [copy for copy in (await self.store.load(index)).copies if copy.share == share]
+        rotten: list[Span] = []
+        for copy in dict.fromkeys([*filter(None, [also]), *held]):
+            with contextlib.suppress(KeyError):
+                found = await rot.examine(self.peers.host, self.store, copy, span)
+                await self._note(copy, found, and_later=copy in held[-1:])
+                rotten += found.rotten if copy is also else []
+        return rotten
+
+    async def _note(self, copy: Copy, found: rot.Findings, *, and_later: bool = False) -> None:
+        """Versions that were built on the newest copy while it was being read have most likely taken its rot over."""
+        index, share = copy.header.index, copy.share
+
+        def noted(state: FileState) -> FileState:
+            later = [other.header for other in state.copies if and_later and other.header.version > copy.header.version]
+            state = accept.with_records(state, copy.header.id, share, found.sound)
+            for header in copy.header, *later:
+                state = accept.with_rot(state, header.id, share, tree.clip(found.rotten, 0, header.chunks))
+            return state
+
+        if found.rotten or found.sound:
+            with contextlib.suppress(DiskFullError):
+                await self.learn(index, noted)
+        if found.rotten:
+            log.warning("%d chunks of a share of file %s have rotted", tree.total(found.rotten), index.hex()[:16])
+            self.rotten_chunks += tree.total(found.rotten)
+            self.needs.put_nowait(Need(index, rotten_share=copy.share))
 
     def prepare(self, header: Header, share: int) -> None:
         """A writer that fetched from this version's parent will fetch from it too, so build its tree meanwhile."""
@@ -164,10 +242,28 @@ class Shares:
         finally:
             self._preparing = False
 
-    async def hashes(self, header: Header, share: int, nodes: Sequence[Node]) -> list[bytes]:
+    async def hashes(self, copy: Copy, nodes: Sequence[Node]) -> list[bytes]:
+        """Not validated. Those inside a span that the copy lacks may be wrong."""
+        header = copy.header
         if any(level > tree.height(header.chunks) or index << level >= header.chunks for level, index in nodes):
             raise Refusal(Reason.MALFORMED, "a node lies outside the file")
         try:
-            return await self.store.nodes(header.index, header.id, share, list(nodes))
+            return await self.store.nodes(header.index, header.id, copy.share, list(nodes))
         except KeyError:
-            raise Refusal(Reason.NOT_HELD, "that version has just been dropped") from None
+            raise _dropped() from None
+        except DamagedError as error:
+            await self._note(copy, rot.Findings(tree.clip(copy.present(), *error.span), []))
+            raise _lacking([], 0) from None
+
+    async def tiling(self, copy: Copy, nodes: Sequence[Node]) -> list[bytes]:
+        """The hashes of nodes that tile the file, so that they can be validated on the way out."""
+        hashes = await self.hashes(copy, nodes)
+        if tree.fold(dict(zip(nodes, hashes, strict=True)), copy.header.chunks) != copy.header.root:
+            raise _lacking([], 0)
+        return hashes
+
+    def side(self, copy: Copy) -> Side:
+        async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+            return dict(zip(nodes, await self.hashes(copy, nodes) if nodes else [], strict=True))
+
+        return Side(copy.header, hashes)

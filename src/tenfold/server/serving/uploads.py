@@ -11,7 +11,8 @@ from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.staging import Staging
 
 MAX_UPLOADS = 1024
-IDLE_S = 120.0
+IDLE_S = 1200.0
+"""A large save outlasts an outage of a quarter of an hour, and then reuses its parts."""
 
 
 class _Key(NamedTuple):

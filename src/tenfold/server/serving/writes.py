@@ -1,6 +1,8 @@
 """The requests that change what a server holds. Every reply waits until its change is on disk."""
 
-from collections.abc import Awaitable, Callable
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import partial
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
@@ -9,7 +11,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.format.tree import Node
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
     MAX_RUN_CHUNKS,
     Announce,
@@ -26,11 +28,11 @@ from tenfold.protocol.wire.messages import (
 )
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.reads import Reads, StandingOf
-from tenfold.server.serving.shares import Shares
+from tenfold.server.serving.shares import Need, Rule, Shares, Step
 from tenfold.server.serving.staging import Staging
 from tenfold.server.serving.turns import Turns
 from tenfold.server.serving.uploads import Uploads
-from tenfold.store.store import Run
+from tenfold.store.store import Delta, Run
 
 Admit = Callable[[FileState, Header, int, int], None]
 """Raises a refusal if a version may not be stored, such as for quota. The numbers are the chunks that it brings, and
@@ -39,14 +41,20 @@ those that its sender already has in unfinished uploads for the same owner."""
 CATCH_UP_S = 5.0
 """How long a write waits for this server to fetch what it has missed."""
 MAX_CATCHING_UP = 2048
+_IN_FLIGHT_S = 2.0
+"""For this long after a write, the base of the next may still be on its way from another device."""
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
 
 
+def _as_it_is(state: FileState) -> FileState:
+    return state
+
+
 class Writes:
-    def __init__(self, shares: Shares, reads: Reads, standing: StandingOf) -> None:
-        self.admit: Admit = lambda state, header, added_chunks, staged_chunks: None
+    def __init__(self, shares: Shares, reads: Reads, standing: StandingOf, admit: Admit) -> None:
+        self.admit = admit
         self.uploads = Uploads(shares)
         self._shares = shares
         self._store = shares.store
@@ -55,6 +63,7 @@ class Writes:
         self._standing = standing
         self._turns = Turns()
         self._catching_up = 0
+        self._written_at: OrderedDict[bytes, float] = OrderedDict()
         self._blind_until: dict[bytes, float] = {}
 
     async def propose(self, peer: Connection, request: Propose) -> Report:
@@ -69,25 +78,32 @@ class Writes:
         # A claim gets one turn. Any reader can see the claim that is held, and could take turns with it for ever.
         if granted and state.claim != claim:
             granted = await self._turns.take(peer, claim, request.turn_ms / 1000)
-        state = await self._store.load(index)
-        granted = granted and accept.may_grant(state, claim)
-        if granted:
-            # The report still shows the claim before this one, which tells the writer whether its base is settled.
-            self._shares.update(index, state, accept.with_grant(state, claim, self._standing(index, request.stamp)))
-        else:
+
+        def grant(state: FileState) -> FileState:
+            if granted and accept.may_grant(state, claim):
+                return accept.with_grant(state, claim, self._standing(index, request.stamp))
+            return state
+
+        async def answer(before: FileState, _: FileState) -> Report:
+            """A grant still shows the claim before this one, which tells the writer whether its base is settled."""
+            if granted and accept.may_grant(before, claim):
+                return await self._reads.report(
+                    index, before, request.stamp, request.first, request.count, granted=True
+                )
             self._turns.end(index, claim.session, claim.sequence)
-        count = request.count if granted else 0
-        return await self._reads.report(index, state, request.stamp, request.first, count, granted=granted)
+            return await self._reads.report(index, before, request.stamp, request.first, 0)
+
+        return await self._shares.change(index, grant, answer)
 
     async def withdraw(self, peer: Connection, request: Withdraw) -> Done:
         self._turns.withdraw(peer, request.index, request.session)
         return Done()
 
     async def write(self, peer: Connection, request: Write) -> Message:
-        return await self._store_version(peer, request, self._apply_write)
+        return await self._store_version(peer, request)
 
     async def commit(self, peer: Connection, request: Commit) -> Message:
-        return await self._store_version(peer, request, self._apply_commit)
+        return await self._store_version(peer, request)
 
     async def part(self, peer: Connection, request: Part) -> Message:
         header = self._shares.header(request.header)
@@ -102,7 +118,7 @@ class Writes:
         upload = self.uploads.find(sender, header, request.share)
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
         if not upload or upload.header.id != header.id:
-            if header.version < state.high:
+            if accept.is_stale(state, header):
                 return self._stale(state)
             self._shares.check_header(state, header)
         staging = self.uploads.open(sender, header, request.share)
@@ -115,100 +131,168 @@ class Writes:
 
     async def announce(self, peer: Connection, request: Announce) -> Done:
         notice = Notice.expect(self._shares.peers.verified(request.notice))
-        state = await self._store.load(notice.index)
-        if state.copies or state.doubts:
-            self._shares.update(notice.index, state, accept.with_notice(state, notice))
-        if state.high < notice.saved:
-            self._shares.on_behind(notice.index, False)
+
+        def noticed(state: FileState) -> FileState:
+            return accept.with_notice(state, notice) if state.copies or state.doubts else state
+
+        if (await self._shares.learn(notice.index, noticed, lazy=True)).high < notice.saved:
+            self._shares.needs.put_nowait(Need(notice.index))
         return Done()
 
     def close(self) -> None:
         self.uploads.close()
 
-    async def _store_version(
-        self,
-        peer: Connection,
-        request: Write | Commit,
-        apply: Callable[..., Awaitable[FileState]],
-    ) -> Message:
+    async def _store_version(self, peer: Connection, request: Write | Commit) -> Message:
         header, share = self._shares.header(request.header), request.share
         index = header.index
-        try:
-            state = await self._store.load(index)
-            if refused := self._wrong_share(header, share, request.stamp):
-                return refused
-            if request.base and not state.find(request.base, share):
-                state = await self._catch_up(state, header, share, request.base)
-                peer.waited()
-            base = state.find(request.base, share) if request.base else None
-            if state.find(header.id, share) and (isinstance(request, Commit) or (request.base and not base)):
-                pass
-            elif header.version < state.high:
-                return self._stale(state)
-            elif request.base and not base:
-                raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")
-            else:
-                self._shares.check_header(state, header)
-                accept.check_room(state, header)
-                state = await apply(peer, request, state, header, base)
+        keeps_turn = isinstance(request, Write) and request.more
+
+        async def answer(_: FileState, state: FileState) -> Stored:
             reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
             if not reply.acknowledged and (rival := accept.highest(state)):
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
-            reply.watched = index in self._reads.watchers
-        finally:
-            if not (isinstance(request, Write) and request.more):
+            self._note_written(index)
+            end_turn()
+            return reply
+
+        def end_turn() -> None:
+            if not keeps_turn:
                 self._turns.end(index, header.session, header.sequence)
-        await self._store.durable(index)
+
+        try:
+            state = await self._store.load(index)
+            if refused := self._wrong_share(header, share, request.stamp):
+                end_turn()
+                return refused
+            if request.base and not state.find(request.base, share):
+                state = await self._get_base(request, header)
+                peer.waited()
+            if isinstance(request, Write):
+                reply = await self._shares.change(index, partial(self._written, request, header), answer)
+            else:
+                rule = await self._committed(peer.admission.key, request, header, state)
+                reply = await self._shares.change(index, rule, answer)
+                self.uploads.end(peer.admission.key, header, share)
+        except BaseException as error:
+            end_turn()
+            if isinstance(error, Refusal) and error.reason == Reason.STALE:
+                return self._stale(await self._store.load(index))
+            raise
         self._shares.prepare(header, share)
         return reply
 
-    async def _apply_write(
-        self, peer: Connection, request: Write, state: FileState, header: Header, base: Header | None
-    ) -> FileState:
+    def _base_for(self, request: Write | Commit, header: Header, state: FileState) -> Copy | None:
+        """The copy to build on. Raises a refusal unless the version could be kept."""
+        accept.check_newer(state, header)
+        base = state.copy(request.base, request.share) if request.base else None
+        if request.base and not base:
+            raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")
+        self._shares.check_header(state, header)
+        accept.check_room(state, header)
+        return base
+
+    def _written(self, request: Write, header: Header, state: FileState) -> Step:
         """Everything is checked against the two signed roots, so no disk read stands before the acknowledgement."""
+        share = request.share
+        held = state.find(header.id, share)
+        if held and request.base and not state.find(request.base, share):
+            return state
+        base = self._base_for(request, header, state)
         runs, spans, added = [], [], 0
         written: dict[Node, bytes] = {}
         for first, records in request.runs:
             if added * RECORD_BYTES + len(records) > MAX_RUN_CHUNKS * RECORD_BYTES:
                 raise Refusal(Reason.TOO_LARGE, f"a write has at most {MAX_RUN_CHUNKS} chunks")
-            leaves, count = validate.leaves_of(records, request.share), len(records) // RECORD_BYTES
+            leaves, count = validate.leaves_of(records, share), len(records) // RECORD_BYTES
             runs.append(Run(first, records, leaves))
             spans.append((first, count))
             written |= tree.cover_hashes(first, leaves)
             added += count
-        change = validate.Change(base.chunks if base else 0, header.chunks, spans, request.holes)
-        change.check(header, change.check_kept(base, request.hashes), written)
-        if state.find(header.id, request.share):
+        change = validate.Change(base.header.chunks if base else 0, header.chunks, spans, request.holes)
+        kept = change.check_kept(base.header if base else None, request.hashes)
+        change.check(header, kept, written)
+        delta = partial(Delta, header.id, share, header.chunks, runs=runs, holes=change.holes)
+        hashes = tree.unpack(change.kept, kept)
+        if held:
             # The same again. Its records are written afresh, in case the first ones have rotted.
-            return self._shares.keep(state, header, request.share, header.id, runs) if runs else state
+            return (
+                (accept.with_records(state, header.id, share, spans), delta(header.id, kept=hashes)) if runs else state
+            )
         self.admit(state, header, added, 0)
-        return self._shares.keep(state, header, request.share, request.base, runs, (), change.holes, added)
+        copy = accept.changed_copy(base, header, share, spans, change.holes)
+        return accept.with_copy(state, copy), delta(request.base, kept=hashes)
 
-    async def _apply_commit(
-        self, peer: Connection, request: Commit, state: FileState, header: Header, base: Header | None
-    ) -> FileState:
-        sender = peer.admission.key
-        staging = self.uploads.open(sender, header, request.share)
+    async def _committed(self, sender: bytes, request: Commit, header: Header, state: FileState) -> Rule:
+        """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
+        share = request.share
+        if state.find(header.id, share):
+            return _as_it_is
+        base = self._base_for(request, header, state)
+        staging = self.uploads.open(sender, header, share)
         self._admit_upload(sender, state, staging, 0)
-        state = await staging.commit(base, request.holes)
-        self.uploads.end(sender, header, request.share)
-        return state
+        delta = await staging.delta(base, request.holes)
 
-    async def _catch_up(self, state: FileState, header: Header, share: int, base: bytes) -> FileState:
-        """Wait until this server has the base or the version itself, from an earlier write or from its peers."""
+        def keep(state: FileState) -> Step:
+            if state.find(header.id, share):
+                return state
+            staging.check_staged(delta)
+            spans = [(extent.first, extent.count) for extent in delta.extents]
+            copy = accept.changed_copy(self._base_for(request, header, state), header, share, spans, delta.holes)
+            return accept.with_copy(state, copy), delta
+
+        return keep
+
+    async def _get_base(self, request: Write | Commit, header: Header) -> FileState:
+        """Wait until this server has a copy of the base or of the version itself.
+
+        A saved base needs no more than its header. But a server that takes a change that way cannot serve the rest of
+        the file for a moment, so on a busy file, where that could be most of them at once, it waits for the base.
+        """
+        index, share = header.index, request.share
         deadline = self._now() + CATCH_UP_S
-        while header.version > state.high and not state.find(base, share) and self._now() < deadline:
-            self._shares.on_behind(header.index, True)
+        while True:
+            busy_s = self._written_at.get(index, -_IN_FLIGHT_S) + _IN_FLIGHT_S - self._now()
+            state = await self._shares.learn(index, partial(self._begun, request, header) if busy_s <= 0 else _as_it_is)
+            if header.version <= state.high or state.find(request.base or b"", share) or self._now() >= deadline:
+                return state
+            self._shares.needs.put_nowait(Need(index, awaited=True))
             if self._catching_up >= MAX_CATCHING_UP:
-                break
+                return state
             self._catching_up += 1
             try:
-                await self._shares.changed(header.index, deadline - self._now() + 0.01)
+                await self._shares.changed(
+                    index, min(deadline - self._now(), busy_s if busy_s > 0 else CATCH_UP_S) + 0.01
+                )
             finally:
                 self._catching_up -= 1
-            state = await self._store.load(header.index)
-        return state
+
+    def _begun(self, request: Write | Commit, header: Header, state: FileState) -> Step:
+        """The state with an empty copy of the base, if that is saved and its header is at hand."""
+        base = self._base_header(request, header, state)
+        if not base or base.chunks or accept.is_stale(state, header):
+            return state
+        noticed = accept.with_notice(state, header)
+        begun = accept.with_empty_copy(noticed, base, request.share)
+        if begun is noticed:
+            return state
+        self._shares.check_header(state, base)
+        self._shares.needs.put_nowait(Need(header.index, awaited=True))
+        root: dict[Node, bytes] = {(tree.height(base.chunks), 0): base.root} if base.chunks else {}
+        return begun, Delta(base.id, request.share, base.chunks, None, kept=root)
+
+    def _base_header(self, request: Write | Commit, header: Header, state: FileState) -> Header | None:
+        known = list(state.headers())
+        if request.base_header:
+            known.append(Header.expect(self._shares.peers.verified(request.base_header, header.index)))
+        return next((base for base in known if base.id == request.base), None)
+
+    def _note_written(self, index: bytes) -> None:
+        now, written_at = self._now(), self._written_at
+        written_at[index] = now
+        written_at.move_to_end(index)
+        while next(iter(written_at.values())) < now - _IN_FLIGHT_S:
+            written_at.popitem(last=False)
 
     def _wrong_share(self, header: Header, share: int, stamp: int) -> Refused | None:
         standing = self._standing(header.index, stamp)
