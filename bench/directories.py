@@ -16,7 +16,6 @@ import uvloop
 from saves import socket_bytes
 
 import tenfold
-from tenfold.client.directory.table import Table
 
 
 async def report(label: str, operation, arguments) -> None:
@@ -39,7 +38,7 @@ async def one_directory(home: str, count: int) -> None:
                 await rows.set(name, entry)
 
         directory = await grid.create(directory=True)
-        await Table(directory).edit(fill)
+        await grid.directory(directory.cap).edit(fill)
         here, there = grid.path(directory.cap), other.path(directory.cap)
         elsewhere = grid.path((await grid.create(directory=True)).cap)
         await asyncio.sleep(1)

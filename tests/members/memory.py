@@ -1,12 +1,16 @@
 """Files in memory, for testing directories apart from the network."""
 
 import asyncio
+import math
 import random
+from contextlib import suppress
 from types import SimpleNamespace
 
+from tenfold.client.directory.chores import Chores
+from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import ConflictError, NotFoundError
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 
@@ -36,54 +40,109 @@ class Content:
         del self.data[size:]
 
 
+class World:
+    """What the servers hold: for each index its content, or None once it is deleted, and its sequence number."""
+
+    def __init__(self, seed):
+        self.random = random.Random(seed)
+        self.versions = {}
+        self.now_s = 10**9
+
+    @property
+    def stored(self):
+        """The files that take space."""
+        return {index for index, (data, _) in self.versions.items() if data is not None}
+
+
 class MemoryFile:
-    """Every operation is atomic, and first waits for the grid's `turn`."""
+    """Every operation is atomic, and waits for the session's `turn` before and after it takes effect."""
 
     def __init__(self, grid, cap):
-        self.grid, self.cap = grid, cap
+        self.grid, self.cap, self.last_seen = grid, cap, None
+        self._versions = grid.world.versions
 
-    async def _state(self):
-        await self.grid.turn()
-        if self.cap.index not in self.grid.files:
-            raise NotFoundError("the file has been deleted")
-        return self.grid.files[self.cap.index]
+    def _state(self):
+        if self.cap.index in self._versions:
+            data, sequence = self._versions[self.cap.index]
+            self.last_seen = Stat(len(data or b""), sequence, str(sequence))
+            if data is not None:
+                return data, sequence
+        raise NotFoundError("the file has been deleted, or was never made")
+
+    async def _save(self, data):
+        self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1
+        with suppress(NotFoundError):
+            self._state()
+        saved = self.last_seen
+        await self.grid.turn(saved=True)
+        return saved
 
     async def stat(self):
-        data, sequence = await self._state()
-        return Stat(len(data), sequence, str(sequence))
+        await self.grid.turn()
+        self._state()
+        return self.last_seen
+
+    async def read(self):
+        await self.grid.turn()
+        return self._state()[0]
 
     async def look(self, function):
-        return await function(Content((await self._state())[0]))
+        snapshot = Content(await self.read())
+        snapshot.stat = self.last_seen
+        return await function(snapshot)
 
     async def edit(self, function):
-        data, sequence = await self._state()
-        result = await function(draft := Content(data))
-        self.grid.files[self.cap.index] = bytes(draft.data), sequence + 1
-        return result
+        while True:
+            await self.grid.turn()
+            data, sequence = self._state()
+            draft = Content(data)
+            draft.base, draft.modified_us = self.last_seen, None
+            result = await function(draft)
+            if self._state()[1] == sequence:
+                await self._save(bytes(draft.data))
+                return result
 
-    async def delete(self, *, if_version=None):
-        if if_version not in (None, str((await self._state())[1])):
+    async def update(self, function):
+        await self._save(function(await self.read()))
+
+    async def create(self, data, progress, *, new_key, shared=False):
+        await self.grid.turn()
+        if self.cap.index in self._versions:
+            self._state()
+            return False
+        await self._save(data)
+        return True
+
+    async def delete(self, *, if_version=None, missing_ok=False):
+        await self.grid.turn()
+        if (self.cap.index in self._versions or not missing_ok) and if_version not in (str(self._state()[1]), None):
             raise ConflictError("the file has changed")
-        del self.grid.files[self.cap.index]
+        await self._save(None)
 
 
 class MemoryGrid:
-    def __init__(self, seed):
-        self.random = random.Random(seed)
-        self.peers = SimpleNamespace(host=SimpleNamespace(random=self.random, wall_us=lambda: 1))
-        self.files = {}
+    """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
-    async def turn(self):
-        for _ in range(self.random.choice([0, 1, 2, 8])):
+    def __init__(self, world, steps=math.inf, outage=math.inf):
+        self.world, self.steps, self.outage = world, steps, outage
+        self.peers = SimpleNamespace(host=SimpleNamespace(random=world.random, wall_us=lambda: world.now_s * 10**6))
+        self.chores, self.guesses = Chores(), Guesses()
+        self._files = {}
+
+    async def turn(self, *, saved=False):
+        for _ in range(self.world.random.choice([0, 1, 2, 8])):
             await asyncio.sleep(0)
+        self.steps -= 1
+        if -self.outage <= self.steps < 0:
+            raise (OutcomeUnknownError if saved else UnavailableError)("cut off")
 
     def file(self, cap):
-        return MemoryFile(self, cap)
+        return self._files.get(cap) or self._files.setdefault(cap, MemoryFile(self, cap))
 
     def path(self, cap):
         return GridPath(self, cap)
 
-    async def create(self, data=b"", *, progress=None, directory=False):
-        cap = WriteCap(self.random.randbytes(32), directory=directory)
-        self.files[cap.index] = data, 1
-        return self.file(cap)
+    async def new_directory(self):
+        cap = WriteCap(self.world.random.randbytes(32), directory=True)
+        await self.file(cap).create(b"", None, new_key=True)
+        return cap

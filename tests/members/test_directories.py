@@ -10,7 +10,6 @@ import pytest
 
 import tenfold
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.table import Table
 from tenfold.format.caps import ReadCap, WriteCap
 
 COMPOSED = "caf\u00e9"
@@ -29,9 +28,9 @@ def test_a_path_works_wherever_a_cap_does(cli, grid):
     cli("write", f"{top}//a/./x/../b/{COMPOSED}", "-", "--offset", 0, stdin=b"O")
     assert cli("get", cli("cap", "read", f"{sub}/{DECOMPOSED}").text).stdout == b"One two"
     assert grid.open(f"{top}/a/b/{COMPOSED}").read() == b"One two"
-    assert cli("ls", "-r", top).text.split() == ["a", "a/b", f"a/b/{COMPOSED}"]
+    assert cli("ls", "-r", top).text.split() == ["a", "a/b", f"a/b/{DECOMPOSED}"]
     (row,) = json.loads(cli("ls", "-l", "--json", sub).stdout)
-    assert (row["name"], row["kind"], row["size"]) == (COMPOSED, "file", 7)
+    assert (row["name"], row["kind"], row["size"]) == (DECOMPOSED, "file", 7)
 
 
 def test_read_only_access_holds_all_the_way_down(grid, root):
@@ -73,7 +72,7 @@ async def test_a_change_to_100_000_entries_moves_less_than_a_segment(shared_grid
 
     async with tenfold.connect(shared_grid.home) as grid:
         directory = await grid.create(directory=True)
-        await Table(directory).edit(fill)
+        await grid.directory(directory.cap).edit(fill)
     with sending() as sent:
         async with tenfold.connect(shared_grid.home) as grid:
             await (grid.path(directory.cap) / "050000").rename(grid.path(directory.cap) / "new")
@@ -125,7 +124,7 @@ def test_cp_names_what_it_cannot_copy_and_copies_the_rest(fails, root, tmp_path)
     os.mkfifo(tmp_path / "pipe")
     line = fails(2, "cp", "-r", f"{tmp_path}/.", root.cap())
     assert all(cause in line for cause in ("but 3", "same name", "UTF-8", "not a file"))
-    assert names(root) == [COMPOSED, "good"]
+    assert names(root) == [DECOMPOSED, "good"]
     assert "into itself" in fails(2, "cp", "-r", root.cap(), (root / "inside").mkdir())
 
 
@@ -166,7 +165,11 @@ def test_bad_paths_give_one_line_and_change_nothing(fails, root, tmp_path):
     (root / "d/e").mkdir(parents=True)
     (root / "f").create(b"x")
     (root / "l").symlink("f")
-    before = [(path.twin, entry) for path, entry in root.walk()]
+
+    def tree():
+        return [(path.twin, entry.cap, entry.mode, entry.target, entry.owned) for path, entry in root.walk()]
+
+    before = tree()
     for cause, *command in [
         ("CAP/nothing does not exist", "get", f"{top}/nothing/x"),
         ("does not exist", "rm", f"{top}/nothing"),
@@ -188,7 +191,7 @@ def test_bad_paths_give_one_line_and_change_nothing(fails, root, tmp_path):
         ("is an alias", "rm", "-r", "home:"),
     ]:
         assert cause in fails(2, *command)
-    assert [(path.twin, entry) for path, entry in root.walk()] == before
+    assert tree() == before
 
 
 def test_bytes_cannot_be_written_over_a_directory(grid, root):

@@ -59,6 +59,7 @@ async def test_round_trips(world):
         for name in ("a/b", "c"):
             await (root / name).mkdir(parents=True)
         await (root / "a/b/file").create(b"x")
+        await grid.chores.finished()
         return root.root, (await grid.create()).cap
 
     top, other = await maker.run(make(maker.grid))
@@ -83,12 +84,12 @@ async def test_round_trips(world):
 
     assert await device.run(count(device.grid)) == {
         "cold lookup of three names": 3,
-        "warm lookup of three names": 3,
-        "first create": 3,
-        "create with a time": 2,
+        "warm lookup of three names": 1,
+        "first create": 4,
+        "create with a time": 3,
         "rename": 1,
-        "remove": 3,
-        "move": 6,
+        "remove": 2,
+        "move": 7,
     }
 
 

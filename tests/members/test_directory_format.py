@@ -92,7 +92,7 @@ def test_a_stored_name_cannot_lead_out_of_its_directory(name):
 
 async def test_a_newer_format_is_refused_by_name():
     await change(content := Content(), [("a", VALUE)])
-    content.data[3] = 2
+    content.data[3] = 3
     with pytest.raises(TenfoldError, match="newer release"):
         await BTree(content).get("a")
 

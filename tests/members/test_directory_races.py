@@ -1,143 +1,278 @@
-"""Moves and removals span several saves. No interleaving or crash between those may lose a file."""
+"""Changes to names span several saves. No interleaving or crash between those may lose a file or leak its space."""
 
 import asyncio
+import itertools
+import math
 
 import pytest
 
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Kind, State
+from tenfold.client.directory.removing import lease_cap
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
-from tests.members.memory import MemoryGrid
+from tests.members.memory import MemoryGrid, World
+
+SEEDS = 80
 
 
-async def tree(seed):
-    grid = MemoryGrid(seed)
-    root = grid.path((await grid.create(directory=True)).cap)
-    files = []
-    for name in "abc":
-        await (root / name).mkdir()
-        files.append((await (root / name / f"{name}.txt").create(name.encode())).cap)
-    return grid, root, files
+class Tree:
+    """Directories a, b and c with a file each, and an empty one, e. a.txt has a lease, and c has a subdirectory."""
+
+    @classmethod
+    async def make(cls, seed):
+        self = cls()
+        self.world = World(seed)
+        grid = MemoryGrid(self.world)
+        self.top = await grid.new_directory()
+        root, self.files = grid.path(self.top), []
+        for name in "abc":
+            await (root / name).mkdir()
+            self.files.append((await (root / name / f"{name}.txt").create(name.encode())).cap)
+        await grid.file(lease_cap(self.files[0])).create(b"", None, new_key=True)
+        await (root / "e").mkdir()
+        await (root / "c/d").mkdir()
+        await (root / "c/d/deep").create(b"deep")
+        await grid.chores.close()
+        return self
+
+    async def run(self, command, delay=0, **faults):
+        """Runs a command in a session of its own. Returns its error, and whether the session got to its end."""
+        grid, error = MemoryGrid(self.world, **faults), None
+        for _ in range(delay):
+            await asyncio.sleep(0)
+        try:
+            await perform(grid.path(self.top), *command.split())
+        except TenfoldError as failure:
+            error = failure
+        await grid.chores.close()
+        return error, grid.steps >= 0
+
+    async def names(self):
+        """Every name, with the content of its file. One that leads nowhere raises an error."""
+        grid, found = MemoryGrid(self.world), {}
+
+        async def enter(cap, prefix, above):
+            for entry in await grid.path(cap).entries():
+                is_file = entry.kind is Kind.FILE
+                found[prefix + entry.name] = await grid.file(entry.cap).read() if is_file else entry.kind
+                if entry.kind is Kind.DIRECTORY and entry.cap not in above:
+                    await enter(entry.cap, f"{prefix}{entry.name}/", {*above, entry.cap})
+
+        await enter(self.top, "", {self.top})
+        await grid.chores.close()
+        return found
+
+    async def assert_all_can_be_freed(self):
+        """A visit frees what has no name. Each file then outlives all its names but the last."""
+        before = await self.names()
+        self.world.now_s += 10**6
+        assert await self.names() == before
+        grid = MemoryGrid(self.world)
+        entries = [entry async for _, entry in grid.path(self.top).walk() if entry.cap]
+        counted = sum(bool(entry.register) for entry in entries)
+        assert len(self.world.stored - {entry.cap.index for entry in entries}) <= 1 + counted
+        left = [name for name in before if "/" not in name]
+        self.world.random.shuffle(left)
+        while left:
+            assert (await self.run(f"rm-r {left.pop()}"))[0] is None
+            assert await self.names() == {name: what for name, what in before.items() if name.split("/")[0] in left}
+        await grid.chores.close()
+        assert self.world.stored == {self.top.index}
+        assert self.world.versions[self.top.index][0] == b""
 
 
-async def names_of(root, cap):
-    return [path async for path, entry in root.walk() if entry.cap == cap]
+async def perform(root, verb, name, other=""):
+    place, target = root / name, root / other
+    await {
+        "put": lambda: place.create(b"new", replace=True),
+        "touch": place.create,
+        "mkdir": place.mkdir,
+        "symlink": lambda: place.symlink("x", replace=True),
+        "ln": lambda: target.link(place),
+        "mv": lambda: place.rename(target, replace=False),
+        "mv-f": lambda: place.rename(target),
+        "rm": place.remove,
+        "rm-r": lambda: place.remove(recursive=True),
+    }[verb]()
 
 
-async def attempt(operation):
-    try:
-        await operation
-    except TenfoldError:
-        return False
-    return True
+COMMANDS = [
+    "put a/new",
+    "put a/a.txt",
+    "touch a/new",
+    "mkdir a/new",
+    "symlink a/a.txt",
+    "ln a/a.txt b/x",
+    "ln c b/x",
+    "ln c c/d/loop",
+    "mv a/a.txt a/x",
+    "mv a/a.txt b/x",
+    "mv-f a/a.txt b/b.txt",
+    "mv c b/x",
+    "mv-f c/d e",
+    "rm a/a.txt",
+    "rm e",
+    "rm-r c",
+]
 
 
-async def assert_nothing_lost(grid, root, files):
-    """Every file has a name, and outlives the removal of any spare one."""
-    for cap in files:
-        names = await names_of(root, cap)
-        assert names
-        for spare in grid.random.sample(names, len(names) - 1):
-            await spare.remove()
-        assert cap.index in grid.files
+@pytest.mark.parametrize("outage", [1, math.inf])
+@pytest.mark.parametrize("command", COMMANDS)
+async def test_a_command_that_is_cut_off_at_any_step_tells_the_truth_and_leaks_nothing(command, outage):
+    whole = await Tree.make(0)
+    before = await whole.names()
+    assert await whole.run(command) == (None, True)
+    after = await whole.names()
+    assert after != before
+    for steps in itertools.count():
+        tree = await Tree.make(steps)
+        error, ended = await tree.run(command, steps=steps, outage=outage)
+        now = await tree.names()
+        if isinstance(error, OutcomeUnknownError):
+            assert all(what in (before.get(name), after.get(name)) for name, what in now.items())
+            assert {what for what in after.values() if what in before.values()} <= {*now.values()}
+            if steps % 2 and now != after:
+                assert (await tree.run(command))[0] is None
+                assert await tree.names() == after
+        else:
+            assert now == (before if error else after)
+        await tree.assert_all_can_be_freed()
+        if ended:
+            break
+    assert steps >= 3
+
+
+RACES = [
+    ["mv a/a.txt b/x", "mv a/a.txt c/x"],
+    ["mv a/a.txt b/x", "mv a/a.txt b/x"],
+    ["mv a/a.txt b/x", "mv b/x a/a.txt"],
+    ["mv a/a.txt b/x", "mv b/x c/x", "mv a/a.txt a/y"],
+    ["mv a/a.txt b/x", "mv b/x b/y", "mv b/y c/x"],
+    ["mv a/a.txt c/x", "mv b/b.txt c/x"],
+    ["mv a b/a", "mv b a/b"],
+    ["mv a b/a", "mv b c/b", "mv c a/c"],
+    ["mv a b/a", "mv b a/b", "mv a d"],
+    ["mv a/a.txt b/x", "ln a/a.txt c/x", "ln b/x e/x"],
+    ["mv a/a.txt e/x", "rm e"],
+]
+
+
+@pytest.mark.parametrize("commands", RACES, ids="; ".join)
+async def test_racing_moves_lose_nothing(commands):
+    succeeded = 0
+    for seed in range(SEEDS):
+        tree = await Tree.make(seed)
+        rng = tree.world.random
+        cut = {"steps": rng.randrange(20)} if seed % 4 == 0 and "mv a b/a" not in commands else {}
+        runs = [tree.run(command, rng.randrange(60), **({} if at else cut)) for at, command in enumerate(commands)]
+        succeeded += sum(error is None for error, _ in await asyncio.gather(*runs))
+        assert {b"a", b"b", b"c", b"deep"} <= {*(await tree.names()).values()}
+        await tree.assert_all_can_be_freed()
+    assert succeeded > SEEDS / 2
 
 
 @pytest.mark.parametrize(
-    "moves",
+    "commands",
     [
-        [("a/a.txt", "b/x"), ("a/a.txt", "c/x")],
-        [("a/a.txt", "b/x"), ("a/a.txt", "b/x")],
-        [("a/a.txt", "b/x"), ("b/x", "a/a.txt")],
-        [("a/a.txt", "b/x"), ("b/x", "c/x"), ("a/a.txt", "a/y")],
-        [("a/a.txt", "b/x"), ("b/x", "b/y"), ("b/y", "c/x")],
-        [("a/a.txt", "c/x"), ("b/b.txt", "c/x")],
-        [("a", "b/a"), ("b", "a/b")],
-        [("a", "b/a"), ("b", "c/b"), ("c", "a/c")],
-        [("a", "b/a"), ("b", "a/b"), ("a", "d")],
+        ["mv-f a/a.txt b/b.txt", "mv a/a.txt c/x"],
+        ["mv a/a.txt b/x", "rm a/a.txt"],
+        ["ln a/a.txt b/x", "rm a/a.txt"],
+        ["touch e/x", "rm e"],
+        ["put e/x", "rm e"],
+        ["mkdir e/x", "touch e/x"],
+        ["put a/a.txt", "rm a/a.txt"],
     ],
+    ids="; ".join,
 )
-async def test_racing_moves_lose_nothing(moves):
-    succeeded = 0
-    for seed in range(200):
-        grid, root, files = await tree(seed)
-
-        async def move(source, target, grid=grid, root=root):
-            for _ in range(grid.random.randrange(8)):
-                await grid.turn()
-            return await attempt((root / source).rename(root / target, replace=False))
-
-        succeeded += sum(await asyncio.gather(*(move(*pair) for pair in moves)))
-        await assert_nothing_lost(grid, root, files)
-    assert succeeded > 100
-
-
-@pytest.mark.parametrize("error", [UnavailableError, OutcomeUnknownError])
-@pytest.mark.parametrize("source", ["a/a.txt", "a"])
-async def test_a_move_that_is_cut_off_at_any_step_loses_nothing_and_can_be_repeated(source, error):
-    for steps in range(100):
-        for repeat in (False, True):
-            grid, root, files = await tree(steps)
-            left = iter(range(steps))
-
-            async def turn(left=left):
-                if next(left, None) is None:
-                    raise error("cut off")
-
-            grid.turn = turn
-            finished = await attempt((root / source).rename(root / "b/new", replace=False))
-            del grid.turn
-            if repeat and await (root / source).find():
-                await (root / source).rename(root / "b/new", replace=False)
-                assert len(await names_of(root, files[0])) == 1
-            await assert_nothing_lost(grid, root, files)
-        if finished:
-            break
-    assert finished and steps >= 4
-
-
-async def test_a_moved_file_is_still_freed_by_its_removal():
-    grid, root, _ = await tree(0)
-    await (root / "a/a.txt").rename(root / "b/b.txt")
-    await (root / "b").rename(root / "c/b")
-    for name in "ac":
-        await (root / name).remove(recursive=True)
-    assert list(grid.files) == [root.root.index]
-
-
-async def test_an_add_that_races_the_removal_of_its_empty_directory_is_refused_or_kept():
+async def test_racing_commands_end_as_if_those_that_succeeded_had_taken_turns(commands):
+    possible = {}
+    for count in range(len(commands) + 1):
+        for order in itertools.permutations(commands, count):
+            tree = await Tree.make(0)
+            if not any([(await tree.run(command))[0] for command in order]):
+                possible.setdefault(frozenset(order), []).append(await tree.names())
     outcomes = set()
-    for seed in range(200):
-        _, root, _ = await tree(seed)
-        await (root / "d").mkdir()
-        added, removed = await asyncio.gather(attempt((root / "d/x").create()), attempt((root / "d").remove()))
-        assert added != removed
-        assert bool(await (root / "d/x").find()) == added
-        outcomes.add(added)
-    assert outcomes == {True, False}
+    for seed in range(SEEDS):
+        tree = await Tree.make(seed)
+        results = await asyncio.gather(*(tree.run(command, tree.world.random.randrange(50)) for command in commands))
+        assert not any(isinstance(error, OutcomeUnknownError) for error, _ in results)
+        succeeded = frozenset(command for command, (error, _) in zip(commands, results, strict=True) if not error)
+        assert await tree.names() in possible[succeeded]
+        outcomes.add(str(await tree.names()))
+        await tree.assert_all_can_be_freed()
+    assert len(outcomes) > 1
+
+
+async def test_a_finished_move_leaves_a_sole_name_and_no_register():
+    tree = await Tree.make(0)
+    stored = tree.world.stored
+    for command in ("mv a/a.txt b/x", "mv c b/c"):
+        await tree.run(command)
+    assert tree.world.stored == stored
+    assert all(entry.sole_name for entry in await (MemoryGrid(tree.world).path(tree.top) / "b").entries())
 
 
 async def test_links_survive_the_removal_of_their_other_names():
-    grid, root, files = await tree(0)
-    await (root / "c/file").link(root / "a/a.txt")
-    await (root / "a/b").link(root / "b")
-    await (root / "a/loop").link(root)
-    await (root / "a").remove(recursive=True)
-    assert [path.names for path in await names_of(root, files[0])] == [("c", "file")]
-    await assert_nothing_lost(grid, root, files)
+    tree = await Tree.make(0)
+    for command in ("ln a/a.txt c/file", "ln b a/b", "ln . a/loop", "rm-r a"):
+        assert (await tree.run(command))[0] is None
+    names = await tree.names()
+    assert (names["c/file"], names["b/b.txt"], "a" in names) == (b"a", b"b", False)
+    await tree.assert_all_can_be_freed()
 
 
-async def test_a_file_that_cannot_be_freed_keeps_its_name():
-    grid, root, files = await tree(0)
-    opened = grid.file
+async def test_a_file_whose_servers_are_away_is_freed_by_a_later_visit():
+    tree = await Tree.make(0)
+    grid = MemoryGrid(tree.world)
 
-    def file(cap):
-        async def delete():
-            raise UnavailableError("its servers are away")
+    async def delete(**_):
+        raise UnavailableError("its servers are away")
 
-        found = opened(cap)
-        if cap == files[0]:
-            found.delete = delete
-        return found
+    grid.file(tree.files[0]).delete = delete
+    with pytest.raises(OutcomeUnknownError, match="freed later"):
+        await (grid.path(tree.top) / "a/a.txt").remove()
+    await grid.chores.close()
+    assert tree.files[0].index in tree.world.stored
+    assert "a/a.txt" not in await tree.names()
+    assert tree.files[0].index not in tree.world.stored
 
-    grid.file = file
-    with pytest.raises(UnavailableError):
-        await (root / "a").remove(recursive=True)
-    assert await names_of(root, files[0])
+
+async def test_a_file_in_use_outlives_its_name_and_its_directory_until_it_is_released():
+    tree = await Tree.make(0)
+    grid = MemoryGrid(tree.world)
+    root = Directory(grid, tree.top)
+    await Directory(grid, (await root.get("a")).cap).remove("a.txt", in_use=lambda _: True)
+    await root.remove("a")
+    await grid.chores.finished()
+    assert "a" not in await tree.names()
+    assert tree.files[0].index in tree.world.stored
+    grid.chores.release(tree.files[0])
+    await grid.chores.finished()
+    assert tree.files[0].index not in tree.world.stored
+
+
+async def test_an_upload_that_is_taken_for_abandoned_fails_and_gets_no_name():
+    tree = await Tree.make(0)
+    grid = MemoryGrid(tree.world)
+    root, stored = Directory(grid, tree.top), tree.world.stored
+    with pytest.raises(UnavailableError, match="abandoned"):
+        async with root.expecting(root.new_entry("slow")) as arrival:
+            tree.world.now_s += 3600
+            await tree.names()
+            await arrival.file.create(b"a stalled upload is left alone", None, new_key=True)
+            await tree.names()
+            await root.edit(lambda rows: rows.receive(arrival))
+    await grid.chores.close()
+    assert tree.world.stored == stored
+
+
+async def test_a_name_whose_maker_died_is_an_empty_file():
+    tree = await Tree.make(0)
+    grid = MemoryGrid(tree.world, steps=2)
+    entry = await Directory(grid, tree.top).add_empty("lock")
+    await grid.chores.close()
+    assert entry.cap.index not in tree.world.stored
+    assert not await Directory(MemoryGrid(tree.world), tree.top.read_cap()).get("lock")
+    assert isinstance((await tree.run("touch lock"))[0], FileExistsError)
+    assert (await tree.names())["lock"] == b""
+    assert (await Directory(MemoryGrid(tree.world), tree.top.read_cap()).get("lock")).state is State.NAMED

@@ -151,7 +151,7 @@ def test_errors_are_the_usual_ones(here):
 def test_either_unicode_form_finds_a_name(here):
     (here / unicodedata.normalize("NFD", "été")).write_text("x")
     assert (here / "été").read_text() == "x"
-    assert os.listdir(here.path) == ["été"]
+    assert os.listdir(here.path) == [unicodedata.normalize("NFD", "été")]
 
 
 def test_a_listing_longer_than_one_reply(here):

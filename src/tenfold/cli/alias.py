@@ -8,8 +8,6 @@ from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.errors import EntryExistsError
-from tenfold.client.directory.names import clean_alias
 from tenfold.config.text import decode_text
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import STANDARD, open_input
@@ -40,13 +38,7 @@ def add_alias(parser: argparse.ArgumentParser) -> None:
 
 
 async def _create(grid: Grid, arguments: argparse.Namespace) -> None:
-    name = clean_alias(arguments.name)
-    directory = await grid.create(directory=True)
-    try:
-        await grid.aliases.add(name, directory.cap)
-    except EntryExistsError:
-        await directory.delete()
-        raise
+    await grid.aliases.create(arguments.name)
 
 
 async def _add(grid: Grid, arguments: argparse.Namespace) -> None:

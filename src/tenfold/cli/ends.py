@@ -12,7 +12,7 @@ from tenfold.client.api.file import File
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import IsDirectoryError, PathError
-from tenfold.client.directory.names import clean_name
+from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Progress
 from tenfold.frontends.local import open_output, pour
@@ -126,14 +126,14 @@ class GridEnd:
     async def load(self, names: Iterable[str]) -> None:
         """Looks up the children that are about to be asked for, without listing a directory that may be huge."""
         found = await each(filter(None, names), lambda name: (self._resolved() / name).find())
-        self._listing |= {entry.name: entry for entry in found if entry}
+        self._listing |= {fold(entry.name): entry for entry in found if entry}
 
     def child(self, name: str) -> "GridEnd":
-        name = clean_name(name)
-        if name in self._taken:
+        key = fold(clean_name(name))
+        if key in self._taken:
             raise PathError("another file of this copy has the same name, perhaps in another Unicode form")
-        self._taken.add(name)
-        return GridEnd(self._resolved() / name, self._under(name), self._listing.get(name))
+        self._taken.add(key)
+        return GridEnd(self._resolved() / name, self._under(name), self._listing.get(key))
 
     async def file(self) -> File:
         return await self._resolved().open()
@@ -145,7 +145,7 @@ class GridEnd:
 
     async def make_directory(self, item: Item) -> object:
         if await self.is_directory():
-            self._listing = {entry.name: entry for entry in await self._resolved().entries()}
+            self._listing = {fold(entry.name): entry for entry in await self._resolved().entries()}
         else:
             self._entry = Entry.for_cap(self.name, await self._path.mkdir(mode=item.mode, exist_ok=True))
         return (await self._resolved().cap()).index

@@ -194,13 +194,14 @@ class GridPath(_Twin[path.GridPath]):
     def link(self, source: "GridPath") -> Entry:
         return self.thread.run(lambda: self.twin.link(source.twin))
 
-    def rename(self, target: "GridPath", *, replace: bool = True, free: bool = True) -> Entry | None:
-        return self.thread.run(lambda: self.twin.rename(target.twin, replace=replace, free=free))
+    def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = False) -> Entry | None:
+        return self.thread.run(lambda: self.twin.rename(target.twin, replace=replace, keep_cap=keep_cap))
 
 
 class Aliases(_Twin[aliases.Aliases]):
     get = _blocking(aliases.Aliases.get)
     all = _blocking(aliases.Aliases.all)
+    create = _blocking(aliases.Aliases.create)
     add = _blocking(aliases.Aliases.add)
     remove = _blocking(aliases.Aliases.remove)
 

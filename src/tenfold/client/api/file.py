@@ -80,15 +80,15 @@ class File(Reader):
         await self._in_turn()
         return await self._change(Edit(apply, hint_for(0, None)), None)
 
-    async def delete(self, *, if_version: str | None = None) -> Stat:
-        """Free the file's space for good."""
+    async def delete(self, *, if_version: str | None = None, missing_ok: bool = False) -> Stat:
+        """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was."""
 
         async def apply(draft: Draft) -> None:
             await draft.truncate(0)
             draft.deleted = True
 
         await self._in_turn()
-        return await self._save(Edit(apply, alone=True), if_version)
+        return await self._save(Edit(apply, alone=True, anew=missing_ok), if_version)
 
     async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
         """Run `function` on a draft and save what it changed, atomically and exactly once.
@@ -109,8 +109,12 @@ class File(Reader):
         with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
             await replace(draft, source, self._finder.read_key, None)
 
-    async def create(self, data: Data, progress: Progress | None, *, new_key: bool) -> None:
-        """Give the file its first version, unless it has one."""
+    async def create(self, data: Data, progress: Progress | None, *, new_key: bool, shared: bool = False) -> bool:
+        """Give the file its first version. Returns False if it has one.
+
+        Only the maker of a key may call it new, once. If it is already `shared`, others may be writing under it.
+        """
+        secret = new_key and not shared
         if new_key:
             self._saver.start_new_file()
         with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
@@ -122,14 +126,15 @@ class File(Reader):
                 await source.write_to(draft.write, 0)
 
             try:
-                # Under a new key, a version that cannot be built on is only an earlier attempt of this call.
-                await self._saver.save(Edit(apply, alone=True, creates=True, anew=new_key, progress=progress))
+                # Under a secret key, a version that cannot be built on is only an earlier attempt of this call.
+                await self._saver.save(Edit(apply, alone=True, creates=True, anew=secret, progress=progress))
             except FileExistsError:
-                pass
+                return False
             except TenfoldError:
-                if new_key:
+                if secret:
                     await self._saver.abandon_new_file()
                 raise
+        return True
 
     async def revive(self, data: Data | None = None, *, progress: Progress | None = None) -> bool:
         """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.

@@ -10,6 +10,10 @@ from weakref import WeakValueDictionary
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.chores import Chores
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
@@ -18,7 +22,6 @@ from tenfold.client.read.floors import Floors
 from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
 from tenfold.config.keys import keep_roster
-from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
@@ -34,6 +37,8 @@ class Grid:
     def __init__(self, peers: Peers, folder: Path | None = None, secret: bytes = b"") -> None:
         self.peers = peers
         self.folder = folder
+        self.chores = Chores()
+        self.guesses = Guesses()
         self._secret = secret
         self._floors = Floors(folder / "floors" if folder else None)
         self._announcer = Announcer(peers)
@@ -50,16 +55,9 @@ class Grid:
     ) -> File:
         """Make a new file. Given a `cap`, make that file, or leave it as it is if it exists."""
         file = self.file(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
-        try:
+        # After a failure nobody will ever have a new key, so the file is as good as not made.
+        with contextlib.nullcontext() if cap else preparing():
             await file.create(data, progress, new_key=not cap)
-        except OutcomeUnknownError as error:
-            if cap:
-                raise
-            # Nobody will ever have this key, so the file is as good as not made.
-            cause = error.__cause__
-            raise (
-                cause if isinstance(cause, TenfoldError) else UnavailableError("the file could not be saved")
-            ) from None
         return file
 
     async def open(self, cap: str | Cap) -> File:
@@ -68,6 +66,9 @@ class Grid:
 
     def path(self, place: str | Cap) -> GridPath:
         return GridPath(self, *parse_location(place))
+
+    def directory(self, cap: Cap) -> Directory:
+        return Directory(self, cap)
 
     @property
     def aliases(self) -> Aliases:
@@ -83,6 +84,7 @@ class Grid:
 
     async def close(self) -> None:
         try:
+            await self.chores.close()
             await self._announcer.close()
         finally:
             self.peers.close()

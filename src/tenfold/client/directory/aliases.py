@@ -4,31 +4,32 @@ They are a directory on the grid whose cap follows from the member's secret. So 
 aliases, and the recovery code alone brings them back.
 """
 
-from typing import TYPE_CHECKING
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
-from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, preparing
 from tenfold.client.directory.names import clean_alias
-from tenfold.client.directory.table import Change, Table
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.session import Session
 from tenfold.errors import BadInputError, BygoneError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
-if TYPE_CHECKING:
-    from tenfold.client.api.grid import Grid
+T = TypeVar("T")
 
 
 class Aliases:
-    def __init__(self, grid: "Grid", secret: bytes) -> None:
+    def __init__(self, session: Session, secret: bytes) -> None:
         if not secret:
             raise BadInputError("this device has no secret, so it cannot keep aliases")
-        self._grid = grid
-        self._table = Table(grid.file(WriteCap(tagged_hash("aliases", secret), directory=True)))
+        self._directory = Directory(session, WriteCap(tagged_hash("aliases", secret), directory=True))
 
     async def get(self, name: str) -> Cap:
         name = clean_alias(name)
         try:
-            entry = await self._table.get(name)
+            entry = await self._directory.get(name)
         except NotFoundError:
             entry = None
         except BygoneError:
@@ -37,9 +38,18 @@ class Aliases:
 
     async def all(self) -> dict[str, Cap]:
         try:
-            return {entry.name: entry.cap for entry in await self._table.entries() if entry.cap}
+            return {entry.name: entry.cap for entry in await self._directory.entries() if entry.cap}
         except NotFoundError:
             return {}
+
+    async def create(self, name: str) -> Cap:
+        """Makes a new directory under this alias."""
+        entry = self._directory.new_entry(clean_alias(name), Kind.DIRECTORY).but(owned=False)
+        try:
+            await self._changing(lambda: self._directory.make(entry))
+        except EntryExistsError:
+            raise _taken(entry.name) from None
+        return entry.write_cap
 
     async def add(self, name: str, cap: Cap) -> None:
         """Never replaces another cap, of which the alias may be the only copy."""
@@ -47,26 +57,38 @@ class Aliases:
 
         def add(old: Entry | None) -> Entry:
             if old and old.cap != cap:
-                raise EntryExistsError(f"the alias {name!r} already exists")
+                raise _taken(name)
             return Entry.for_cap(name, cap)
 
-        await self._swap(name, add)
+        await self._changing(lambda: self._directory.edit(lambda rows: rows.swap(name, add)))
 
     async def remove(self, name: str) -> Cap:
         """Forgets the name, not the file, and returns its cap."""
         name = clean_alias(name)
-        return _cap_of(await self._swap(name, lambda _: None), name)
+
+        async def remove(rows: Rows) -> Cap:
+            cap = _cap_of(await rows.get(name), name)
+            await rows.set(name, None)
+            return cap
+
+        return await self._changing(lambda: self._directory.edit(remove))
 
     async def revive(self) -> bool:
         """As `File.revive`, for the list itself."""
-        return await self._table.file.revive()
+        return await self._directory.file.revive()
 
-    async def _swap(self, name: str, change: Change) -> Entry | None:
+    async def _changing(self, change: Callable[[], Awaitable[T]]) -> T:
+        """The list is made when it is first needed."""
         try:
-            return await self._table.swap(name, change)
+            return await change()
         except NotFoundError:
-            await self._grid.create(cap=self._table.file.cap.write_cap())
-            return await self._table.swap(name, change)
+            with preparing():
+                await self._directory.file.create(b"", None, new_key=False)
+            return await change()
+
+
+def _taken(name: str) -> EntryExistsError:
+    return EntryExistsError(f"the alias {name!r} already exists")
 
 
 def _cap_of(entry: Entry | None, name: str) -> Cap:

@@ -78,6 +78,11 @@ class BTree:
             for freed in sorted(await self._balance(path), reverse=True):
                 await self._fill(freed)
 
+    def loaded(self) -> list[tuple[str, bytes]]:
+        """The items on the pages that have been read so far."""
+        leaves = (page for number, page in self._pages.items() if number < self._count and not page.height)
+        return [item for leaf in leaves for item in zip(leaf.keys, leaf.values, strict=True)]
+
     async def flush(self, sink: Sink) -> None:
         if not self._changed:
             return

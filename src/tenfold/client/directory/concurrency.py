@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
+from tenfold.base.waiting import abandon
+
 T = TypeVar("T")
 R = TypeVar("R")
 
@@ -12,6 +14,7 @@ AT_ONCE = 32
 
 async def each(items: Iterable[T], function: Callable[[T], Awaitable[R]], at_once: int = AT_ONCE) -> list[R]:
     """The results in order. After a failure nothing new starts, and what has started finishes before it is raised."""
+    items = list(items)
     waiting = enumerate(items)
     results: dict[int, R] = {}
     failures: list[Exception] = []
@@ -25,7 +28,12 @@ async def each(items: Iterable[T], function: Callable[[T], Awaitable[R]], at_onc
         except Exception as error:
             failures.append(error)
 
-    await asyncio.gather(*(work() for _ in range(at_once)))
+    workers = [asyncio.create_task(work()) for _ in range(min(at_once, len(items)))]
+    try:
+        if workers:
+            await asyncio.wait(workers)  # `gather` would cancel by recursion, as deep as the tree that is being walked.
+    finally:
+        abandon(workers)
     if failures:
         raise failures[0]
-    return [results[number] for number in range(len(results))]
+    return [results[number] for number in range(len(items))]

@@ -3,11 +3,12 @@
 import enum
 import struct
 from stat import S_IFDIR, S_IFLNK, S_IFREG
-from typing import Self
+from typing import Annotated, Self
 
 import msgspec
 
 from tenfold.client.directory.errors import MalformedDirectoryError, NameTooLongError, PathError
+from tenfold.client.directory.names import fold, is_name
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
@@ -15,7 +16,8 @@ from tenfold.format.crypto import KEY_BYTES, tagged_hash
 MAX_TARGET_BYTES = 1023
 MODE_BITS = 0o7777
 
-_FIELDS = struct.Struct(">c?HqQQ")
+HIDDEN = "\0"
+"""No name contains this. The key of a hidden row is the name that it had or will have, this, and a random ending."""
 
 
 class Kind(enum.Enum):
@@ -24,12 +26,27 @@ class Kind(enum.Enum):
     SYMLINK = b"l"
 
 
+class State(enum.IntEnum):
+    NAMED = 0
+    NEW = 1
+    """Named, but its file may not have been made yet. Anyone who may write the file makes it, empty."""
+    CLOSING = 2
+    """A directory that is being removed. It has this name until it is deleted."""
+    EXPECTED = 3
+    """Hidden: it gets the name once it is ready."""
+    HELD = 4
+    """Hidden: it has lost the name, but a session still needs it."""
+    DISCARDED = 5
+    """Hidden, and never to be named again: anyone may free it."""
+
+
 DEFAULT_MODES = {Kind.FILE: 0o644, Kind.DIRECTORY: 0o755, Kind.SYMLINK: 0o777}
 FILE_TYPES = {Kind.FILE: S_IFREG, Kind.DIRECTORY: S_IFDIR, Kind.SYMLINK: S_IFLNK}
 
 
 class Entry(msgspec.Struct, frozen=True):
     name: str
+    """In the Unicode form in which it was given."""
     kind: Kind
     mode: int
     cap: Cap | None = None
@@ -37,12 +54,25 @@ class Entry(msgspec.Struct, frozen=True):
     target: str = ""
     """Where a symlink points."""
     owned: bool = False
-    """The file was made here and has no other name, so removing the entry deletes it."""
+    """The file lives here. Otherwise this is a link, through which nothing is ever removed from a directory."""
     mtime_ns: int = 0
     sequence: int = 0
-    """The version of the file for which `mtime_ns` was set. Any other has the time of its save."""
+    """Which version of the file `mtime_ns` was set for. Any other has the time of its save. See `timed`."""
+    ctime_ns: int = 0
+    """When the mode or the time was last set, or 0."""
+    state: State = State.NAMED
+    until_s: int = 0
+    """Other sessions leave a hidden row alone until this time."""
     mover: int = 0
-    """The token of a move to or from here that has not finished."""
+    """The token of the last move or link that started here, or of an unfinished move that ended here."""
+    register: int = 0
+    """If the file may have other names, this picks the file that lists them. See `register.py`."""
+    token: int = 0
+    """What stands for this name in that list."""
+    borrowed_key: bytes = b""
+    """The read key of another file, under which some of this file's chunks are still sealed."""
+    digest: bytes = b""
+    """What `tenfold cp` copied here, as the version of `sequence`. It lets the next copy skip an unchanged file."""
 
     @classmethod
     def for_cap(cls, name: str, cap: Cap, mode: int | None = None, *, owned: bool = False) -> Self:
@@ -50,53 +80,132 @@ class Entry(msgspec.Struct, frozen=True):
         return cls(name, kind, DEFAULT_MODES[kind] if mode is None else mode, cap, owned=owned)
 
     @property
-    def sole_name(self) -> bool:
-        return self.owned and not self.mover
+    def counted(self) -> bool:
+        """The file is deleted when it loses its last such name."""
+        return self.owned or bool(self.register)
 
     @property
-    def owns_file(self) -> bool:
-        """Whether removing the entry leaves a plain file with no name."""
-        return self.sole_name and self.kind is Kind.FILE
+    def sole_name(self) -> bool:
+        return self.owned and not self.register
+
+    @property
+    def hidden(self) -> bool:
+        return self.state >= State.EXPECTED
+
+    @property
+    def write_cap(self) -> WriteCap:
+        if not self.cap:
+            raise PathError(f"{self.name!r} is a symlink")
+        return self.cap.write_cap()
 
     def names_same(self, other: "Entry") -> bool:
         return (self.cap, self.target) == (other.cap, other.target)
 
     def modified_ns(self, stat: Stat) -> int:
-        return self.mtime_ns if self.sequence == stat.sequence else stat.modified_ns
+        return self.mtime_ns if self.sequence in (stat.sequence, self._version_of(stat)) else stat.modified_ns
+
+    def timed(self, mtime_ns: int, stat: Stat | None, digest: bytes = b"") -> Self:
+        """The entry with a modification time, which holds until the file changes from this version."""
+        return self.but(mtime_ns=mtime_ns, sequence=self._version_of(stat) if stat else 0, digest=digest)
+
+    def _version_of(self, stat: Stat) -> int:
+        """A directory is also saved when none of its names changes. Such a save keeps the time of the one before."""
+        return stat.modified_ns // 1000 if self.kind is Kind.DIRECTORY else stat.sequence
 
     def but(self, **changes: object) -> Self:
         return msgspec.structs.replace(self, **changes)
 
+    def hide(self, ending: str, state: State, until_s: int) -> "Entry":
+        """A hidden row with only what it takes to free the file.
+
+        It is shorter than the entry and sorts next to it, so a member who is over quota can still remove a name.
+        """
+        key = fold(self.name).partition(HIDDEN)[0] + HIDDEN + ending
+        bare = Entry(key, self.kind, 0, self.cap, owned=True, register=self.register, token=self.token)
+        return bare.but(state=state, until_s=until_s)
+
     def pack(self, parent: WriteCap) -> bytes:
         if not -(1 << 63) <= self.mtime_ns < 1 << 63:
             raise PathError("a modification time must lie between the years 1678 and 2261")
-        fields = self.kind.value, self.owned, self.mode & MODE_BITS, self.mtime_ns, self.sequence, self.mover
         if isinstance(self.cap, WriteCap):
-            tail = self.cap.read_cap().body + _mask(parent, self.cap.index, self.cap.body)
+            known = self.cap.index if self.hidden else self.cap.read_cap().body
+            tail = known + _mask(parent, self.cap.index, self.cap.body)
         else:
             tail = self.cap.body if self.cap else _pack_target(self.target)
-        return _FIELDS.pack(*fields) + tail
+        spelling = "" if self.name == fold(self.name) else self.name
+        fields = {name: getattr(self, name) for name in _COPIED}
+        return msgspec.msgpack.encode(
+            _Stored(self.kind.value, tail, self.mode & MODE_BITS, spelling=spelling, **fields)
+        )
 
     @classmethod
-    def parse(cls, name: str, raw: bytes, parent: Cap) -> Self:
-        # Whoever wrote the directory chose this name, and `cp -r` joins it to a local path.
-        if name in ("", ".", "..") or "/" in name or "\0" in name:
-            raise MalformedDirectoryError(f"{name!r} is not a name")
+    def parse(cls, key: str, raw: bytes, parent: Cap) -> Self:
+        """A hidden row can be parsed only with the directory's write cap."""
         try:
-            letter, owned, mode, mtime_ns, sequence, mover = _FIELDS.unpack_from(raw)
-            kind, tail = Kind(letter), raw[_FIELDS.size :]
-            cap, target = (None, tail.decode()) if kind is Kind.SYMLINK else (_parse_cap(tail, kind, parent), "")
-            if not cap:
-                _pack_target(target)
-        except (struct.error, ValueError):
-            raise MalformedDirectoryError(f"the entry {name!r} cannot be decoded") from None
-        return cls(name, kind, mode & MODE_BITS, cap, target, owned, mtime_ns, sequence, mover)
+            stored = _from_format_1(raw) if raw[:1].isalpha() else _decode(raw)
+            kind, name, hidden = Kind(stored.kind), stored.spelling or key, stored.state >= State.EXPECTED
+            cap: Cap | None = None
+            target = ""
+            if hidden:
+                cap = _unmask(stored.tail[:KEY_BYTES], stored.tail[KEY_BYTES:], kind, parent.write_cap())
+            elif kind is Kind.SYMLINK:
+                _pack_target(target := stored.tail.decode())
+            else:
+                cap = _parse_cap(stored.tail, kind, parent)
+        except (struct.error, ValueError, msgspec.DecodeError):
+            raise MalformedDirectoryError(f"the entry {key!r} cannot be decoded") from None
+        # Whoever wrote the directory chose this name, and `cp -r` joins it to a local path.
+        if not (HIDDEN in key if hidden else is_name(name)) or fold(name) != key:
+            raise MalformedDirectoryError(f"{name!r} is not a name")
+        if isinstance(parent, WriteCap) and not isinstance(cap, WriteCap):
+            stored.owned, stored.register = False, 0
+        fields = {field: getattr(stored, field) for field in _COPIED}
+        return cls(name, kind, stored.mode & MODE_BITS, cap, target, **fields)
+
+
+_Time = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
+_Number = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class _Stored(msgspec.Struct, array_like=True):
+    kind: bytes
+    tail: bytes
+    mode: _Number
+    owned: bool = False
+    mtime_ns: _Time = 0
+    sequence: _Number = 0
+    ctime_ns: _Time = 0
+    state: State = State.NAMED
+    until_s: _Number = 0
+    mover: _Number = 0
+    register: _Number = 0
+    token: _Number = 0
+    borrowed_key: bytes = b""
+    digest: bytes = b""
+    spelling: str = ""
+
+
+_COPIED = _Stored.__struct_fields__[3:-1]
+_decode = msgspec.msgpack.Decoder(_Stored).decode
+_FORMAT_1 = struct.Struct(">c?HqQQ")
+
+
+def _from_format_1(raw: bytes) -> _Stored:
+    """Format 1 did not count names, so an entry whose move was cut off can only be taken for a link."""
+    kind, owned, mode, mtime_ns, sequence, mover = _FORMAT_1.unpack_from(raw)
+    return _Stored(kind, raw[_FORMAT_1.size :], mode, owned and not mover, mtime_ns, sequence)
 
 
 def _mask(parent: WriteCap, index: bytes, seed: bytes) -> bytes:
     """Hides or reveals a seed. An index belongs to one seed only, so no mask is ever used for two."""
     mask = tagged_hash("child-mask", parent.body + index)
     return (int.from_bytes(mask) ^ int.from_bytes(seed)).to_bytes(KEY_BYTES)
+
+
+def _unmask(index: bytes, masked: bytes, kind: Kind, parent: WriteCap) -> WriteCap:
+    if len(masked) != WriteCap.body_bytes:
+        raise ValueError
+    return WriteCap(_mask(parent, index, masked), directory=kind is Kind.DIRECTORY)
 
 
 def _parse_cap(tail: bytes, kind: Kind, parent: Cap) -> Cap:
@@ -107,7 +216,7 @@ def _parse_cap(tail: bytes, kind: Kind, parent: Cap) -> Cap:
     if len(readable) != ReadCap.body_bytes or len(masked) not in (0, WriteCap.body_bytes):
         raise ValueError
     if masked and isinstance(parent, WriteCap):
-        return WriteCap(_mask(parent, index, masked), directory=directory)
+        return _unmask(index, masked, kind, parent)
     return ReadCap(readable, directory=directory)
 
 

@@ -1,8 +1,10 @@
 """What can be wrong with a path. Each error is also the `OSError` that a local file system raises, with its errno."""
 
 import errno as codes
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
-from tenfold.errors import BadInputError, TenfoldError
+from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
 
 
 class PathError(BadInputError, OSError):
@@ -38,3 +40,24 @@ class MalformedDirectoryError(TenfoldError):
 
     def __init__(self, detail: str) -> None:
         super().__init__(f"this is not a well-formed directory: {detail}")
+
+
+@contextmanager
+def preparing() -> Iterator[None]:
+    """For steps that change nothing that a user sees. If one fails, the operation was certainly not applied."""
+    try:
+        yield
+    except OutcomeUnknownError as error:
+        cause = error.__cause__
+        raise (cause if isinstance(cause, TenfoldError) else UnavailableError("too few servers answered")) from None
+
+
+@contextmanager
+def finishing(done: str, begun: Callable[[], bool] = lambda: True) -> Iterator[None]:
+    """For steps after one that a user sees. Their errors must not claim that the operation was not applied."""
+    try:
+        yield
+    except TenfoldError as error:
+        if not begun():
+            raise
+        raise OutcomeUnknownError(f"{done}: {error}") from error

@@ -14,17 +14,25 @@ _ALIAS = re.compile(r"[^\s:/\\'\"]+")
 _CAP = re.compile(r"[\s\ufeff\u200b'\"`<\u2018\u201c]*" + ANY_FORMAT, re.IGNORECASE)
 
 
+def fold(name: str) -> str:
+    """What a directory files a name under. Names that differ only in their Unicode form are one name."""
+    return unicodedata.normalize("NFC", name)
+
+
+def is_name(name: str) -> bool:
+    return name not in ("", ".", "..") and "/" not in name and "\0" not in name
+
+
 def clean_name(name: str) -> str:
-    """The one form in which a directory keeps this name."""
-    name = unicodedata.normalize("NFC", name)
+    """The name as it was given, if a directory can hold it."""
     try:
-        size = len(name.encode())
+        size = len(fold(name).encode())
     except UnicodeEncodeError:
         raise PathError(f"the name {name!r} is not valid UTF-8") from None
     if size > MAX_NAME_BYTES:
         raise NameTooLongError(f"a name holds at most {MAX_NAME_BYTES} bytes, and {name[:20]!r}... has {size}")
-    if "\0" in name:
-        raise PathError(f"the name {name!r} contains a zero byte")
+    if not is_name(name):
+        raise PathError(f"{name!r} cannot be a name: a name has no zero byte or slash, and is not empty, '.' or '..'")
     return name
 
 
@@ -45,7 +53,7 @@ def clean_alias(name: str) -> str:
     name = name.strip().removesuffix(":")
     if not _ALIAS.fullmatch(name) or name in (".", "..") or _CAP.match(name):
         raise BadInputError("an alias is one word, such as 'home', without colons, slashes or quotes")
-    return clean_name(name)
+    return fold(clean_name(name))
 
 
 def is_location(text: str) -> bool:

@@ -10,7 +10,8 @@ from tenfold.client.directory.errors import MalformedDirectoryError
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
 
-FORMAT = 1
+FORMAT = 2
+"""Pages of format 1 are laid out the same way. Only their entries differ."""
 MAGIC = b"TFD"
 MAX_HEIGHT = 15
 
@@ -40,7 +41,7 @@ class Page(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
             raise MalformedDirectoryError("a page cannot be decoded") from None
         counts = (0, len(page.keys) + 1) if page.height else (len(page.keys), 0)
         in_order = all(low < high for low, high in itertools.pairwise(page.keys))
-        if version != FORMAT or (len(page.values), len(page.children)) != counts or not in_order:
+        if not version or (len(page.values), len(page.children)) != counts or not in_order:
             raise MalformedDirectoryError("a page contradicts itself")
         return page
 

@@ -1,30 +1,46 @@
 """A place on the grid, and everything that can be done there by name."""
 
+import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
-from typing import IO, TYPE_CHECKING
+from pathlib import Path
+from typing import IO, Protocol
 
+from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
-from tenfold.client.directory import moving, removing
-from tenfold.client.directory.entry import DEFAULT_MODES, Entry, Kind
+from tenfold.client.directory import moving
+from tenfold.client.directory.aliases import Aliases
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import (
     EntryExistsError,
     IsDirectoryError,
     NoSuchEntryError,
     NotDirectoryError,
     PathError,
+    finishing,
 )
+from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.names import split_path
-from tenfold.client.directory.table import Table
+from tenfold.client.directory.removing import Removal
+from tenfold.client.directory.session import Session
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
-from tenfold.errors import OutcomeUnknownError, TenfoldError
+from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
-if TYPE_CHECKING:
-    from tenfold.client.api.grid import Grid
+
+class Places(Session, Protocol):
+    """A session that also knows the member's aliases and the device's folder."""
+
+    folder: Path | None
+    guesses: Guesses
+
+    @property
+    def aliases(self) -> Aliases: ...
+
+    def path(self, place: str | Cap) -> "GridPath": ...
 
 
 @dataclass(frozen=True)
@@ -41,7 +57,7 @@ class Info:
 class GridPath:
     """A cap or an alias, and the names that lead on from it. Making one sends nothing. Symlinks are never followed."""
 
-    grid: "Grid" = field(compare=False)
+    grid: Places = field(compare=False)
     root: Cap | str
     names: tuple[str, ...] = ()
 
@@ -71,13 +87,9 @@ class GridPath:
 
     async def trail(self) -> list[Entry]:
         """The entries from the root to here."""
-        root = self.root if isinstance(self.root, Cap) else await self.grid.aliases.get(self.root)
-        trail = [Entry.for_cap("", root)]
-        for depth, name in enumerate(self.names):
-            entry = await replace(self, names=self.names[:depth])._table_of(trail[-1]).get(name)
-            if entry is None:
-                raise NoSuchEntryError(f"{replace(self, names=self.names[: depth + 1])} does not exist")
-            trail.append(entry)
+        trail = await self._known_trail()
+        if len(trail) <= len(self.names):
+            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
         return trail
 
     async def find(self) -> Entry | None:
@@ -102,14 +114,19 @@ class GridPath:
 
     async def entries(self) -> list[Entry]:
         """The directory's entries, as of one version, in order of their names."""
-        return await (await self._table()).entries()
+        return await (await self._directory()).entries()
 
     async def info(self, entry: Entry | None = None) -> Info:
         """Pass the entry if a listing has already given it."""
         entry = entry or await self.entry()
         if entry.cap is None:
             return Info(entry, len(entry.target.encode()), entry.mtime_ns, "")
-        stat = await self.grid.file(entry.cap).stat()
+        try:
+            stat = await self.grid.file(entry.cap).stat()
+        except NotFoundError:
+            if entry.state is State.NEW:
+                return Info(entry, 0, entry.mtime_ns, "")
+            raise
         return Info(entry, stat.size, entry.modified_ns(stat), stat.version)
 
     async def walk(
@@ -126,7 +143,7 @@ class GridPath:
             if entry.cap and entry.cap.directory and entry.cap.index not in entered:
                 entered.add(entry.cap.index)
                 try:
-                    children = await path._table_of(entry).entries()
+                    children = await path._directory_of(entry).entries()
                 except TenfoldError as error:
                     if not on_error:
                         raise
@@ -156,7 +173,11 @@ class GridPath:
         progress: Progress | None = None,
     ) -> File:
         """A new file, which appears under the name once it is whole."""
-        return await self._create(False, data, mode, mtime_ns, replace, progress)
+        holder = await self._holder()
+        entry = await holder.create(
+            self.name, data, mode=mode, mtime_ns=mtime_ns, replace=replace, progress=progress, wait=True
+        )
+        return self.grid.file(entry.write_cap)
 
     async def put(self, data: Data, *, progress: Progress | None = None) -> File:
         """Replaces the content of the file here, sending only what changed, or creates the file."""
@@ -170,148 +191,144 @@ class GridPath:
         return file
 
     async def mkdir(self, *, mode: int | None = None, parents: bool = False, exist_ok: bool = False) -> Cap:
-        found = await (self.find() if self.names else self.entry())
-        if found is None:
-            if parents:
-                await self.parent.mkdir(parents=True, exist_ok=True)
-            with suppress(EntryExistsError):
-                return (await self._create(True, b"", mode, None, False, None)).cap
-            found = await self.entry()
-        if not (exist_ok and found.cap and found.cap.directory):
+        if not (parents or exist_ok) and self.names:
+            return (await (await self._holder()).add_empty(self.name, Kind.DIRECTORY, mode)).write_cap
+        trail = await self._known_trail()
+        if len(trail) < len(self.names) and not parents:
+            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
+        entry, made = trail[-1], False
+        for depth in range(len(trail), len(self.names) + 1):
+            holder, name = self._directory_of(entry, depth - 1), self.names[depth - 1]
+            entry, made = await _find_or_make(holder, name, mode if depth == len(self.names) else None)
+        if not ((made or exist_ok) and entry.cap and entry.cap.directory):
             raise EntryExistsError(f"{self} already exists{', and is not a directory' if exist_ok else ''}")
-        return found.cap
+        return entry.cap
 
     async def symlink(self, target: str, *, mtime_ns: int | None = None, replace: bool = False) -> Entry:
-        mtime_ns = self.grid.peers.host.wall_us() * 1000 if mtime_ns is None else mtime_ns
-        entry = Entry(self.name, Kind.SYMLINK, DEFAULT_MODES[Kind.SYMLINK], target=target, mtime_ns=mtime_ns)
-        await self._free(await self._add(await self._holder(), entry, replace))
-        return entry
+        return await (await self._holder()).symlink(self.name, target, mtime_ns=mtime_ns, replace=replace, wait=True)
 
     async def link(self, source: "GridPath") -> Entry:
-        """Gives what is at `source` this name too. Removing either name then leaves the file alone."""
-        table = await self._holder()
-        entry = Entry.for_cap(self.name, await source.cap())
-        moving.displace(await table.get(self.name), entry, replace=False)
-        if source.names and isinstance((home := await source.parent._table()).file.cap, WriteCap):
-            await home.swap(source.name, moving.disowned)
-        await self._add(table, entry, False)
+        """Gives what is at `source` this name too. A file lasts until its last name goes; a bare cap's, for ever."""
+        holder = await self._holder()
+        if source.names:
+            return await holder.link(self.name, await source.parent._directory(), source.name)
+        await holder.add(entry := Entry.for_cap(self.name, await source.cap()))
         return entry
 
     # ---- Changing ----
 
     async def set_attributes(self, *, mode: int | None = None, mtime_ns: int | None = None) -> Entry:
         """A modification time holds until the file next changes."""
-        table = await self._holder()
-        changes = {} if mode is None else {"mode": mode}
-        if mtime_ns is not None:
-            cap = moving.found(await table.get(self.name), self.name).cap
-            changes |= {"mtime_ns": mtime_ns, "sequence": (await self.grid.file(cap).stat()).sequence if cap else 0}
+        return await (await self._holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
 
-        def change(old: Entry | None) -> Entry:
-            return moving.found(old, self.name).but(**changes)
+    async def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = False) -> Entry | None:
+        """As POSIX `rename`. Returns the entry that lost the target's name.
 
-        return change(await table.swap(self.name, change))
-
-    async def rename(self, target: "GridPath", *, replace: bool = True, free: bool = True) -> Entry | None:
-        """As POSIX `rename`. Returns the entry that lost the target's name. See `remove` for `free`."""
-        source, destination = await self._holder(), await target._holder()
-        try:
-            displaced = await self._move(source, destination, target, replace)
-        except EntryExistsError:
-            if not replace:
-                raise
-            await target.remove()  # One directory may take the place of another that is empty.
-            displaced = await self._move(source, destination, target, replace)
-        if free:
-            await self._free(displaced)
-        return displaced
-
-    async def remove(self, *, recursive: bool = False, free: bool = True) -> Entry:
-        """Removes the entry, and deletes its file if that has no other name. A bare cap's file is always deleted.
-
-        Without `free`, a file outlives its name: delete it later if the returned entry is its `sole_name`.
+        With `keep_cap`, a file that has the target's name takes the content instead, so its cap goes on working.
         """
-        if not self.names:
-            if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
-                raise PathError(f"{self} is an alias; to delete what it names, remove its cap")
-            cap = self.root.write_cap()
-            if cap.directory:
-                await removing.delete_directory(self.grid, cap, str(self), recursive=recursive)
-            else:
-                await self.grid.file(cap).delete()
-            return Entry.for_cap("", cap)
-        table = await self._holder()
-        entry = await table.get(self.name)
-        if entry and entry.cap and entry.cap.directory:
-            if entry.sole_name:
-                await removing.delete_directory(self.grid, entry.cap, str(self), recursive=recursive)
-            elif not recursive:
-                await removing.require_empty(self.grid, entry.cap, str(self))
-        removed = await removing.unlink(self.grid, table, [entry], free=free) if entry else []
-        if not removed:
-            raise NoSuchEntryError(f"{self} does not exist")
-        return removed[0]
+        source = await self._holder()
+        destination = source if target.names and target.parent == self.parent else await target._holder()
+        if keep_cap and replace and await self._save_over(source, target, destination):
+            return None
+        if self.root != target.root and source.cap != destination.cap:
+            # The target's path may start under the source, and then says nothing of what lies above it.
+            moved = await source.get(self.name)
+            top = moved.cap if moved and moved.counted and moved.kind is Kind.DIRECTORY else None
+            if top and await moving.contains(self.grid, top, destination.cap):
+                raise PathError(f"{self.name!r} cannot be moved into itself")
+        trail = target.parent.trail
+        return await source.rename(self.name, destination, target.name, replace=replace, trail=trail, wait=True)
+
+    async def remove(self, *, recursive: bool = False) -> Entry:
+        """Removes the entry, and deletes its file if that has no other name. A bare cap's file is always deleted."""
+        if self.names:
+            try:
+                return await (await self._holder()).remove(self.name, recursive=recursive, wait=True)
+            except NoSuchEntryError:
+                raise NoSuchEntryError(f"{self} does not exist") from None
+        if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
+            raise PathError(f"{self} is an alias; to delete what it names, remove its cap")
+        cap, removal = self.root.write_cap(), Removal(self.grid)
+        if cap.directory:
+            with finishing("only some of the directory may be removed", lambda: removal.begun):
+                await removal.delete_directory(cap, "the directory", frozenset(), recursive=recursive)
+        else:
+            await removal.delete_file(cap, missing_ok=False)
+        return Entry.for_cap("", cap)
 
     # ---- Internals ----
 
-    def _table_of(self, entry: Entry) -> Table:
+    def _first(self, count: int | None) -> "GridPath":
+        return replace(self, names=self.names[:count])
+
+    async def _known_trail(self) -> list[Entry]:
+        """The entries from the root, as far as they exist.
+
+        The directories that the path led through last time are all asked at once. Their answers count only where
+        the path still leads through them.
+        """
+        grid, known = self.grid, self.grid.guesses
+        start = self.root if isinstance(self.root, Cap) else known.get((None, self.root))
+        asked: dict[tuple[Cap, str], asyncio.Task[Entry | None]] = {}
+        for name in self.names:
+            if not (start and start.directory) or (start, name) in asked:
+                break
+            asked[start, name] = asyncio.ensure_future(Directory(grid, start).get(name))
+            start = known.get((start, name))
+        try:
+            root = self.root if isinstance(self.root, Cap) else await grid.aliases.get(self.root)
+            trail = [Entry.for_cap("", root)]
+            if isinstance(self.root, str):
+                known.put((None, self.root), root)
+            for depth, name in enumerate(self.names):
+                holder = self._directory_of(trail[-1], depth)
+                if not (entry := await (asked.pop((holder.cap, name), None) or holder.get(name))):
+                    break
+                if entry.cap and entry.cap.directory:
+                    known.put((holder.cap, name), entry.cap)
+                trail.append(entry)
+        finally:
+            abandon(asked.values())
+        return trail
+
+    async def _directory(self) -> Directory:
+        return self._directory_of(await self.entry())
+
+    def _directory_of(self, entry: Entry, depth: int | None = None) -> Directory:
         if not (entry.cap and entry.cap.directory):
-            raise NotDirectoryError(f"{self} is not a directory")
-        return Table(self.grid.file(entry.cap))
+            raise NotDirectoryError(f"{self._first(depth)} is not a directory")
+        return Directory(self.grid, entry.cap)
 
-    async def _table(self) -> Table:
-        return self._table_of(await self.entry())
-
-    async def _holder(self) -> Table:
+    async def _holder(self) -> Directory:
         """The directory that has this name in it, ready to be changed."""
         if not self.names:
             raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
-        table = await self.parent._table()
-        table.file.cap.write_cap()
-        return table
+        holder = await self.parent._directory()
+        holder.cap.write_cap()
+        return holder
 
-    async def _create(
-        self,
-        directory: bool,
-        data: Data,
-        mode: int | None,
-        mtime_ns: int | None,
-        replace: bool,
-        progress: Progress | None,
-    ) -> File:
-        table = await self._holder()
-        file = await self.grid.create(data, progress=progress, directory=directory)
-        entry = Entry.for_cap(self.name, file.cap, mode, owned=True)
-        if mtime_ns is not None and file.last_seen:
-            entry = entry.but(mtime_ns=mtime_ns, sequence=file.last_seen.sequence)
-        try:
-            displaced = await self._add(table, entry, replace)
-        except TenfoldError as error:
-            if not isinstance(error, OutcomeUnknownError):
-                with suppress(TenfoldError):
-                    await file.delete()
-            raise
-        await self._free(displaced)
-        return file
+    async def _save_over(self, source: Directory, target: "GridPath", destination: Directory) -> bool:
+        """Returns False, having changed nothing, unless both names lead to files and the target's can be written."""
+        new, old = await source.get(self.name), await destination.get(target.name)
+        if not (new and old and new.cap and isinstance(old.cap, WriteCap) and new.cap.index != old.cap.index):
+            return False
+        if not (new.kind is old.kind is Kind.FILE and old.owned):
+            return False
+        info = await self.info(new)
+        async with self.grid.path(new.cap).downloaded() as data:
+            saved = await self.grid.file(old.cap).replace(data)
+        with finishing(f"{target} has the new content, but {self} may still exist"):
+            await destination.set_attributes(
+                target.name, mode=new.mode, mtime_ns=info.mtime_ns, stat=saved, same_as=old
+            )
+            await source.remove(self.name, seen=new)
+        return True
 
-    async def _add(self, table: Table, entry: Entry, replace: bool) -> Entry | None:
-        def add(old: Entry | None) -> Entry:
-            moving.displace(old, entry, replace=replace)
-            return entry
 
-        return moving.displace(await table.swap(self.name, add), entry, replace=replace)
-
-    async def _free(self, displaced: Entry | None) -> None:
-        if displaced:
-            # The change that was asked for is saved, so it must not be reported as failed.
-            with suppress(TenfoldError):
-                await removing.delete_file(self.grid, displaced)
-
-    async def _move(self, source: Table, destination: Table, target: "GridPath", replace: bool) -> Entry | None:
-        if source.file.cap == destination.file.cap:
-            return await moving.move_within(source, self.name, target.name, replace=replace)
-        clear_the_way = partial(moving.clear_the_way, self.grid, target.parent.trail, destination)
-        token = self.grid.peers.host.random.randrange(1, 1 << 64)
-        return await moving.move_between(
-            source, self.name, destination, target.name, replace=replace, token=token, clear_the_way=clear_the_way
-        )
+async def _find_or_make(holder: Directory, name: str, mode: int | None) -> tuple[Entry, bool]:
+    """Another device may make the same directory at the same moment."""
+    while True:
+        with suppress(EntryExistsError):
+            return await holder.add_empty(name, Kind.DIRECTORY, mode), True
+        if entry := await holder.get(name):
+            return entry, False

@@ -1,93 +1,132 @@
-"""Removing entries and freeing their space.
+"""Freeing files and trees that have lost their names. Every step can be repeated, by any session.
 
-A file loses its name before it is deleted, so a race with a move never deletes a file that has a name. A directory is
-deleted first, and only at the version that was seen empty, so a racing add is either refused or seen.
+A file is deleted only while a discarded row says so, and the row goes only after that. So at no moment is there a
+file that nothing leads to, or a name that leads to a file that was freed.
 """
 
 from contextlib import suppress
-from typing import TYPE_CHECKING
+from functools import partial
 
+from tenfold.base.waiting import together
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NotEmptyError
-from tenfold.client.directory.table import Rows, Table
-from tenfold.errors import ConflictError, NotFoundError, TenfoldError
-from tenfold.format.caps import Cap
-
-if TYPE_CHECKING:
-    from tenfold.client.api.grid import Grid
+from tenfold.client.directory.register import Register, has_other_names
+from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.errors import ConflictError, NotFoundError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import tagged_hash
 
 BATCH_ENTRIES = 256
-PASSES = 3
-"""How often a recursive removal empties a directory that someone keeps adding to."""
+DIRECTORIES_AT_ONCE = 16
+PASSES = 4
+"""How often a directory is emptied while someone keeps adding to it."""
 
 
-async def delete_file(grid: "Grid", entry: Entry) -> None:
-    """Frees the file of an entry that was removed, unless it may have another name."""
-    if entry.cap and entry.owns_file:
-        with suppress(NotFoundError):
-            await grid.file(entry.cap).delete()
+def lease_cap(cap: WriteCap) -> WriteCap:
+    """The file in which mounts record who has this one locked. It goes when this one does."""
+    return WriteCap(tagged_hash("lease", cap.body))
 
 
-async def unlink(grid: "Grid", table: Table, entries: list[Entry], *, free: bool) -> list[Entry]:
-    """Removes the entries that still name what they did, and returns them. One that cannot be freed is put back."""
+class Removal:
+    """One removal, of a file or of a whole tree."""
 
-    async def remove(rows: Rows) -> list[Entry]:
-        removed = []
-        for seen in entries:
-            if (entry := await rows.get(seen.name)) and entry.names_same(seen):
-                await rows.set(entry.name, None)
-                removed.append(entry)
-        return removed
+    def __init__(self, session: Session) -> None:
+        self.begun = False
+        """Some name may be gone."""
+        self._session = session
+        self._freed: set[Entry] = set()
 
-    async def delete(entry: Entry) -> None:
-        try:
-            await delete_file(grid, entry)
-        except TenfoldError as error:
-            errors.append(error)
-            with suppress(TenfoldError):
-                await table.swap(entry.name, lambda newer: newer or entry)
+    async def free(self, row: Entry, above: frozenset[Cap] = frozenset()) -> None:
+        """Deletes the file of a discarded row, unless it has another name."""
+        cap = row.write_cap
+        if row in self._freed or cap in above:
+            return
+        register = Register(self._session, row) if row.register else None
+        if not register or await register.remove():
+            if cap.directory:
+                try:
+                    await self.delete_directory(cap, "a directory", above, recursive=True)
+                except NotFoundError:
+                    await self._delete(cap, missing_ok=True)
+            else:
+                await self.delete_file(cap, missing_ok=True)
+            if register:
+                await self._delete(register.file.cap, missing_ok=True)
+        self._freed.add(row)
 
-    errors: list[TenfoldError] = []
-    removed = await table.edit(remove)
-    if free:
-        await each(removed, delete)
-    if errors:
-        raise errors[0]
-    return removed
+    async def delete_file(self, cap: WriteCap, *, missing_ok: bool) -> None:
+        async def delete_lease() -> None:
+            if await presence(self._session.file(lease_cap(cap))) is Presence.EXISTS:
+                await self._delete(lease_cap(cap), missing_ok=True)
+
+        self._session.chores.new_keys.discard(cap)
+        async with self._session.chores.freeing:
+            await together([self._delete(cap, missing_ok=missing_ok), delete_lease()], 2)
+
+    async def delete_directory(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> None:
+        """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""
+        for _ in range(PASSES):
+            with suppress(ConflictError):
+                version = await self.empty(cap, name, above, recursive=recursive)
+                await self._session.file(cap).delete(if_version=version)
+                return
+        raise NotEmptyError(f"{name} is not empty")
+
+    async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> str:
+        """Frees all that a directory holds, from the bottom up. Returns a version of it with nothing left to free."""
+        table, above = Table(self._session, cap), above | {cap}
+        for _ in range(PASSES):
+            async with self._session.chores.freeing:
+                version, entries, hidden = await table.listing()
+            if not recursive:
+                for entry in entries:
+                    if entry.state is not State.CLOSING or await self._exists(entry):
+                        raise NotEmptyError(f"{name} is not empty")
+            if not entries and all(row.state is State.DISCARDED for row in hidden):
+                await self._free_each(hidden, above)
+                return version
+            below = [entry for entry in entries if entry.kind is Kind.DIRECTORY and entry.cap not in above]
+            await each(below, partial(self._enter, above=above), DIRECTORIES_AT_ONCE)
+            rows = [*entries, *hidden]
+            freed: list[Entry] = []
+            for start in range(0, len(rows), BATCH_ENTRIES):
+                self.begun |= recursive
+                freed, _, _ = await table.edit(partial(_discard, rows[start : start + BATCH_ENTRIES], freed))
+                await self._free_each(freed, above)
+        raise NotEmptyError(f"{name} is not empty")
+
+    async def _enter(self, entry: Entry, above: frozenset[Cap]) -> None:
+        if not await has_other_names(self._session, entry):
+            with suppress(NotFoundError):
+                await self.empty(entry.write_cap, f"the directory {entry.name!r}", above, recursive=True)
+
+    async def _free_each(self, rows: list[Entry], above: frozenset[Cap]) -> None:
+        await each(rows, partial(self.free, above=above), 64)
+
+    async def _exists(self, entry: Entry) -> bool:
+        return await presence(self._session.file(entry.write_cap)) is not Presence.DELETED
+
+    async def _delete(self, cap: Cap, *, missing_ok: bool) -> None:
+        """With `missing_ok`, a file that is still on its way is stopped from arriving."""
+        with suppress(*[NotFoundError] * missing_ok):
+            await self._session.file(cap).delete(missing_ok=missing_ok)
+        self._session.chores.progress += 1
 
 
-async def require_empty(grid: "Grid", cap: Cap, name: str) -> None:
-    with suppress(NotFoundError):
-        if (await grid.file(cap).stat()).size:
-            raise NotEmptyError(f"the directory {name!r} is not empty")
+async def _discard(seen: list[Entry], freed: list[Entry], rows: Rows) -> list[Entry]:
+    """Discards the rows that still hold what was seen, and drops those that have been freed."""
+    discarded = []
+    for old in freed:
+        await rows.set(old.name, None)
+    for old in seen:
+        row = await (rows.row(old.name) if old.hidden else rows.get(old.name))
+        if row and row.names_same(old):
+            discarded.append(await (rows.swap(row.name, given_up) if row.hidden else rows.remove(row)))
+    return [row for row in discarded if row]
 
 
-async def delete_directory(grid: "Grid", cap: Cap, name: str, *, recursive: bool) -> None:
-    """Deletes a directory and, with `recursive`, whatever has its only name under it."""
-    stack, passes = [(cap, name)], {cap.index: 0}
-    while stack:
-        cap, name = stack[-1]
-        table = Table(grid.file(cap))
-        try:
-            stat = await table.file.stat()
-            if not stat.size:
-                await table.file.delete(if_version=stat.version)
-                stack.pop()
-                continue
-            passes[cap.index] += 1
-            if not recursive or passes[cap.index] > 2 * PASSES:
-                raise NotEmptyError(f"the directory {name!r} is not empty")
-            entries = await table.entries()
-            below = {e.cap.index: (e.cap, e.name) for e in entries if e.cap and e.cap.directory and e.sole_name}
-            # A directory is visited twice: first to go down into those under it, then to remove its entries.
-            if unseen := [index for index in below if index not in passes]:
-                passes.update(dict.fromkeys(unseen, 0))
-                stack += [below[index] for index in unseen]
-                continue
-            for start in range(0, len(entries), BATCH_ENTRIES):
-                await unlink(grid, table, entries[start : start + BATCH_ENTRIES], free=True)
-        except ConflictError:
-            continue
-        except NotFoundError:
-            stack.pop()
+def given_up(row: Entry | None) -> Entry | None:
+    return row and row.but(state=State.DISCARDED)

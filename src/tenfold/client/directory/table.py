@@ -1,72 +1,75 @@
-"""One directory file: lookups in a version of it, and atomic changes to its entries."""
+"""One directory file: reading a version of it, and changing it by one edit. It does no chores."""
 
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
-from tenfold.client.api.file import File
 from tenfold.client.directory.btree import BTree, scan
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
-from tenfold.format.caps import WriteCap
+from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
-Change = Callable[[Entry | None], Entry | None]
 
 
-class Rows:
-    """The entries of the version that an edit builds on."""
-
-    def __init__(self, tree: BTree, cap: WriteCap) -> None:
-        self._tree = tree
-        self._cap = cap
-
-    async def get(self, name: str) -> Entry | None:
-        raw = await self._tree.get(name)
-        return None if raw is None else Entry.parse(name, raw, self._cap)
-
-    async def set(self, name: str, entry: Entry | None) -> None:
-        await self._tree.set(name, entry.pack(self._cap) if entry else None)
+class Listing(NamedTuple):
+    version: str
+    entries: list[Entry]
+    hidden: list[Entry]
 
 
 class Table:
-    def __init__(self, file: File) -> None:
-        self.file = file
+    """Each method also returns the hidden rows on the pages that it had to read, if the cap can free them."""
 
-    async def get(self, name: str) -> Entry | None:
-        return (await self.get_each([name]))[0]
+    def __init__(self, session: Session, cap: Cap) -> None:
+        self.session = session
+        self.cap = cap
+        self.file = session.file(cap)
 
-    async def get_each(self, names: list[str]) -> list[Entry | None]:
-        """The entries of several names, as of one version."""
+    async def get_each(self, names: list[str]) -> tuple[list[Entry | None], list[Entry]]:
+        keys = list(map(fold, names))
 
-        async def get_each(snapshot: Snapshot) -> list[bytes | None]:
+        async def get_each(snapshot: Snapshot) -> tuple[list[Entry | None], list[Entry]]:
             tree = BTree(snapshot)
-            return [await tree.get(name) for name in names]
+            found = [(key, await tree.get(key)) for key in keys]
+            return [Entry.parse(key, raw, self.cap) if raw else None for key, raw in found], self._hidden(tree.loaded())
 
-        found = zip(names, await self.file.look(get_each), strict=True)
-        return [None if raw is None else Entry.parse(name, raw, self.file.cap) for name, raw in found]
+        return await self.file.look(get_each)
 
-    async def entries(self) -> list[Entry]:
-        return [Entry.parse(name, raw, self.file.cap) for name, raw in await self.file.look(scan)]
+    async def listing(self) -> Listing:
+        async def listing(snapshot: Snapshot) -> Listing:
+            items = await scan(snapshot)
+            entries = [Entry.parse(key, raw, self.cap) for key, raw in items if HIDDEN not in key]
+            return Listing(snapshot.stat.version, entries, self._hidden(items))
 
-    async def edit(self, function: Callable[[Rows], Awaitable[T]]) -> T:
-        """Runs `function` as one edit: again on the newer entries if another device saves first."""
-        cap = self.file.cap.write_cap()
+        return await self.file.look(listing)
 
-        async def edit(draft: Draft) -> T:
+    async def edit(self, function: Callable[[Rows], Awaitable[T]]) -> tuple[T, list[Entry], list[Entry]]:
+        """Runs `function` as one edit: again on the newer rows if another device saves first.
+
+        Returns its result, the rows that it wrote, and the hidden rows.
+        """
+        cap = self.cap.write_cap()
+
+        async def edit(draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
             tree = BTree(draft)
-            result = await function(Rows(tree, cap))
+            rows = Rows(self.session, tree, cap)
+            result = await function(rows)
             await tree.flush(draft)
-            return result
+            before_us = draft.base.modified_ns // 1000
+            if rows.names_changed:
+                now_us = max(0, self.session.peers.host.wall_us())
+                draft.modified_us = now_us + (now_us == before_us)
+            elif draft.modified_us is None:
+                draft.modified_us = before_us
+            return result, rows.written, self._hidden(tree.loaded())
 
         return await self.file.edit(edit)
 
-    async def swap(self, name: str, change: Change) -> Entry | None:
-        """Puts `change(old)` in the place of the old entry, which it returns. None stands for no entry."""
-
-        async def swap(rows: Rows) -> Entry | None:
-            old = await rows.get(name)
-            await rows.set(name, change(old))
-            return old
-
-        return await self.edit(swap)
+    def _hidden(self, items: list[tuple[str, bytes]]) -> list[Entry]:
+        if not isinstance(self.cap, WriteCap):
+            return []
+        return [Entry.parse(key, raw, self.cap) for key, raw in items if HIDDEN in key]

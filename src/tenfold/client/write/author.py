@@ -31,7 +31,7 @@ class Author:
             saved=saved,
             editors=editors,
             forgotten=forgotten,
-            modified_us=max(0, self._peers.host.wall_us()),
+            modified_us=max(0, self._peers.host.wall_us()) if draft.modified_us is None else draft.modified_us,
             deleted=draft.deleted or bool(base and base.deleted),
         )
         self._peers.trust(header)

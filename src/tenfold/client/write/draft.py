@@ -40,6 +40,8 @@ class Draft:
         """Undo every change."""
         self.size = self.snapshot.size if self.snapshot else 0
         self.deleted = False
+        self.modified_us: int | None = None
+        """The time to sign, if not the present one."""
         self.kept_chunks = chunk_count(self.size)
         self.whole: dict[int, bytes] = {}
         self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}

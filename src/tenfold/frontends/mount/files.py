@@ -14,14 +14,12 @@ from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 from tenfold.base.waiting import abandon
-from tenfold.client.directory import removing
 from tenfold.client.directory.entry import Entry
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
-from tenfold.frontends.mount.lease import lease_file
 from tenfold.frontends.mount.nodes import Node, Nodes
 from tenfold.frontends.mount.view import View, extends
 
@@ -232,23 +230,11 @@ class Files:
         view.failure = view.failure or os_error(errno.EIO)
         node.incomplete = True
 
-    async def free(self, entry: Entry | None) -> None:
-        """Deletes the file of an entry that was removed, as soon as it is not open."""
-        if not (entry and entry.cap and entry.owns_file):
-            return
-        if shared := self._open.get(entry.cap.index):
+    def in_use(self, entry: Entry) -> bool:
+        """Whether a file that is losing its name is open. It is then freed when it is closed."""
+        if shared := entry.cap and self._open.get(entry.cap.index):
             shared.unlinked = entry
-            return
-        self.spawn(self._delete_lease(entry))
-        try:
-            await removing.delete_file(self._grid, entry)
-        except TenfoldError as error:
-            log.warning("%r is removed, but its space could not be freed: %s", entry.name, error)
-
-    async def _delete_lease(self, entry: Entry) -> None:
-        with contextlib.suppress(TenfoldError):
-            if entry.cap and await (file := lease_file(self._grid, entry.cap.write_cap())).stat():
-                await file.delete()
+        return bool(shared)
 
     @contextlib.asynccontextmanager
     async def _using(self, node: Node) -> AsyncIterator[OpenFile]:
@@ -270,7 +256,8 @@ class Files:
             del self._open[shared.file.cap.index]
             if shared.timer:
                 shared.timer.cancel()
-            await self.free(shared.unlinked)
+            if shared.unlinked:
+                self._grid.chores.release(shared.unlinked.write_cap)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)

@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError
-from tenfold.frontends.mount.errors import FAILURES, os_error
+from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.nodes import Node, Nodes
 
@@ -46,9 +46,8 @@ class Names:
 
     async def remove(self, parent: Node, name: str) -> None:
         async with self._changing(parent):
-            entry = await self._nodes.path(parent, name).remove(free=False)
+            await self._nodes.table(parent).remove(name, in_use=self._files.in_use)
             self._drop(parent, name)
-        await self._files.free(entry)
 
     async def rename(self, parent: Node, name: str, new_parent: Node, new_name: str, *, replace: bool) -> None:
         """A file is saved before it is renamed, and one whose save failed does not take a good one's place."""
@@ -62,13 +61,19 @@ class Names:
                 target = self._nodes.full_path(new_parent, new_name)
                 if await target.parent.cap() != new_parent.cap:
                     raise os_error(errno.ESTALE)
-            displaced = await self._nodes.path(parent, name).rename(target, replace=replace, free=False)
+            await self._nodes.table(parent).rename(
+                name,
+                self._nodes.table(new_parent),
+                new_name,
+                replace=replace,
+                in_use=self._files.in_use,
+                trail=target.parent.trail,
+            )
             node = parent.children.pop(name, None)
             self._drop(new_parent, new_name)
             if node:
                 node.parent, node.entry = new_parent, node.entry.but(name=new_name)
                 new_parent.children[new_name] = node
-        await self._files.free(displaced)
 
     async def set_attributes(self, node: Node, mode: int | None, mtime_ns: int | None) -> None:
         """The root has no entry, and nor has a removed file. Theirs last as long as the node."""
@@ -76,7 +81,8 @@ class Names:
         if mtime_ns is not None:
             await self._files.save_node(node)
             await self._nodes.measure(node)
-            changes |= {"mtime_ns": mtime_ns, "sequence": (node.view.saved if node.view else node.stat).sequence}
+            timed = node.entry.timed(mtime_ns, node.view.saved if node.view else node.stat)
+            changes |= {"mtime_ns": mtime_ns, "sequence": timed.sequence}
 
         if changes:
             await self._store(node, changes)
@@ -92,13 +98,8 @@ class Names:
             node.entry = node.entry.but(**changes)
             return
         async with self._changing(parent):
-            table, before = self._nodes.table(parent), parent.stat
-            node.entry = change(await table.swap(node.entry.name, change))
-            after = table.file.latest
-        # That saved the directory, but must not undo a time that was set on it: rsync sets a parent's first.
-        if after and after.header.parent.hex() == before.version and parent.entry.sequence == before.sequence:
-            with contextlib.suppress(*FAILURES):
-                await self._store(parent, {"sequence": after.header.sequence})
+            table = self._nodes.table(parent)
+            node.entry = change(await table.edit(lambda rows: rows.swap(node.entry.name, change)))
 
     def _drop(self, parent: Node, name: str) -> None:
         if node := parent.children.pop(name, None):

@@ -8,9 +8,9 @@ import itertools
 from dataclasses import dataclass, field
 
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.table import Table
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
@@ -110,8 +110,8 @@ class Nodes:
             if not node.view:
                 node.detach()
 
-    def table(self, directory: Node) -> Table:
-        return Table(self.grid.file(directory.cap))
+    def table(self, directory: Node) -> Directory:
+        return self.grid.directory(directory.cap)
 
     def path(self, parent: Node, name: str) -> GridPath:
         return GridPath(self.grid, parent.cap, (name,))
@@ -168,7 +168,7 @@ class Nodes:
             self.note_last_seen(parent)
             for name, entry in zip(names, entries, strict=True):
                 if entry:
-                    self.attach(parent, entry).named_at = asked_at
+                    self.attach(parent, entry.but(name=name)).named_at = asked_at
                 else:
                     parent.children.pop(name, None)
             return list(map(parent.children.get, names))

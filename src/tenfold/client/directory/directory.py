@@ -1,0 +1,317 @@
+"""The operations on one directory, by name. Every front end goes through these.
+
+Each takes effect at one save, and may be cut off at any moment. What loses its name is freed in the background. With
+`wait`, the operation returns only after that; and a file for which `in_use` is true is kept until `Chores.release`.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+from tenfold.client.directory import moving
+from tenfold.client.directory.chores import Chore
+from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
+from tenfold.client.directory.moving import InUse, Trail
+from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.removing import PASSES, Removal
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.local.source import Data, Progress
+from tenfold.client.read.snapshot import Stat
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import KEY_BYTES
+
+
+def _unused(entry: Entry) -> bool:
+    return False
+
+
+class _FoundDirectory(Exception):
+    def __init__(self, entry: Entry) -> None:
+        self.entry = entry
+
+
+class Directory(Upkeep):
+    # ---- Adding ----
+
+    def new_entry(self, name: str, kind: Kind = Kind.FILE, mode: int | None = None) -> Entry:
+        """One with a fresh key. Nothing is sent."""
+        cap = WriteCap(self.session.peers.host.random.randbytes(KEY_BYTES), directory=kind is Kind.DIRECTORY)
+        return Entry.for_cap(name, cap, mode, owned=True)
+
+    async def add(self, entry: Entry, *, replace: bool = False, wait: bool = False) -> None:
+        freeing: list[Chore] = []
+        await self.edit(partial(_put, entry, replace), freeing=freeing)
+        await _ended(freeing, wait)
+
+    async def add_empty(self, name: str, kind: Kind = Kind.FILE, mode: int | None = None) -> Entry:
+        """The name comes first, in one save. A file is made by `fill`, or else soon, empty. A directory is made now."""
+        entry = self.new_entry(name, kind, mode)
+        return await (self.make(entry) if kind is Kind.DIRECTORY else self._add_new(entry))
+
+    async def make(self, entry: Entry) -> Entry:
+        """Adds an entry that has a fresh key, and makes its file, empty."""
+
+        async def take_back(rows: Rows) -> None:
+            if (now := await rows.get(entry.name)) and now.cap == entry.cap:
+                await rows.remove(now)
+
+        await self._add_new(entry)
+        try:
+            with preparing():
+                await self.fill(entry)
+        except NotFoundError:
+            pass  # Someone has removed it already.
+        except TenfoldError:
+            with finishing(f"{entry.name!r} could not be made yet, but may have its name"):
+                await self.edit(take_back)
+            raise
+        return entry
+
+    async def create(
+        self,
+        name: str,
+        data: Data = b"",
+        *,
+        mode: int | None = None,
+        mtime_ns: int | None = None,
+        replace: bool = False,
+        progress: Progress | None = None,
+        digest: bytes = b"",
+        wait: bool = False,
+    ) -> Entry:
+        """A new file, which appears under the name once it is whole."""
+        entry = self.new_entry(name, Kind.FILE, mode)
+        if data == b"" and mtime_ns is None and not replace:
+            return await self.make(entry)
+
+        async def name_it(rows: Rows) -> None:
+            await rows.receive(arrival)
+            await _put(entry, replace, rows)
+
+        freeing: list[Chore] = []
+        entry.but(mtime_ns=mtime_ns or 0).pack(self.cap.write_cap())  # A bad time is refused before the upload.
+        async with self.expecting(entry, replace=replace) as arrival:
+            with preparing():
+                await arrival.file.create(data, progress, new_key=True)
+            if mtime_ns is not None:
+                entry = entry.timed(mtime_ns, arrival.file.last_seen, digest)
+            await self.edit(name_it, freeing=freeing)
+        await _ended(freeing, wait)
+        return entry
+
+    async def symlink(
+        self, name: str, target: str, *, mtime_ns: int | None = None, replace: bool = False, wait: bool = False
+    ) -> Entry:
+        mtime_ns = self._now_ns() if mtime_ns is None else mtime_ns
+        entry = Entry(name, Kind.SYMLINK, DEFAULT_MODES[Kind.SYMLINK], target=target, mtime_ns=mtime_ns)
+        await self.add(entry, replace=replace, wait=wait)
+        return entry
+
+    async def link(self, name: str, source: "Directory", source_name: str) -> Entry:
+        """A further name for a file or directory, which then lasts until it has lost them all.
+
+        That takes the write cap of the source's directory. Without it the new entry is only a link, and so it is for
+        a directory that is given a name under itself: counting that name would keep it for ever.
+        """
+        self.cap.write_cap()
+        entry = await source.get(source_name)
+        if entry is None:
+            raise NoSuchEntryError(f"{source_name!r} does not exist")
+        cap = entry.cap if entry.counted else None
+        if isinstance(cap, WriteCap) and not (cap.directory and await moving.contains(self.session, cap, self.cap)):
+            return await moving.link(source, source_name, self, name)
+        entry = entry.but(name=name, owned=False, mover=0, register=0, token=0)
+        await self.add(entry)
+        return entry
+
+    # ---- Changing ----
+
+    async def set_attributes(
+        self,
+        name: str,
+        *,
+        mode: int | None = None,
+        mtime_ns: int | None = None,
+        stat: Stat | None = None,
+        digest: bytes = b"",
+        same_as: Entry | None = None,
+    ) -> Entry:
+        """A modification time holds for one version of the file: that of `stat`, or else the current one."""
+        if mtime_ns is not None and not stat and (same_as := same_as or await self.get(name)) and same_as.cap:
+            stat = await self.session.file(same_as.cap).stat()
+
+        async def change(rows: Rows) -> Entry:
+            entry = await rows.found(name, same_as)
+            entry = entry.but(mode=entry.mode if mode is None else mode & MODE_BITS, ctime_ns=self._now_ns())
+            if mtime_ns is not None:
+                entry = entry.timed(mtime_ns, stat, digest)
+            await rows.set(entry.name, entry)
+            return entry
+
+        return await self.edit(change)
+
+    async def rename(
+        self,
+        name: str,
+        target: "Directory",
+        new_name: str,
+        *,
+        replace: bool = True,
+        in_use: InUse = _unused,
+        trail: Trail | None = None,
+        wait: bool = False,
+    ) -> Entry | None:
+        """As POSIX `rename`. Returns the entry that lost the new name.
+
+        `trail` reads the entries from a root down to `target`. It keeps a directory from being moved into itself.
+        """
+        target.cap.write_cap()
+        freeing: list[Chore] = []
+
+        async def move() -> Entry | None:
+            if target.cap != self.cap:
+                move = moving.Move(self, name, target, new_name)
+                return await move.run(replace=replace, in_use=in_use, trail=trail, freeing=freeing)
+            within = partial(moving.move_within, name=name, new_name=new_name, replace=replace, in_use=in_use)
+            return await self.edit(within, freeing=freeing)
+
+        try:
+            displaced = await move()
+        except EntryExistsError:
+            # One directory may take the place of another that is empty.
+            displaced = await target.get(new_name) if replace else None
+            if not (displaced and displaced.kind is Kind.DIRECTORY):
+                raise
+            await target.remove(new_name, seen=displaced)
+            with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
+                await move()
+        self._release(displaced, in_use)
+        await _ended(freeing, wait)
+        return displaced
+
+    # ---- Removing ----
+
+    async def remove(
+        self,
+        name: str,
+        *,
+        recursive: bool = False,
+        seen: Entry | None = None,
+        in_use: InUse = _unused,
+        wait: bool = False,
+    ) -> Entry:
+        """Removes the name, if it still leads to what was `seen`. A directory with another name is never entered."""
+
+        async def unlink(rows: Rows, *, any_kind: bool) -> Entry:
+            entry = await rows.found(name, seen)
+            if entry.kind is Kind.DIRECTORY and not any_kind:
+                raise _FoundDirectory(entry)
+            await rows.remove(entry, hold=entry.kind is Kind.FILE and in_use(entry))
+            return entry
+
+        self.cap.write_cap()
+        freeing: list[Chore] = []
+        removal = Removal(self.session)
+        try:
+            if seen and seen.kind is Kind.DIRECTORY:
+                raise _FoundDirectory(seen)
+            removed = await self.edit(partial(unlink, any_kind=False), freeing=freeing)
+        except _FoundDirectory as found:
+            seen = removed = found.entry
+            with finishing(f"only some of {name!r} may be removed", lambda: removal.begun):
+                if not await self._remove_directory(seen, removal, recursive=recursive):
+                    await self.edit(partial(unlink, any_kind=True), freeing=freeing)
+        self._release(removed, in_use)
+        with finishing(f"{name!r} is removed, and its space will be freed later"):
+            for error in filter(None, await _ended(freeing, wait)):
+                raise error
+        return removed
+
+    async def has_other_names(self, entry: Entry) -> bool:
+        """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
+        return await has_other_names(self.session, entry)
+
+    async def _remove_directory(self, entry: Entry, removal: Removal, *, recursive: bool) -> bool:
+        """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
+        assert entry.cap
+        label, above = f"the directory {entry.name!r}", frozenset([self.cap])
+        with suppress(NotFoundError):
+            if entry.cap == self.cap or await self.has_other_names(entry):
+                if not recursive and await Directory(self.session, entry.cap).entries():
+                    raise NotEmptyError(f"{label} is not empty")
+                return False
+            await self._take_holds(entry.cap)
+            await self._chores.finished(entry.cap)
+            for _ in range(PASSES):
+                with preparing():
+                    version = await removal.empty(entry.cap, label, above, recursive=recursive)
+                if recursive or await self._close(entry, version):
+                    return not recursive
+            raise NotEmptyError(f"{label} is not empty")
+        return False
+
+    async def _close(self, entry: Entry, version: str) -> bool:
+        """Deletes an empty directory, which takes its name too. Returns False if something was added meanwhile."""
+
+        async def mark(rows: Rows) -> None:
+            now = await rows.found(entry.name, entry)
+            if now.register != entry.register:
+                raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
+            await rows.set(now.name, now.but(state=State.CLOSING))
+
+        def ended(new: Entry | None, old: Entry | None) -> Entry | None:
+            return new if old == entry.but(state=State.CLOSING) else old
+
+        with preparing():
+            await self.edit(mark)
+        try:
+            await self.session.file(entry.write_cap).delete(if_version=version)
+        except TenfoldError as error:
+            if not isinstance(error, OutcomeUnknownError | NotFoundError):
+                self.later(entry.name, partial(ended, entry))
+            if isinstance(error, ConflictError):
+                return False
+            raise
+        if entry.register:
+            await self.get(entry.name)  # Finding it gone starts the chore that frees the register.
+        else:
+            self.later(entry.name, partial(ended, None))
+        return True
+
+    async def _take_holds(self, child: Cap) -> None:
+        """Files that are still in use here must outlive the directory in which they had their names."""
+        below = Directory(self.session, child)
+        for hold in list(self._chores.holds.values()):
+            if hold.directory == child and hold.row.state is State.HELD:
+                with preparing():
+                    await self.edit(partial(Rows.hide, entry=hold.row, state=State.HELD))
+                    await below.edit(partial(Rows.set, name=hold.row.name, entry=None))
+                below.let_go(hold.row)
+
+    # ---- Internals ----
+
+    async def _add_new(self, entry: Entry) -> Entry:
+        entry = entry.but(state=State.NEW)
+        await self.add(entry)
+        self._chores.new_keys.add(entry.write_cap)
+        return entry
+
+    def _release(self, entry: Entry | None, in_use: InUse) -> None:
+        """The file may have been closed while its name was being removed."""
+        if entry and entry.cap and in_use is not _unused and not in_use(entry):
+            self._chores.release(entry.cap)
+
+    def _now_ns(self) -> int:
+        return self.session.peers.host.wall_us() * 1000
+
+
+async def _put(entry: Entry, replace: bool, rows: Rows) -> None:
+    if displaced := await rows.put(entry, replace=replace):
+        await rows.discard(displaced)
+
+
+async def _ended(chores: list[Chore], wait: bool) -> list[TenfoldError | None]:
+    return [await asyncio.shield(chore) for chore in chores if wait]

@@ -1,0 +1,88 @@
+"""Counting the names of a file that has, or is about to have, more than one.
+
+The names may be in different directories, and no save spans two files. So they share a small third file, the
+*register*, which lists a token for each. Adding or removing a token twice does no harm, so any step can be repeated.
+
+The first name has the token 0, and a register that has not been made yet stands for just that name. A register is
+deleted after its file, or once its last name has become a sole name again, so a deleted one leaves nothing to do.
+A token that is removed before it was added is listed as negative, so that it cannot be added later.
+"""
+
+from contextlib import suppress
+
+import msgspec
+
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
+from tenfold.client.directory.session import Session
+from tenfold.client.write.draft import Draft
+from tenfold.errors import NotFoundError, RefusedError
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import tagged_hash
+
+FIRST = 0
+
+
+class Register:
+    def __init__(self, session: Session, entry: Entry) -> None:
+        self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
+        self._entry = entry
+
+    async def tokens(self) -> list[int]:
+        try:
+            return [token for token in _decode(await self.file.read()) if token >= 0]
+        except NotFoundError:
+            return [] if self.file.last_seen else [FIRST]
+
+    async def add(self, token: int, *, new_key: bool) -> None:
+        """Counts a further name, provided that this entry's own still counts."""
+
+        def add(raw: bytes) -> bytes:
+            tokens = _decode(raw)
+            if self._entry.token not in tokens or -token in tokens:
+                raise NotFoundError
+            return msgspec.msgpack.encode([*tokens, token])
+
+        try:
+            both = msgspec.msgpack.encode([FIRST, token])
+            if not (self._entry.token == FIRST and await self.file.create(both, None, new_key=new_key, shared=True)):
+                await self.file.update(add)
+        except NotFoundError:
+            raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
+
+    async def remove(self) -> bool:
+        """Stops counting this entry's name. Returns whether the file is then to be deleted."""
+
+        token = self._entry.token
+
+        async def remove(draft: Draft) -> bool:
+            tokens = _decode(await draft.read(0, draft.size))
+            left = sorted({*tokens, *([] if token in tokens else [-token])} - {token})
+            await draft.truncate(0)
+            await draft.write(0, msgspec.msgpack.encode(left))
+            return all(other < 0 for other in left)
+
+        while True:
+            with suppress(NotFoundError):
+                return await self.file.edit(remove)
+            if self.file.last_seen or token == FIRST:
+                return not self.file.last_seen
+            try:
+                if await self.file.create(msgspec.msgpack.encode([FIRST, -token]), None, new_key=False):
+                    return False
+            except (NotFoundError, RefusedError):  # Then the token cannot be added either.
+                return False
+
+
+async def has_other_names(session: Session, entry: Entry) -> bool:
+    """Whether the file would outlive this entry."""
+    if entry.register:
+        return await Register(session, entry).tokens() != [entry.token]
+    return not entry.owned
+
+
+def _decode(raw: bytes) -> list[int]:
+    try:
+        return msgspec.msgpack.decode(raw, type=list[int])
+    except msgspec.DecodeError:
+        raise MalformedDirectoryError("the list of a file's names cannot be decoded") from None

@@ -1,0 +1,137 @@
+"""The rows of one directory, as one edit sees and changes them."""
+
+import enum
+from collections.abc import Callable
+from typing import NamedTuple
+
+from tenfold.client.api.file import File
+from tenfold.client.directory.btree import BTree
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
+from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
+from tenfold.client.directory.names import clean_name, fold
+from tenfold.client.directory.session import Session
+from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.format.caps import WriteCap
+
+Change = Callable[[Entry | None], Entry | None]
+
+HOLD_S = {State.EXPECTED: 30, State.HELD: 900, State.DISCARDED: 5}
+"""How long other sessions leave a hidden row alone. The session that needs it renews it three times as often."""
+
+
+class Presence(enum.Enum):
+    ABSENT = enum.auto()
+    EXISTS = enum.auto()
+    DELETED = enum.auto()
+
+
+async def presence(file: File) -> Presence:
+    try:
+        await file.stat()
+    except NotFoundError:
+        return Presence.DELETED if file.last_seen else Presence.ABSENT
+    return Presence.EXISTS
+
+
+class Arrival(NamedTuple):
+    """A file that is on its way to a name."""
+
+    entry: Entry
+    row: Entry
+    file: File
+
+
+class Rows:
+    """`Directory.edit` starts the chores that the changes call for, once they are saved."""
+
+    def __init__(self, session: Session, tree: BTree, cap: WriteCap) -> None:
+        self.written: list[Entry] = []
+        self.names_changed = False
+        self._session = session
+        self._tree = tree
+        self._cap = cap
+
+    async def get(self, name: str) -> Entry | None:
+        entry = await self.row(fold(name))
+        closing = entry and entry.state is State.CLOSING
+        if entry and closing and await presence(self._session.file(entry.write_cap)) is Presence.DELETED:
+            await self.remove(entry)
+            return None
+        return entry
+
+    async def found(self, name: str, same_as: Entry | None = None) -> Entry:
+        entry = await self.get(name)
+        if entry is None or (same_as and not entry.names_same(same_as)):
+            raise NoSuchEntryError(f"{name!r} does not exist")
+        return entry
+
+    async def row(self, key: str) -> Entry | None:
+        """Whatever is stored under a key, hidden or not."""
+        raw = await self._tree.get(key)
+        return None if raw is None else Entry.parse(key, raw, self._cap)
+
+    async def set(self, name: str, entry: Entry | None) -> None:
+        """Frees nothing: an entry that loses its name must be given another, or discarded."""
+        if entry:
+            entry = entry.but(name=name if entry.hidden else clean_name(name))
+            self.written.append(entry)
+        if HIDDEN not in name:
+            self.names_changed |= _shown(await self.row(fold(name))) != _shown(entry)
+        await self._tree.set(fold(name), entry.pack(self._cap) if entry else None)
+
+    async def swap(self, key: str, change: Change) -> Entry | None:
+        """Puts `change(old)` in the place of the old row, and returns the new one. None stands for no row."""
+        old = await self.row(fold(key))
+        new = change(old)
+        if new != old:
+            await self.set(new.name if new else key, new)
+        return new
+
+    async def hide(self, entry: Entry, state: State) -> Entry:
+        host = self._session.peers.host
+        row = entry.hide(host.random.randbytes(4).hex(), state, max(0, host.wall_us() // 10**6) + HOLD_S[state])
+        await self.set(row.name, row)
+        return row
+
+    async def discard(self, entry: Entry, *, hold: bool = False) -> Entry | None:
+        """Has the file of an entry that lost its name freed, or with `hold` kept until `Chores.release`."""
+        return await self.hide(entry, State.HELD if hold else State.DISCARDED) if entry.counted else None
+
+    async def remove(self, entry: Entry, *, hold: bool = False) -> Entry | None:
+        await self.set(entry.name, None)
+        return await self.discard(entry, hold=hold)
+
+    async def receive(self, arrival: Arrival) -> Entry:
+        """Takes over a file that was expected. The same edit must give the entry a name."""
+        row = await self.row(arrival.row.name)
+        if not (row and row.state is State.EXPECTED):
+            raise UnavailableError(f"{arrival.entry.name!r} was given up as abandoned before it was ready")
+        await self.set(row.name, None)
+        return arrival.entry
+
+    async def put(self, entry: Entry, *, replace: bool) -> Entry | None:
+        """Gives the entry its name. Returns the one that had it, which the same edit must discard."""
+        old = await self.check(entry, replace=replace)
+        if old and old.counted and not entry.counted and old.cap and entry.cap and old.cap.index == entry.cap.index:
+            return None  # A link must not take the place of the file that it leads to.
+        await self.set(entry.name, entry)
+        return old
+
+    async def check(self, entry: Entry, *, replace: bool) -> Entry | None:
+        """The entry whose place this one would take, if it may."""
+        old = await self.get(entry.name)
+        # A move that was cut off has left the file with both names, and may be repeated.
+        if old is None or (old.names_same(entry) and old.mover and entry.mover):
+            return old
+        if not replace or old.kind is entry.kind is Kind.DIRECTORY:
+            raise EntryExistsError(f"{old.name!r} already exists")
+        if old.kind is Kind.DIRECTORY:
+            raise IsDirectoryError(f"{old.name!r} is a directory")
+        if entry.kind is Kind.DIRECTORY:
+            raise NotDirectoryError(f"{old.name!r} is not a directory")
+        return old
+
+
+def _shown(entry: Entry | None) -> object:
+    """What a directory's modification time is about."""
+    return (entry.name, entry.cap, entry.target) if entry and entry.state is not State.CLOSING else None

@@ -1,0 +1,253 @@
+"""A directory that finishes what was begun in it, by this session or by one that died.
+
+| Row | What is left to do |
+|---|---|
+| `NEW` | Make the file, and clear the state |
+| `CLOSING`, and deleted | Drop the row |
+| `EXPECTED`, `HELD` | Its own session renews it. Once that has stopped, discard it |
+| `DISCARDED` | Free the file, and then drop the row |
+
+Clocks only decide when another session steps in. It discards a row by an edit, and a file gets its name by an edit
+that finds the row still expected, so one of the two fails. A wrong clock can cost an upload, never a file with a name.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from typing import TypeVar
+
+from tenfold.client.directory.chores import Chore, Hold, Rider
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.removing import Removal, given_up
+from tenfold.client.directory.rows import HOLD_S, Arrival, Change, Presence, Rows, presence
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.client.local.source import Data
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+
+T = TypeVar("T")
+
+RIDE_S = 0.5
+"""How long a chore's change waits for another edit to go along with."""
+RETRY_S = 60.0
+STALLED_UPLOAD_S = 86_400
+"""An upload that has not arrived takes no space, so it is given this long to outlast an outage."""
+
+
+class Upkeep:
+    def __init__(self, session: Session, cap: Cap) -> None:
+        self.session = session
+        self.cap = cap
+        self._table = Table(session, cap)
+        self._chores = session.chores
+        self.file = self._table.file
+
+    # ---- Reading ----
+
+    async def get(self, name: str) -> Entry | None:
+        return (await self.get_each([name]))[0]
+
+    async def get_each(self, names: list[str]) -> list[Entry | None]:
+        """The entries of several names, as of one version."""
+        found, hidden = await self._table.get_each(names)
+        self._watch_each(hidden)
+        return [entry and await self._settled(entry) for entry in found]
+
+    async def entries(self) -> list[Entry]:
+        """As of one version, in order of their names."""
+        _, entries, hidden = await self._table.listing()
+        self._watch_each(hidden)
+        unsure = [entry for entry in entries if entry.state is not State.NAMED]
+        settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
+        return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
+
+    # ---- Changing ----
+
+    async def edit(self, function: Callable[[Rows], Awaitable[T]], *, freeing: list[Chore] | None = None) -> T:
+        """Runs `function` as one edit: again on the newer rows if another device saves first.
+
+        The chores that free what it discarded are added to `freeing`.
+        """
+        riders = self._chores.take_riders(self.cap)
+
+        async def edit(rows: Rows) -> T:
+            for rider in riders:
+                await rows.swap(rider.key, rider.change)
+            return await function(rows)
+
+        result, written, hidden = await self._table.edit(edit)
+        for rider in riders:
+            rider.saved = True
+        for row in written:
+            if row.state is State.NEW:
+                self._chores.start(self.cap, row.name, partial(self._fill_soon, row))
+            elif row.state is State.DISCARDED:
+                chore = self._chores.start(self.cap, row.name, partial(self._free, row))
+                if freeing is not None:
+                    freeing.append(chore)
+            elif row.hidden and row.name not in self._chores.holds:
+                self._hold(row)
+        self._watch_each(hidden)
+        return result
+
+    async def fill(self, entry: Entry, data: Data = b"") -> bool:
+        """Gives the file of a new entry its first version. Returns False if it already has one."""
+        cap, chores = entry.write_cap, self._chores
+        file = self.session.file(cap)
+        async with chores.making.setdefault(cap, asyncio.Lock()):
+            new_key = cap in chores.new_keys
+            chores.new_keys.discard(cap)
+            return not file.last_seen and await file.create(data, None, new_key=new_key, shared=True)
+
+    @asynccontextmanager
+    async def expecting(self, entry: Entry, *, replace: bool = True) -> AsyncIterator[Arrival]:
+        """Records the entry's file before it takes any space. Unless the block has it received, it is freed."""
+
+        async def expect(rows: Rows) -> Entry:
+            await rows.check(entry, replace=replace)
+            return await rows.hide(entry, State.EXPECTED)
+
+        with preparing():
+            row = await self.edit(expect)
+        try:
+            yield Arrival(entry, row, self.session.file(entry.write_cap))
+        except BaseException:
+            self.give_up(row)
+            raise
+        self.let_go(row)
+
+    def give_up(self, row: Entry) -> Chore:
+        """Frees the file of a row that this session holds, unless it has been given a name."""
+        self.let_go(row)
+        return self._chores.start(self.cap, row.name, partial(self._discard, row, given_up))
+
+    def let_go(self, row: Entry) -> None:
+        """Stops renewing a row."""
+        if hold := self._chores.holds.pop(row.name, None):
+            hold.renewing.cancel()
+
+    def later(self, key: str, change: Change) -> None:
+        """Changes a row with the directory's next edit, or soon."""
+        rider = Rider(key, change)
+
+        async def ride() -> None:
+            await self._chores.pause(self.cap, RIDE_S)
+            if not rider.saved:
+                await self.edit(lambda rows: rows.swap(key, change))
+
+        self._chores.start(self.cap, key, ride)
+        self._chores.add_rider(self.cap, rider)
+
+    async def tidy(self) -> int:
+        """Frees what has been left here, and waits out uploads that may be dead. Returns how many rows went."""
+
+        async def tidy(row: Entry) -> bool:
+            if row.state is State.EXPECTED:
+                await asyncio.sleep(min(self._left_s(row), HOLD_S[row.state]))
+            elif row.state is State.HELD and 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
+                return False
+            return await self._take_over(row)
+
+        return sum(await each((await self._table.listing()).hidden, tidy, 256))
+
+    # ---- Chores ----
+
+    async def _settled(self, entry: Entry) -> Entry | None:
+        """The entry, unless it is one whose file has to be asked, and that turns out not to be there."""
+        if entry.state is State.NAMED or not entry.cap:
+            return entry
+        file, writable = self.session.file(entry.cap), isinstance(entry.cap, WriteCap)
+        try:
+            if entry.state is State.CLOSING:
+                if await presence(file) is Presence.EXISTS:
+                    return entry
+                if writable and not self._chores.has(self.cap, entry.name):
+                    self._chores.start(self.cap, entry.name, lambda: self.edit(lambda rows: rows.get(entry.name)))
+                return None
+            if not file.last_seen and (entry.cap in self._chores.new_keys or await presence(file) is Presence.ABSENT):
+                if not writable:
+                    return None
+                await self.fill(entry)
+        except TenfoldError:
+            return entry  # One file that is out of reach must not hide the directory.
+        if writable and not self._chores.has(self.cap, entry.name):
+            self._mark_made(entry)
+        return entry.but(state=State.NAMED)
+
+    async def _fill_soon(self, entry: Entry) -> None:
+        """Whoever named the file has a moment to give it content, which saves an empty version."""
+        await self._chores.pause(self.cap, RIDE_S)
+        await self.fill(entry)
+        self._mark_made(entry)
+
+    def _mark_made(self, entry: Entry) -> None:
+        def made(old: Entry | None) -> Entry | None:
+            return old.but(state=State.NAMED) if old and old.cap == entry.cap and old.state is State.NEW else old
+
+        self.later(entry.name, made)
+
+    def _hold(self, row: Entry) -> None:
+        def renewed(old: Entry | None) -> Entry | None:
+            return old.but(until_s=self._now_s() + HOLD_S[row.state]) if old and old.state is row.state else old
+
+        async def renew() -> None:
+            while True:
+                await asyncio.sleep(HOLD_S[row.state] / 3)
+                await asyncio.shield(self._chores.start(self.cap, row.name, save))
+
+        def save() -> Awaitable[object]:
+            return self._table.edit(lambda rows: rows.swap(row.name, renewed))
+
+        self._chores.holds[row.name] = Hold(self.cap, row, asyncio.create_task(renew()), partial(self.give_up, row))
+
+    def _watch_each(self, hidden: list[Entry]) -> None:
+        for row in hidden:
+            if not self._chores.has(self.cap, row.name):
+                self._chores.start(self.cap, row.name, partial(self._watch, row, self._left_s(row)))
+
+    async def _watch(self, row: Entry, delay_s: float) -> None:
+        """A session that is about to end cannot wait for the row's time, but a discarded row needs no waiting."""
+        if await self._chores.pause(self.cap, delay_s) or row.state is State.DISCARDED:
+            await self._take_over(row)
+
+    async def _take_over(self, row: Entry) -> bool:
+        """Frees the file of another session's row, unless that has changed since it was seen."""
+        (now,), _ = await self._table.get_each([row.name])
+        if now != row:
+            if now:
+                self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))
+            return False
+        stalled = row.state is State.EXPECTED and self._now_s() < row.until_s + STALLED_UPLOAD_S
+        if stalled and await presence(self.session.file(row.write_cap)) is Presence.ABSENT:
+            return False
+        return await self._discard(row, lambda old: given_up(old) if old == row else old)
+
+    async def _discard(self, row: Entry, change: Change) -> bool:
+        with suppress(NotFoundError):  # Whoever deleted the directory has freed its rows.
+            now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change))
+            if now and now.state is State.DISCARDED:
+                await self._free(now)
+                return True
+        return False
+
+    async def _free(self, row: Entry) -> None:
+        try:
+            await Removal(self.session).free(row, frozenset([self.cap]))
+        except TenfoldError:
+            self._chores.start(self.cap, row.name, partial(self._retry, row))
+            raise
+        self.later(row.name, lambda _: None)
+
+    async def _retry(self, row: Entry) -> None:
+        if await self._chores.pause(self.cap, RETRY_S):
+            await self._free(row)
+
+    def _left_s(self, row: Entry) -> int:
+        return max(0, row.until_s - self._now_s())
+
+    def _now_s(self) -> int:
+        return max(0, self.session.peers.host.wall_us() // 10**6)
