@@ -133,6 +133,8 @@ def test_mv_renames_and_rm_stays_out_of_linked_directories(filesystem, top):
     filesystem.rm(f"{top}/doomed", recursive=True)
     assert filesystem.find(top) == [f"{top}/kept/file", f"{top}/kept/moved"]
     assert (root / "kept/moved").cap() == cap
+    filesystem.mv(f"{top}/kept/file", f"{top}/kept/moved")  # Saving by renaming.
+    assert filesystem.grid.open(cap).read() == b"x"
 
 
 TREE = ["s/2025/x.csv", "s/2026/x.csv", "s/2026/deep/y.csv", "s/z.csv", "d/2026/old.csv"]

@@ -6,17 +6,21 @@ import http.client
 import os
 import random
 import re
+import select
 import socket
 import ssl
 import subprocess
 import unicodedata
+from concurrent.futures import ThreadPoolExecutor
+from email.utils import formatdate
 from urllib.parse import quote, unquote
 from xml.etree import ElementTree
 
 import pytest
 
+from tenfold.errors import NotFoundError
 from tenfold.frontends.webdav.serve import read_password
-from tests.live_grid import TENFOLD
+from tests.live_grid import TENFOLD, wait_for
 from tests.mount.mounting import sh, traffic
 
 NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=alert(1)>&'\"", "line\nbreak", "bell\a"]
@@ -125,7 +129,16 @@ def test_a_password_of_ones_own_and_a_certificate(start_dav, shared_grid, root, 
     )
     context = ssl.create_default_context(cafile=tmp_path / "crt")
     dav.connect = lambda: http.client.HTTPSConnection("127.0.0.1", dav.port, context=context)
-    assert dav("PUT", "file", b"x", password="mön: secret").status == 201
+    with contextlib.ExitStack() as silent:
+        for _ in range(40):  # More than the server has threads.
+            silent.enter_context(socket.create_connection(("127.0.0.1", dav.port)))
+        stalled = silent.enter_context(socket.create_connection(("127.0.0.1", dav.port)))
+        stalled.send(b"\x16\x03")
+        assert dav("PUT", "file", b"x", password="mön: secret").status == 201
+        assert not select.select([stalled], [], [], 0)[0]  # It has not timed out, so nothing waited for that.
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        dav.connect = lambda: http.client.HTTPConnection("127.0.0.1", dav.port)
+        assert dav("GET", "file").status >= 400
 
 
 def test_wrong_arguments_get_one_line(fails, dav, grid, root, tmp_path):
@@ -162,6 +175,160 @@ def test_a_broken_off_upload_changes_nothing(dav, root, name, framing):
     assert finish(connection).status >= 400
     assert [entry.name for entry in root.entries()] == ["old"]
     assert stored.read() == b"good"
+
+
+@pytest.mark.parametrize(
+    ("body", "headers", "status"),
+    [
+        (b"new", {"X_OC_Mtime": "1500000000000"}, 400),
+        (b"new", {"X_OC_Mtime": "soon"}, 400),
+        (b"", {"X_Expected_Entity_Length": "500"}, 400),
+        (b"3\r\nnew\r\n0\r\n\r\n", {"Transfer_Encoding": "chunked", "X_Expected_Entity_Length": "500"}, 400),
+        (b"", {"Content_Length": "-1"}, 400),
+        (b"new", {"Content_Range": "bytes 0-2/4"}, 400),
+        (None, {}, 411),
+    ],
+)
+def test_a_wrong_request_changes_nothing(dav, root, body, headers, status):
+    stored = (root / "old").create(b"good")
+    for name in ("old", "new"):
+        if body is None:  # http.client would add a length.
+            connection = dav.connect()
+            connection.putrequest("PUT", f"/{name}")
+            connection.putheader("Authorization", f"Basic {base64.b64encode(f'me:{dav.password}'.encode()).decode()}")
+            connection.endheaders()
+        else:
+            connection = dav.begin("PUT", name, body, **headers)
+        connection.sock.shutdown(socket.SHUT_WR)
+        assert finish(connection).status == status
+    assert dav("MKCOL", "folder", X_OC_Mtime="1500000000000").status == 400
+    assert ([entry.name for entry in root.entries()], stored.read()) == (["old"], b"good")
+
+
+def set_property(dav, path, name, value, space="urn:schemas-microsoft-com:"):
+    body = f'<propertyupdate xmlns="DAV:"><set><prop><{name} xmlns="{space}">{value}</{name}></prop></set>'
+    return dav("PROPPATCH", path, f"{body}</propertyupdate>".encode()).body
+
+
+def test_times_are_kept(dav, root):
+    for seconds in ("-86400", "1500000000.25"):  # The first makes the file, and the second replaces it.
+        assert dav("PUT", "file", seconds.encode(), X_OC_Mtime=seconds).headers["X-OC-Mtime"] == "accepted"
+        assert (root / "file").info().mtime_ns == int(float(seconds) * 100) * 10**7
+        assert dav("GET", "file").headers["Last-Modified"] == formatdate(float(seconds), usegmt=True)
+    assert b"200 OK" in set_property(dav, "file", "Win32LastModifiedTime", "Thu, 01 Jan 1970 00:01:00 GMT")
+    assert b"400 Bad" in set_property(dav, "file", "Win32LastModifiedTime", "yesterday")
+    assert (root / "file").info().mtime_ns == 60 * 10**9
+
+
+def test_properties_follow_their_file_and_end_with_it(dav):
+    dav("MKCOL", "a"), dav("PUT", "a/file", b"x")
+    set_property(dav, "a/file", "colour", "crimson", "urn:example")
+    dav("MOVE", "a", Destination=dav.url + "b")
+    assert b"crimson" in dav("PROPFIND", "b/file", Depth="0").body
+    dav("DELETE", "b")
+    for name in "ab":
+        dav("MKCOL", name), dav("PUT", f"{name}/file", b"x")
+    assert b"crimson" not in dav("PROPFIND", "").body
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["PUT doc"],
+        ["PUT tmp", "MOVE tmp doc"],
+        ["MKCOL work", "PUT work/tmp", "MOVE work/tmp doc", "DELETE work"],
+        ["PUT tmp", "MOVE doc old", "MOVE tmp doc", "DELETE old"],
+        ["MOVE doc old", "PUT doc", "DELETE old"],
+        ["PUT tmp", "COPY tmp doc", "DELETE tmp"],
+    ],
+)
+def test_a_file_keeps_its_cap_however_it_is_saved(dav, root, steps):
+    shared = (root / "doc").create(b"old")
+    for method, path, *target in map(str.split, steps):
+        extra = {"body": b"new", "X_OC_Mtime": "7"} if method == "PUT" else {"Destination": dav.url + "".join(target)}
+        assert dav(method, path, **extra).status in (201, 204)
+    assert (shared.read(), (root / "doc").info().mtime_ns) == (b"new", 7 * 10**9)
+    assert [(entry.name, entry.cap) for entry in root.entries()] == [("doc", shared.cap)]
+
+
+def test_a_file_that_was_moved_aside_is_deleted_if_another_device_took_its_name(dav, root):
+    old = (root / "doc").create(b"old")
+    dav("MOVE", "doc", Destination=dav.url + "aside")
+    theirs = (root / "doc").create(b"theirs")
+    assert dav("DELETE", "aside").status == 204
+    assert (root / "doc").cap() == theirs.cap
+    with pytest.raises(NotFoundError):
+        old.read()
+
+
+def test_copying_a_folder(dav, root):
+    for path in ("from/sub/a", "from/b", "to/b", "to/extra"):
+        (root / path).parent.mkdir(parents=True, exist_ok=True)
+        (root / path).create(path.encode())
+    kept = (root / "to/b").open()
+    assert dav("COPY", "from", Destination=dav.url + "bare", Depth="0").status == 201
+    assert dav("COPY", "from", Destination=dav.url + "to").status == 204
+    assert dav.names("bare") == ["/bare/"]
+    assert dav.names("to", "infinity") == ["/to/", "/to/b", "/to/sub/", "/to/sub/a"]
+    assert kept.read() == b"from/b"
+
+
+@pytest.mark.parametrize("name", ["", "named"])
+def test_nothing_is_deleted_through_a_linked_directory(dav, grid, root, name):
+    (theirs := grid.path(grid.create(directory=True).cap) / name).mkdir(exist_ok=True)
+    (theirs / "file").create(b"theirs")
+    (root / "mine").mkdir(), (root / "empty").mkdir()
+    (root / "mine/shared").link(theirs)
+    assert dav("DELETE", "mine/shared/file").status == 403
+    assert [dav("PUT", "mine/shared/tmp", b"x").status, dav("DELETE", "mine/shared/tmp").status] == [201, 204]
+    assert dav("COPY", "empty", Destination=dav.url + "mine").status == 204
+    (root / "mine/shared").link(theirs)
+    assert dav("DELETE", "mine").status == 204
+    assert (theirs / "file").open().read() == b"theirs"
+
+
+def test_a_remembered_directory_is_not_used_once_another_has_its_name(dav, root):
+    (root / "a/b").mkdir(parents=True)
+    assert dav("PUT", "a/b/file", b"first").status == 201
+    (root / "a").rename(root / "moved")
+    assert dav("GET", "a/b/file").status == 404
+    (root / "a/b").mkdir(parents=True)
+    (root / "a/b/file").create(b"second")
+    assert dav("GET", "a/b/file").body == b"second"
+
+
+def test_an_upload_whose_client_gave_up_is_saved_once(start_dav, make_grid):
+    """As rclone does it: hang up, delete what it takes for a partial file, and send it again."""
+    servers, data = make_grid(), random.Random(0).randbytes(3_000_000)
+    top, linked = (servers.cli("mkdir").text for _ in range(2))
+    servers.cli("put", "-", f"{linked}/file", stdin=b"old")
+    servers.cli("ln", linked, f"{top}/link")  # So that a DELETE which comes too early is refused too, with 403.
+    dav = start_dav(servers.home, top)
+    assert dav("DELETE", "link/file").status == 403
+    servers.pause(0, 1, 2, 3)
+    with traffic(dav.process.pid) as moved, ThreadPoolExecutor() as pool:
+        dav.begin("PUT", "link/file", data).close()
+        wait_for(lambda: dav("DELETE", "link/file").status == 409)
+        again = pool.submit(dav, "PUT", "link/file", data)
+        servers.resume(0, 1, 2, 3)
+        assert again.result().status == 204
+    assert moved.sent < 1.5 * len(data) * 10 / 3
+    assert servers.cli("get", f"{linked}/file").stdout == data
+
+
+def test_stopping_waits_for_no_save(start_dav, make_grid):
+    servers = make_grid()
+    servers.cli("alias", "create", "home")
+    dav = start_dav(servers.home, "home:")
+    dav("PUT", "file", b"old")
+    with contextlib.closing(dav.begin("PUT", "file", Content_Length="100")) as stalled:
+        stalled.send(b"part")
+        servers.pause(0, 1, 2, 3)
+        with contextlib.closing(dav.begin("PUT", "other", bytes(40_000_000))):
+            dav.process.terminate()
+            assert dav.process.wait() == 0
+    servers.resume(0, 1, 2, 3)
+    assert (servers.cli("ls", "home:").text, servers.cli("get", "home:file").text) == ("file", "old")
 
 
 def test_a_whole_file_upload_sends_on_only_what_changed(dav, root):
@@ -243,4 +410,5 @@ def test_four_servers_down_fail_an_upload(start_dav, make_grid):
     dav = start_dav(servers.home, "home:")
     servers.kill(0, 1, 2, 3)
     assert dav("PUT", "file", b"new").status == 503
+    assert dav("DELETE", "file").status == 409  # rclone's answer to any failed upload.
     assert dav("GET", "file").body == b"old"

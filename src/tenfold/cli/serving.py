@@ -50,7 +50,7 @@ def add_webdav(parser: argparse.ArgumentParser) -> None:
     )
     add_home(parser)
     parser.add_argument("--password", type=checked(_refuse_password), help=argparse.SUPPRESS)
-    parser.set_defaults(run=_webdav)
+    parser.set_defaults(run=_webdav, leaves_nothing=True)
 
 
 def _refuse_password(text: str) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import posixpath
-from itertools import groupby
+from itertools import compress, groupby
 
 from fsspec.asyn import AsyncFileSystem
 
@@ -13,6 +13,7 @@ from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError
 from tenfold.frontends.fsspec import patterns
 from tenfold.frontends.fsspec.patterns import Match, Pair, Paths
+from tenfold.frontends.links import leads_through_a_link
 
 
 async def remove(system: AsyncFileSystem, path: Paths, recursive: bool, maxdepth: int | None) -> None:
@@ -34,8 +35,8 @@ async def move(system: AsyncFileSystem, paths: Paths, to: Paths, recursive: bool
 async def rename(source: GridPath, target: GridPath) -> None:
     """A directory that meets another is merged into it, as copying and removing would do."""
     entry, old = await asyncio.gather(source.entry(), target.find())
-    if not (old and entry.owned and old.kind is entry.kind is Kind.DIRECTORY and old.cap != entry.cap):
-        await source.rename(target)
+    if not (old and entry.sole_name and old.kind is entry.kind is Kind.DIRECTORY and old.cap != entry.cap):
+        await source.rename(target, keep_cap=True)
         return
     if entry.cap in [above.cap for above in await target.trail()]:
         raise PathError(f"{source} cannot be moved into itself")
@@ -69,8 +70,11 @@ async def _own_matches(system: AsyncFileSystem, paths: list[str], maxdepth: int 
         if base is None:
             return Match(found)
         parents = sorted({posixpath.dirname(one) for one in found} - {""})
-        trails = dict(zip(parents, await each(parents, lambda one: system._at(one).trail()), strict=True))
-        linked = {one for one in parents if not all(step.owned for step in trails[one][base.count("/") + 1 :])}
+
+        async def is_linked(parent: str) -> bool:
+            return await leads_through_a_link(system.grid.twin, (await system._at(parent).trail())[base.count("/") :])
+
+        linked = set(compress(parents, await each(parents, is_linked)))
         return Match([one for one in found if posixpath.dirname(one) not in linked], base)
 
     return await each(paths, own)

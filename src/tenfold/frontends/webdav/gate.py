@@ -14,10 +14,15 @@ from wsgidav.dc.base_dc import BaseDomainController
 
 from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.format.chunks import MAX_FILE_BYTES
+from tenfold.frontends.webdav.times import parse_seconds
 
 PASSWORD = "tenfold.password"
 CLEANUP = "tenfold.cleanup"
 """The key of an `ExitStack` that ends with the request."""
+LENGTHS = "tenfold.lengths"
+"""The key of the set of lengths that the request announces for its body."""
+MTIME_NS = "tenfold.mtime_ns"
+"""The key of the time that the request gives to what it makes, or None."""
 MAX_XML_BYTES = 1 << 20
 
 
@@ -34,7 +39,8 @@ class Password(BaseDomainController):  # type: ignore[misc]
         return False
 
     def basic_auth_user(self, realm: str, user_name: str, password: str, environ: WSGIEnvironment) -> bool:
-        return hmac.compare_digest(_regular(password).encode(), _regular(self.config[PASSWORD]).encode())
+        given, right = (unicodedata.normalize("NFC", text).encode() for text in (password, self.config[PASSWORD]))
+        return hmac.compare_digest(given, right)
 
 
 class Gate:
@@ -43,7 +49,7 @@ class Gate:
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
         try:
-            status = _prepare(environ)
+            status = _check(environ)
         except ValueError:
             status = HTTPStatus.BAD_REQUEST
         if status:
@@ -64,12 +70,21 @@ def reveal(path: str) -> str:
     return re.sub("\0(..)", lambda match: chr(int(match[1], 16)), path)
 
 
-def _prepare(environ: WSGIEnvironment) -> HTTPStatus | None:
-    """Gives each name one spelling, so that locks and comparisons of paths hold."""
-    limit_bytes = MAX_FILE_BYTES if environ["REQUEST_METHOD"] == "PUT" else MAX_XML_BYTES
-    if int(environ.get("CONTENT_LENGTH") or 0) > limit_bytes:
+def _check(environ: WSGIEnvironment) -> HTTPStatus | None:
+    """Reads every header that could turn out to be wrong, so that none does after something has been changed."""
+    uploading = environ["REQUEST_METHOD"] == "PUT"
+    # macOS sends its uploads in chunks, and says their length in a header of its own.
+    announced = (environ.get(name) for name in ("CONTENT_LENGTH", "HTTP_X_EXPECTED_ENTITY_LENGTH"))
+    lengths = environ[LENGTHS] = {int(length) for length in announced if length}
+    if min(lengths, default=0) < 0:
+        return HTTPStatus.BAD_REQUEST
+    if max(lengths, default=0) > (MAX_FILE_BYTES if uploading else MAX_XML_BYTES):
         return HTTPStatus.REQUEST_ENTITY_TOO_LARGE
-    environ["PATH_INFO"] = _path(environ["PATH_INFO"]).encode().decode("latin-1")
+    if uploading and not (environ.get("CONTENT_LENGTH") or environ["wsgi.input_terminated"]):
+        return HTTPStatus.LENGTH_REQUIRED
+    seconds = environ.get("HTTP_X_OC_MTIME")
+    environ[MTIME_NS] = None if seconds is None else parse_seconds(seconds)
+    _path(environ["PATH_INFO"])
     if destination := environ.get("HTTP_DESTINATION"):
         url = urlsplit(destination, allow_fragments=False)
         # WsgiDAV unquotes before it parses, which would cut the name "a?b" down to "a" and overwrite that file.
@@ -81,11 +96,7 @@ def _prepare(environ: WSGIEnvironment) -> HTTPStatus | None:
 def _path(raw: str) -> str:
     if "\0" in raw:
         raise ValueError("no name has a zero byte")
-    return _regular(raw.encode("latin-1").decode())
-
-
-def _regular(text: str) -> str:
-    return unicodedata.normalize("NFC", text)
+    return raw.encode("latin-1").decode()
 
 
 def _drain(environ: WSGIEnvironment) -> None:

@@ -3,12 +3,10 @@
 import asyncio
 import logging
 import secrets
-import ssl
+import threading
 from collections.abc import Callable
 from pathlib import Path
 
-from cheroot.ssl.builtin import BuiltinSSLAdapter
-from cheroot.wsgi import Server
 from wsgidav.wsgidav_app import WsgiDAVApp
 
 from tenfold.client.api.blocking import Grid
@@ -19,13 +17,11 @@ from tenfold.config.text import cannot_listen, is_loopback, read_text
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.webdav.gate import PASSWORD, Gate, Password
+from tenfold.frontends.webdav.listener import Listener
 from tenfold.frontends.webdav.resources import Provider
 from tenfold.net.tls import split_address
 
-_THREADS = 32
-_IDLE_S = 60
-_HEADER_BYTES = 64 * 1024
-_FINISH_S = 60
+GRACE_S = 3
 
 
 def read_password(path: Path, *, make: bool) -> str:
@@ -49,7 +45,10 @@ async def serve(
     stop: asyncio.Event,
     on_ready: Callable[[], None],
 ) -> None:
-    """`certificate` is a PEM file with the chain and its key. Requests that have begun get time to finish."""
+    """`certificate` is a PEM file with the chain and its key. Requests that have begun get a moment to finish.
+
+    Threads may then still be waiting for a save or a client, so the caller must end the process.
+    """
     host, port = split_address(address)
     if not (certificate or is_loopback(host)):
         raise BadInputError(f"on {host} the password and the files would travel unencrypted; add --certificate")
@@ -57,30 +56,19 @@ async def serve(
         raise NotDirectoryError("only a directory can be served; 'tenfold ln' gives a file a name in one")
     cap.read_cap()
     grid.open(cap).stat()
-    server = Server((host, port), Gate(_application(grid, cap, password)), _THREADS, server_name="tenfold")
-    server.timeout, server.shutdown_timeout, server.max_request_header_size = _IDLE_S, _FINISH_S, _HEADER_BYTES
-    server.request_queue_size = 4 * _THREADS
-    if certificate:
-        server.ssl_adapter = _adapter(certificate)
+    server = Listener((host, port), Gate(_application(grid, cap, password)), certificate)
     try:
         server.prepare()
     except OSError as error:
         raise TenfoldError(cannot_listen(address, error)) from None
-    serving = asyncio.create_task(asyncio.to_thread(server.serve))
+    threading.Thread(target=server.serve, daemon=True).start()
+    stopping = threading.Thread(target=server.stop, daemon=True)
     try:
         on_ready()
         await stop.wait()
     finally:
-        await asyncio.to_thread(server.stop)
-        await serving
-
-
-def _adapter(certificate: Path) -> BuiltinSSLAdapter:
-    read_text(certificate)
-    try:
-        return BuiltinSSLAdapter(str(certificate), str(certificate))
-    except (ssl.SSLError, ValueError):
-        raise BadInputError(f"{certificate} must hold a certificate and its key, both in PEM form") from None
+        stopping.start()
+        await asyncio.to_thread(stopping.join, GRACE_S)
 
 
 def _application(grid: Grid, cap: Cap, password: str) -> object:
@@ -93,8 +81,6 @@ def _application(grid: Grid, cap: Cap, password: str) -> object:
             "provider_mapping": {"/": Provider(grid, cap)},
             "http_authenticator": {"domain_controller": Password, **schemes},
             "dir_browser": dict.fromkeys(extras, False),
-            "property_manager": True,
-            "honor_mtime_header": True,
             "block_size": WINDOW_BYTES,
             "suppress_version_info": True,
             "logging": {"enable": False},

@@ -1,0 +1,51 @@
+"""COPY. WsgiDAV's own empties the destination first, through links too, so a failure would lose it."""
+
+from collections.abc import Callable
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import GridPath
+from tenfold.format.caps import Cap
+
+FILES_AT_ONCE = 8
+
+
+async def copy(
+    trail: list[Entry], target: GridPath, *, deep: bool, replace: bool, on_copied: Callable[[Cap, Cap], None]
+) -> None:
+    """Makes `target` the same as the last entry of `trail`. A file that is there already keeps its cap."""
+    grid, entry = target.grid, trail[-1]
+    if not entry.cap:
+        await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
+        return
+    old = await target.find() if replace else None
+    if old and not (old.sole_name and old.kind is entry.kind) and Kind.DIRECTORY in (old.kind, entry.kind):
+        await target.remove(recursive=True)
+    source = grid.path(entry.cap)
+    if entry.kind is Kind.FILE:
+        mtime_ns = (await source.info(entry)).mtime_ns
+        async with source.downloaded() as data:
+            if old and old.owned and old.kind is Kind.FILE:
+                file = await target.put(data)
+                await target.set_attributes(mode=entry.mode, mtime_ns=mtime_ns)
+            else:
+                file = await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=replace)
+        on_copied(entry.cap, file.cap)
+        return
+
+    cap = await target.mkdir(mode=entry.mode, exist_ok=replace)
+    inside, entered = grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
+    on_copied(entry.cap, cap)
+    children = [child for child in await source.entries() if deep and not (child.cap and child.cap.index in entered)]
+
+    async def copy_child(child: Entry) -> None:
+        way = [Entry.for_cap("", cap), *trail, child]  # A link may lead into the copy as well as into the source.
+        await copy(way, inside / child.name, deep=True, replace=replace, on_copied=on_copied)
+
+    await each([child for child in children if child.kind is not Kind.DIRECTORY], copy_child, FILES_AT_ONCE)
+    await each([child for child in children if child.kind is Kind.DIRECTORY], copy_child, 1)
+    if old:
+        copied = {fold(child.name) for child in children}
+        extra = [there for there in await inside.entries() if fold(there.name) not in copied]
+        await each(extra, lambda there: (inside / there.name).remove(recursive=True))

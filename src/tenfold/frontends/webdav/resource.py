@@ -1,0 +1,97 @@
+"""What files and directories have in common. One object serves one request."""
+
+import re
+from collections.abc import Callable
+from functools import cached_property
+from urllib.parse import quote
+from wsgiref.types import WSGIEnvironment
+
+from wsgidav.dav_provider import DAVProvider
+
+from tenfold.client.api.blocking import Grid, GridPath
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import Info
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import Cap
+from tenfold.frontends.webdav.errors import translated
+from tenfold.frontends.webdav.history import History
+from tenfold.frontends.webdav.properties import Custom, Properties
+from tenfold.frontends.webdav.uploads import Uploads
+
+_NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
+
+
+class Served(DAVProvider):  # type: ignore[misc]
+    """The directory, and what this process keeps about it between requests."""
+
+    def __init__(self, grid: Grid, cap: Cap) -> None:
+        super().__init__()
+        self.grid = grid
+        self.root = grid.path(cap)
+        self.uploads = Uploads(grid.twin.folder)
+        self.history = History()
+        self.custom: dict[bytes, Custom] = {}
+        """By storage index, so that they follow a file when it moves, and never pass to another of the same name."""
+
+
+class Resource(Properties):
+    provider: Served
+    path: str
+    name: str
+    environ: WSGIEnvironment
+    get_preferred_path: Callable[[], str]
+
+    def __init__(self, path: str, environ: WSGIEnvironment, trail: list[Entry]) -> None:
+        super().__init__(path, environ)  # type: ignore[call-arg]
+        self.trail = trail
+        self.entry = trail[-1]
+
+    @property
+    def cap(self) -> Cap:
+        assert self.entry.cap
+        return self.entry.cap
+
+    @cached_property
+    def place(self) -> GridPath:
+        holder = self.trail[-2].cap if len(self.trail) > 1 else None
+        return self.provider.grid.path(holder) / self.entry.name if holder else self.provider.root
+
+    @cached_property
+    def info(self) -> Info:
+        return self.provider.grid.thread.run(self.describe)
+
+    async def describe(self) -> Info:
+        """A name whose file is gone must still be there to list and remove."""
+        try:
+            return await self.place.twin.info(self.entry)
+        except NotFoundError:
+            return Info(self.entry, 0, 0, "")
+
+    def get_display_name(self) -> str:
+        return _NOT_IN_XML.sub("\ufffd", self.name)
+
+    @translated()
+    def get_last_modified(self) -> float:
+        return self.info.mtime_ns / 1e9
+
+    def get_ref_url(self) -> str:
+        """One for all the Unicode forms of a name, so that its locks hold."""
+        return quote(fold(self.get_preferred_path()))
+
+    # ---- Properties ----
+
+    @property
+    def custom(self) -> Custom:
+        return self.provider.custom.get(self.cap.index, {})
+
+    def keep_custom(self, custom: Custom) -> None:
+        self.provider.custom[self.cap.index] = custom
+
+    def set_time(self, mtime_ns: int) -> None:
+        self.place.set_attributes(mtime_ns=mtime_ns)
+
+    def check_writable(self) -> None:
+        """Whether its name can be changed or removed."""
+        if holder := self.trail[-2:][0].cap:
+            holder.write_cap()

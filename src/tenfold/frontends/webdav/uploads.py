@@ -1,0 +1,103 @@
+"""Receiving a PUT, so that one which outlasts its client's patience still finishes, and only once.
+
+A 230 MB file arrives here in a second, and takes five minutes to save over a home line. rclone gives up after five
+minutes of silence, deletes what it takes for a partial file, and sends the file again. So a save goes on without its
+client, and the DELETE is refused. The second PUT is read slowly, which keeps it alive, until the first is saved. It
+then finds nothing that differs.
+
+rclone also deletes after a PUT that has failed. That would take the old content, which the failure left whole.
+"""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http import HTTPStatus
+from pathlib import Path
+from typing import IO
+from wsgiref.types import WSGIEnvironment
+
+from wsgidav.dav_error import DAVError
+
+from tenfold.client.directory.names import fold, split_path
+from tenfold.client.local.scratch import scratch_file
+from tenfold.client.local.source import WINDOW_BYTES, check_size
+from tenfold.frontends.webdav.errors import failure, translated
+from tenfold.frontends.webdav.gate import LENGTHS
+from tenfold.frontends.webdav.listener import HAS_HUNG_UP
+
+SHIELD_S = 5
+"""How long after a failed or unanswered PUT its file cannot be deleted. rclone tries after one second."""
+TRICKLE_BYTES_S = 32 * 1024
+
+Key = tuple[str, ...]
+
+
+def key_of(path: str) -> Key:
+    return tuple(map(fold, split_path(path)))
+
+
+class Uploads:
+    def __init__(self, scratch: Path | None) -> None:
+        self._scratch = scratch
+        self._changed = threading.Condition()
+        self._saving: set[Key] = set()
+        self._shielded_until: dict[Key, float] = {}
+
+    @contextmanager
+    def receive(self, key: Key, environ: WSGIEnvironment) -> Iterator[IO[bytes]]:
+        """The request's whole body. No other upload to the same path is saved until the block ends."""
+        with scratch_file(self._scratch) as content:
+            try:
+                with translated():
+                    self._read(key, environ, content)
+            except Exception:
+                self._shield(key)
+                raise
+            with self._turn(key, environ):
+                yield content
+
+    def check_deletable(self, key: Key) -> None:
+        with self._changed:
+            if key in self._saving or time.monotonic() < self._shielded_until.get(key, 0):
+                raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved, or has just failed")
+
+    def _read(self, key: Key, environ: WSGIEnvironment, content: IO[bytes]) -> None:
+        while True:
+            with self._changed:
+                free = self._changed.wait_for(lambda: key not in self._saving, 1)
+            try:
+                part = environ["wsgi.input"].read(WINDOW_BYTES if free else TRICKLE_BYTES_S)
+            except (OSError, ValueError):
+                raise failure(HTTPStatus.BAD_REQUEST, "the upload was broken off") from None
+            if not part:
+                break
+            content.write(part)
+            check_size(content.tell())
+        if environ[LENGTHS] - {content.tell()}:
+            raise failure(HTTPStatus.BAD_REQUEST, "the upload does not have the length that was announced")
+        content.seek(0)
+
+    @contextmanager
+    def _turn(self, key: Key, environ: WSGIEnvironment) -> Iterator[None]:
+        with self._changed:
+            self._changed.wait_for(lambda: key not in self._saving)
+            self._saving.add(key)
+        try:
+            yield
+            if environ[HAS_HUNG_UP]():
+                self._shield(key)
+        except Exception as error:
+            if not isinstance(error, DAVError) or error.value >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                self._shield(key)
+            raise
+        finally:
+            with self._changed:
+                self._saving.remove(key)
+                self._changed.notify_all()
+
+    def _shield(self, key: Key) -> None:
+        with self._changed:
+            now = time.monotonic()
+            self._shielded_until = {other: until for other, until in self._shielded_until.items() if until > now}
+            self._shielded_until[key] = now + SHIELD_S
