@@ -25,8 +25,9 @@ def blocks(page, language):
 
 
 def test_the_guide_prints_what_it_shows(shared_grid, tmp_path):
-    invitation = tenfold("coop", "invite", "Robin", "--dir", shared_grid.folder / "cooperative").stdout
-    (tmp_path / "invitation.txt").write_bytes(invitation)
+    keeper = shutil.copytree(shared_grid.folder / "cooperative", tmp_path / "keeper")  # Its roster is not published.
+    for verb, name in (("invite", "invitation.txt"), ("rekey", "new-key.txt")):
+        (tmp_path / name).write_bytes(tenfold("coop", verb, "Robin", "--dir", keeper).stdout)
     sections = re.findall(r"^```console\n(.*?)^```", (DOCS / "members.md").read_text(), re.DOTALL | re.MULTILINE)
     can_mount = os.access("/dev/fuse", os.W_OK)
     lines = "".join(section for section in sections if can_mount or "tenfold mount" not in section).splitlines()
