@@ -47,3 +47,41 @@ In a slow spell of that machine a `write` took 18 ms to start Python, 181 to imp
 fsspec, pandas and text wrappers call `close` in the same way whether or not their work failed, so half a table replaced a whole one.
 The only sign is the exception being handled, so `close` discards the content if there is one that was not there at opening. Doing that quietly
 would lose the data of a program that closes on purpose in a handler, so it raises the exception again.
+
+## Patterns in fsspec
+
+`mv` had rules of its own, and flattened `s/*/x.csv` into one file. fsspec's abstract suite has no tests for `mv`, so it is
+now compared with fsspec's `copy` on a local folder, for forty pairs of source and target. That found one more difference:
+`s/**` matches `s` itself, and means its contents.
+
+fsspec's own rules lose files too. Any name with a bracket is a pattern, so `mv("scan[1].txt")` moved `scan1.txt`; and a list of
+sources is flattened with no look at collisions. Overriding only the expansion was not enough, because `copy`, `get` and `put`
+test the text for brackets again to choose the target. They now get finished lists from one planner.
+
+pyarrow wants a listing of `home:shifts` to start with those letters. Dropping the slash after an alias everywhere was rejected:
+fsspec finds a name by cutting at the last slash, and the documented result of `glob` has it. Only `ls`, `find` and `info` answer
+in the caller's spelling.
+
+A finalizer for each instance's thread was rejected as well. Instances are in reference cycles, so it would run inside the garbage
+collector, possibly on the thread that it has to join. They share one connection instead.
+
+## An upload that outlasts its client
+
+A 230 MB `PUT` takes 307 s or more at 20 Mbit/s, and rclone waits 300 s for the answer. It then sends `DELETE`, and the file again.
+
+| Option | Outcome |
+|---|---|
+| Interim `102` answers | Go's timeout is for the final header, and they do not restart it. Not built |
+| Read the body only as fast as it can be saved | A version's parts go out under its signed root, which needs the whole body first |
+| Cancel the save when the client leaves | Stops the waste, but never finishes |
+| **Go on saving, refuse the `DELETE`, and read the retry slowly until the first is done** | Chosen. The retry finds nothing that differs |
+
+The refusal is 409, since rclone repeats a 423 until it succeeds. The same `DELETE` follows a `PUT` that fails, for a full quota
+say, and took the old content with it; so it is refused then too.
+
+## Caps through WebDAV saves
+
+Office moves the old file aside before the new one has its name. Acting at that second step would need a full copy for the
+backup, and would be wrong for someone who archives a file and starts a new one. Acting when the old file is deleted costs only the
+change, and by then it is clear that nobody wants it. `DELETE` followed by `PUT` could be covered only by delaying every
+deletion, and would hand new content to a cap that its owner had just taken back.
