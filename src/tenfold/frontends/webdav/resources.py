@@ -180,6 +180,6 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
         self.info = Info(self.entry, stat.size, stat.modified_ns, stat.version)
 
     def _names_a_version(self) -> bool:
-        """WsgiDAV has checked the condition, but another device may be quicker. It must still hold when the file is saved."""
+        """WsgiDAV has checked the condition, but it must still hold at the moment of saving."""
         tagged = self.environ.get("HTTP_IF_MATCH", "*").strip() != "*" or "[" in self.environ.get("HTTP_IF", "")
         return tagged or "HTTP_IF_UNMODIFIED_SINCE" in self.environ
