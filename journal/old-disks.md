@@ -1,0 +1,81 @@
+# Knowing that a disk is old, and what that allows
+
+## The problem
+
+On 021cdb1 a server could not tell a restored backup from its real disk, so the rules outvoted three such disks and no more.
+That was wrong in one direction and slow in the other.
+
+- Three holders miss a save, four folders are restored, three are down: seven disks agree, and a read gave the old version.
+- After a power cut every disk was suspect, so nobody could vouch. With five of 14 servers off, no file could be read.
+
+## Where the evidence goes
+
+| Option | Why not |
+|---|---|
+| A number for each start, beside the keys | Misses a backup taken while the server ran |
+| A counter that ticks every few seconds | Misses a backup, a save and a kill within one tick, and calls a backup old that lacks nothing |
+| Sync the key folder before each acknowledgement | Exact, but a second sync in every save, often on the same arm |
+| The folder's inode numbers | A snapshot of the block device keeps them, and moving the folder changes them |
+| Neighbours say "you had more" | One liar could make all ten forget after a power cut |
+| **Copy the store's change number after it is durable: to the key folder unsynced, and signed to the neighbours** | Chosen |
+
+The others were rejected by argument. A copy that only lags cannot accuse a sound disk, which matters more than a prompt one:
+seven false accusations lose a group. Files and views are counted apart, so that a restart alone does not make a backup old.
+
+A disk that is level with its key folder may vouch for others. It is trusted only that far: it still bids and catches up.
+Letting it resume without a bid breaks nothing in the model, and would let six of ten serve after a power cut. I left that out,
+because one machine rolled back with its keys, beside three that missed a save, would then be enough for an old read.
+
+| `bench/outages.py`, 60 files, given 30 s | 021cdb1 | Now |
+|---|---|---|
+| Five of 14 stay off | none read | all, in 0.6 s |
+| Nine of 30 stay off | 33 read | all, in 2.2 s |
+| Three of ten stay off, and four restart, one of them empty | none read | all, in 0.6 s |
+
+These are killed processes, whose ports refuse at once. A machine that is silent adds a poll's 4 s.
+
+## Disks that come back
+
+Seven disks fail to mount, a new file begins an era, and the disks are put back. I first thought that the era could simply be
+ignored once four real disks answer. That gives an old version in two ways.
+
+- A liar says that its disk is back, and the three survivors had missed the save. So it takes seven.
+- The file was revived meanwhile, on the seven substitutes alone, which are now hidden under the mounts. No disk in sight has
+  heard of that. The new file's own saves are in the same position.
+
+| Option for the second | Why not |
+|---|---|
+| A revival needs all ten holders | All ten may be substitutes |
+| Note only which files were touched | The new file would then need a further era and a `revive` |
+| A second store beside the keys | It would compact, but it doubles the lifetimes and the failures to handle for a rare case |
+| **An append-only log of headers and claims beside the keys, up to 64 MiB** | Chosen. The real disk and the log have together forgotten nothing |
+
+Each holder then needs only one number, the era since which it knows everything. Readers and joiners apply the same function to it.
+
+## Doubts, with seven denials
+
+A joiner used to pass over a version that four witnesses denied, and then denied it itself. Two liars and three that had missed the
+save thus became seven. It now adopts what fewer than seven deny. The price is a write that reached one or two holders while two
+or three others are away: it blocks its file until they answer or are revoked. Nothing can tell that from a save whose other
+holders are the absent ones and two liars, so "gone for good" has to be a matter of time, and I chose a week.
+
+## What could be removed
+
+Each rule was left out of the model with old disks known (`key_notes` in `model/state.py`), or out of the simulated product.
+
+| Without | Result |
+|---|---|
+| Five minutes' grace for a version on three disks; the cap of three excused disks; telling witnesses' denials from others' | Removed. They guarded against a fourth old disk, which now says that it has forgotten |
+| Asking the holders of a takeover | Kept. A successor that denies refutes a save, and one that never counts leaves a version in doubt for ever (`python -m model --remove takeovers earlier-holders`) |
+| Eras | Kept. A reader that ignores them gets an old version (`test_a_reader_that_ignores_eras_is_caught`). The number could leave the tenure only for a field with a certificate of its own, which is more code; that was not built |
+| Sources that are witnesses or current; the roll call | Nothing breaks in the model. Kept for the first start after an upgrade, and for a lost or restored key folder |
+| The highest bid; the bid before the adoption; a source that has not restarted | Stale reads in 9, 9 and 10 steps, as before |
+
+## What I had wrong
+
+- **"A substitute that has changed files replaces the missing disk."** Repair fills a substitute even while it cannot count, so
+  a second empty start would have lost track of the real disk. Only joining a group counts.
+- **"Current" as a property of the folder.** An emptied disk is level with its key folder from its second start on. What it has
+  caught up on is kept for each group.
+- **A returning server wakes those that missed it.** It did, but their links were still waiting to dial again, so the poll missed
+  it once more and the next came 14 s later. A second look now follows when the link may dial.
