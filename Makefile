@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml $(wildcard setup.py src/tenfold/*/*.c src/tenfold/*/*/*.c src/tenfold/*/*.h)
 
-.PHONY: setup demo test lint clean
+.PHONY: setup demo test lint wheels test-wheels clean
 
 setup: .venv/ready
 
@@ -27,6 +27,20 @@ lint: setup
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-logo
+
+build/tools/ready:
+	PYTHON=$(PYTHON) scripts/install-system-packages build
+	$(PYTHON) -m venv build/tools
+	build/tools/bin/pip install --quiet --disable-pip-version-check auditwheel build delvewheel patchelf wheel ziglang
+	touch $@
+
+wheels: build/tools/ready
+	rm -rf dist
+	build/tools/bin/python scripts/build-wheels
+
+test-wheels: setup wheels
+	scripts/install-system-packages wheels
+	$(BIN)/pytest --numprocesses 3 --dist loadgroup tests/wheels/check_*.py
 
 clean:
 	rm -rf .venv build dist src/*.egg-info src/tenfold/*/*.so src/tenfold/*/*/*.so

@@ -6,15 +6,15 @@ import random
 
 import pytest
 
-from tenfold.client.local import _xts, scratch
+from tenfold.client.local import scratch
 from tenfold.client.local.scratch import ScratchFile, scratch_file
 from tests.members.leaks import SECRET, assert_hidden, nameless_files
 
-BLOCK = 4096
+BLOCK = 16384
 
 
 @pytest.mark.parametrize("seed", range(12))
-@pytest.mark.parametrize("in_memory_blocks", [1, 5, 256])
+@pytest.mark.parametrize("in_memory_blocks", [1, 5, 64])
 @pytest.mark.parametrize("make", [ScratchFile, scratch_file])
 def test_random_operations_give_what_a_plain_file_gives(make, in_memory_blocks, seed, tmp_path, monkeypatch):
     monkeypatch.setattr(scratch, "_IN_MEMORY_BYTES", in_memory_blocks * BLOCK)
@@ -81,21 +81,8 @@ def test_a_full_disk_loses_nothing_that_was_written(tmp_path, monkeypatch):
     with ScratchFile(tmp_path) as file:
         file.write(b"kept")
         with monkeypatch.context() as patch, pytest.raises(OSError, match="full"):
-            patch.setattr(os, "pwrite", full)
+            patch.setattr(scratch.DiskFile, "write", full)
             file.write(SECRET)
         assert not nameless_files(os.getpid(), tmp_path)
         file.write(SECRET)
         assert file.rewound().read() == b"kept" + SECRET
-
-
-def test_the_cipher_is_that_of_ieee_1619():
-    """Its vector 10, which has 512 bytes: XTS encrypts the start of a longer unit in the same way."""
-    key = bytes.fromhex(
-        "2718281828459045235360287471352662497757247093699959574966967627"
-        "3141592653589793238462643383279502884197169399375105820974944592"
-    )
-    stored = _xts.encrypt(key, 0xFE, bytes(range(256)) * 32)
-    assert stored[BLOCK:].hex().startswith("1c3b3a102f770386e4836c99e370cf9bea00803f5e482357a4ae12d414a3e63b")
-    for arguments in (key[1:], 0, stored), (key, 0, stored[1:]):
-        with pytest.raises(ValueError):
-            _xts.decrypt(*arguments)

@@ -2,8 +2,6 @@
 
 import asyncio
 import os
-import shlex
-import stat
 from collections.abc import AsyncIterator, Iterator
 from contextlib import closing
 from pathlib import Path
@@ -12,6 +10,7 @@ from typing import NamedTuple
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses, counted, find_blockage
 from tenfold.admin.overview import STALLED_MS
+from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
 from tenfold.config.running import running_pid
@@ -88,8 +87,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
 
 
 def _privacy(path: Path) -> Finding:
-    if all(stat.S_IMODE(part.stat().st_mode) & 0o077 for part in (path, path / KEYS_FILE)):
-        return _problem(f"other users can read the keys; run: chmod -R go= {shlex.quote(str(path))}")
+    if not any(system.is_private(part) for part in (path, path / KEYS_FILE)):
+        return _problem(f"other users can read the keys; run: {system.command_to_make_private(path)}")
     return _ok("the keys are private")
 
 

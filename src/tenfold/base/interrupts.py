@@ -11,14 +11,15 @@ from collections.abc import Awaitable
 from types import FrameType
 from typing import TypeVar
 
-import uvloop
+from tenfold.base import system
 
 T = TypeVar("T")
 
 
 def run(work: Awaitable[T]) -> T:
     """As `asyncio.run`. A second Ctrl-C raises at once, even in a call that blocks the loop."""
-    return uvloop.run(_with_deferred_interrupt(work))
+    with asyncio.Runner(loop_factory=system.new_event_loop) as runner:
+        return runner.run(_with_deferred_interrupt(work))
 
 
 async def _with_deferred_interrupt(work: Awaitable[T]) -> T:

@@ -53,6 +53,12 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "grid": ("grid", "run a whole grid on this machine"),
 }
 
+LINUX_ONLY = {
+    "server": ", as every server does",
+    "grid": ", as every server does",
+    "mount": "; here, 'tenfold webdav' shows a directory to other programs",
+}
+
 # Messages about wrong usage and local paths repeat an argument, which may be a cap in the wrong place.
 WRONG_PATH_ERRORS = (FileNotFoundError, FileExistsError, IsADirectoryError, NotADirectoryError)
 
@@ -130,6 +136,8 @@ def _parse(argv: Sequence[str]) -> argparse.Namespace:
     if argv and argv[0] in COMMANDS:
         name = argv[0]
         group, summary = COMMANDS[name]
+        if name in LINUX_ONLY and sys.platform != "linux":
+            raise TenfoldError(f"'tenfold {name}' needs Linux{LINUX_ONLY[name]}")
         parser = Parser(prog=f"tenfold {name}", description=summary)
         getattr(importlib.import_module(f"tenfold.cli.{group}"), f"add_{name.replace('-', '_')}")(parser)
         arguments, unknown = parser.parse_known_args(argv[1:])

@@ -1,11 +1,11 @@
 """Folders and files that only their owner can read, written so that a crash leaves the old or the new contents."""
 
-import fcntl
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 
+from tenfold.base import system
+from tenfold.base.system import locked as locked
 from tenfold.errors import BadInputError
 
 
@@ -19,16 +19,16 @@ def make_folder(path: Path, mode: int = 0o777) -> None:
         path.mkdir(mode, exist_ok=True)
     with suppress(PermissionError):  # A parent that this user cannot read, such as a closed /home.
         if not os.path.ismount(path):
-            _sync_folder(path.resolve().parent)
+            system.sync_folder(path.resolve().parent)
 
 
 def make_private_folder(path: Path) -> None:
     """An existing folder with other things in it, such as a home, is never closed to those who use it."""
     make_folder(path, 0o700)
-    if path.stat().st_mode & 0o077:
+    if not system.is_private(path):
         if any(path.iterdir()):
             raise BadInputError(f"{path} is open to other users and not empty; name a new folder")
-        path.chmod(0o700)
+        system.make_private(path)
 
 
 def write_private(path: Path, data: bytes) -> None:
@@ -36,37 +36,16 @@ def write_private(path: Path, data: bytes) -> None:
     scratch = path.with_name(f".{path.name}.{os.urandom(6).hex()}")
     try:
         with open(os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            system.make_private(scratch)
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
-        scratch.replace(path)
+        system.replace(scratch, path)
     finally:
         scratch.unlink(missing_ok=True)
-    _sync_folder(path.parent)
+    system.sync_folder(path.parent)
 
 
 def remove_durably(path: Path) -> None:
     path.unlink(missing_ok=True)
-    _sync_folder(path.parent)
-
-
-def _sync_folder(path: Path) -> None:
-    with _opened(path) as folder:
-        os.fsync(folder)
-
-
-@contextmanager
-def locked(path: Path) -> Iterator[None]:
-    """Waits for other processes that change this folder."""
-    with _opened(path) as folder:
-        fcntl.flock(folder, fcntl.LOCK_EX)
-        yield
-
-
-@contextmanager
-def _opened(path: Path) -> Iterator[int]:
-    folder = os.open(path, os.O_RDONLY)
-    try:
-        yield folder
-    finally:
-        os.close(folder)
+    system.sync_folder(path.parent)

@@ -5,7 +5,6 @@ is read under a held lock is never that of a zombie or of a stranger who was giv
 that lock and looking at it both happen under a brief lock on the folder, so nobody sees the id of an earlier run.
 """
 
-import fcntl
 import os
 from pathlib import Path
 
@@ -44,6 +43,8 @@ def last_pid(folder: Path) -> int | None:
 
 
 def _try_lock(file: int) -> bool:
+    import fcntl  # Windows lacks it, and runs no servers.
+
     try:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

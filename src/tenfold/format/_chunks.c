@@ -235,7 +235,7 @@ static PyObject *make_outputs(const Job *job, Py_ssize_t count, Py_ssize_t out_u
     for (int k = 0; outputs && k <= job->extras; k++) {
         PyObject *output = PyBytes_FromStringAndSize(NULL, count * (k ? job->extra_unit : out_unit));
         if (!output) return Py_DECREF(outputs), NULL;
-        PyTuple_SET_ITEM(outputs, k, output);
+        PyTuple_SetItem(outputs, k, output);
     }
     return outputs;
 }
@@ -247,8 +247,8 @@ static PyObject *map(Step step, Job *job, Py_ssize_t out_unit, int inputs, const
         if (in[j].length != count * in[j].unit) return PyErr_Format(PyExc_ValueError, "not a whole number of chunks");
     PyObject *result = make_outputs(job, count, out_unit);
     if (!result) return NULL;
-    u8 *out = (u8 *)PyBytes_AS_STRING(job->extras ? PyTuple_GET_ITEM(result, 0) : result);
-    for (int k = 0; k < job->extras; k++) job->extra[k] = (u8 *)PyBytes_AS_STRING(PyTuple_GET_ITEM(result, 1 + k));
+    u8 *out = (u8 *)PyBytes_AsString(job->extras ? PyTuple_GetItem(result, 0) : result);
+    for (int k = 0; k < job->extras; k++) job->extra[k] = (u8 *)PyBytes_AsString(PyTuple_GetItem(result, 1 + k));
     int good = 1;
     PyThreadState *state = in[0].length >= THREADED ? PyEval_SaveThread() : NULL;
     for (Py_ssize_t i = 0; good && i < count; i++, job->position++) {

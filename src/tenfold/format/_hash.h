@@ -4,6 +4,8 @@
 #define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init skips the provider look-up that EVP_Digest makes on every call. */
 #include <Python.h>
 #include <openssl/sha.h>
+#include <stdlib.h>
+#include <string.h>
 
 typedef unsigned char u8;
 
@@ -33,11 +35,11 @@ static inline void parent(u8 *out, const u8 *pair) {
 
 /* Reads the tuple (level, index). Raises ValueError unless a tree of that height has such a node. */
 static inline int read_node(PyObject *node, int height, int *level, long long *index) {
-    if (PyTuple_Check(node) && PyTuple_GET_SIZE(node) == 2 && PyLong_Check(PyTuple_GET_ITEM(node, 0)) &&
-        PyLong_Check(PyTuple_GET_ITEM(node, 1))) {
+    if (PyTuple_Check(node) && PyTuple_Size(node) == 2 && PyLong_Check(PyTuple_GetItem(node, 0)) &&
+        PyLong_Check(PyTuple_GetItem(node, 1))) {
         int overflow; /* That gives -1. */
-        long wanted = PyLong_AsLongAndOverflow(PyTuple_GET_ITEM(node, 0), &overflow);
-        *level = (int)wanted, *index = PyLong_AsLongLongAndOverflow(PyTuple_GET_ITEM(node, 1), &overflow);
+        long wanted = PyLong_AsLongAndOverflow(PyTuple_GetItem(node, 0), &overflow);
+        *level = (int)wanted, *index = PyLong_AsLongLongAndOverflow(PyTuple_GetItem(node, 1), &overflow);
         if (wanted >= 0 && wanted <= height && *index >= 0 && *index < 1LL << (height - wanted)) return 1;
     }
     return PyErr_Format(PyExc_ValueError, "there is no node %R", node), 0;

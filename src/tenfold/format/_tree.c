@@ -71,11 +71,11 @@ static PyObject *pair_up(PyObject *module, PyObject *args) {
     const char *hashes;
     Py_ssize_t length;
     if (!PyArg_ParseTuple(args, "O!y#", &PyTuple_Type, &nodes, &hashes, &length)) return NULL;
-    if (length != PyTuple_GET_SIZE(nodes) * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
+    if (length != PyTuple_Size(nodes) * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
     PyObject *tiling = PyDict_New();
     for (Py_ssize_t i = 0; tiling && i < length / HASH; i++) {
         PyObject *value = PyBytes_FromStringAndSize(hashes + i * HASH, HASH);
-        if (!value || PyDict_SetItem(tiling, PyTuple_GET_ITEM(nodes, i), value) < 0) Py_CLEAR(tiling);
+        if (!value || PyDict_SetItem(tiling, PyTuple_GetItem(nodes, i), value) < 0) Py_CLEAR(tiling);
         Py_XDECREF(value);
     }
     return tiling;
@@ -89,9 +89,9 @@ static int hash_of(u8 *out, PyObject *tiling, int level, long long index, long l
     u8 pair[2 * HASH];
     int good = 0;
     if (known) {
-        good = PyBytes_Check(known) && PyBytes_GET_SIZE(known) == HASH;
+        good = PyBytes_Check(known) && PyBytes_Size(known) == HASH;
         if (good)
-            memcpy(out, PyBytes_AS_STRING(known), HASH);
+            memcpy(out, PyBytes_AsString(known), HASH);
         else
             PyErr_Format(PyExc_ValueError, "a hash has %d bytes", HASH);
     } else if (!level) {
@@ -149,14 +149,14 @@ static PyObject *root(PyObject *module, PyObject *args) {
     long long chunks, index;
     u8 top[HASH];
     if (!PyArg_ParseTuple(args, "O!y#iL", &PyList_Type, &nodes, &hashes, &length, &height, &chunks)) return NULL;
-    Py_ssize_t count = PyList_GET_SIZE(nodes);
+    Py_ssize_t count = PyList_Size(nodes);
     if (length != count * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
     if (height < 0 || height > MAX_LEVEL) return PyErr_Format(PyExc_ValueError, "no file has such a tree");
     Tile *tiles = PyMem_New(Tile, count + 1);
     if (!tiles) return PyErr_NoMemory();
     for (Py_ssize_t i = 0; good && i < count; i++) {
         tiles[i].hash = hashes + i * HASH;
-        if ((good = read_node(PyList_GET_ITEM(nodes, i), MAX_LEVEL, &tiles[i].level, &index)))
+        if ((good = read_node(PyList_GetItem(nodes, i), MAX_LEVEL, &tiles[i].level, &index)))
             tiles[i].start = index << tiles[i].level;
     }
     if (good) {

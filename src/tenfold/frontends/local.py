@@ -3,7 +3,6 @@
 import asyncio
 import io
 import os
-import select
 import stat
 import sys
 from collections import deque
@@ -12,6 +11,7 @@ from contextlib import aclosing, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import BinaryIO
 
+from tenfold.base import system
 from tenfold.base.threads import Threads
 from tenfold.base.waiting import abandon
 from tenfold.client.local.source import WINDOW_BYTES
@@ -30,7 +30,7 @@ class _Pipe(io.FileIO):
     def read(self, size: int | None = -1, /) -> bytes:
         data = bytearray()
         while len(data) != size and not self._ended:
-            if select.select([self], [], [], POLL_S)[0]:
+            if system.wait_for_input(self.fileno(), POLL_S):
                 part = os.read(self.fileno(), PIPE_BYTES if size is None or size < 0 else size - len(data))
                 data += part
                 self._ended = not part
@@ -41,7 +41,7 @@ class _Pipe(io.FileIO):
 def open_input(path: str) -> Iterator[BinaryIO]:
     with (
         open(sys.stdin.fileno() if path == STANDARD else path, "rb", closefd=path != STANDARD) as file,
-        nullcontext(file) if file.seekable() else _Pipe(file.fileno(), closefd=False) as source,
+        nullcontext(file) if system.can_seek(file) else _Pipe(file.fileno(), closefd=False) as source,
     ):
         yield source
 
@@ -60,7 +60,7 @@ def open_output(path: str, *, in_place: bool = False, mode: int = 0o666) -> Iter
             old = os.stat(path)
         # Behind /dev/stdout or /dev/fd/3 there may be a log that the caller holds open, and that must not be emptied.
         held = path.startswith(("/dev/std", "/dev/fd/", "/proc/"))
-        direct = in_place or held or (old and not stat.S_ISREG(old.st_mode)) or path.endswith("/")
+        direct = in_place or held or (old and not stat.S_ISREG(old.st_mode)) or path.endswith(("/", os.sep))
         with open(path, "ab" if held else "wb") if direct else _replacing(path, old, mode) as file:
             yield file
     except OSError as error:
@@ -110,14 +110,13 @@ def _replacing(path: str, old: os.stat_result | None, mode: int) -> Iterator[Bin
         os.close(os.open(path, os.O_WRONLY))  # Renaming would get round a file's protection against writing.
     try:
         with open(os.open(scratch, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if old else mode), "wb") as file:
+            if old:
+                system.copy_permissions(path, scratch, file.fileno())
             yield file
             if old:
                 file.flush()
-                with suppress(PermissionError):
-                    os.fchown(file.fileno(), old.st_uid, old.st_gid)
-                os.fchmod(file.fileno(), old.st_mode & 0o777)
                 os.fsync(file.fileno())
-        os.replace(scratch, path)
+        system.replace(scratch, path)
     except BaseException:
         with suppress(FileNotFoundError):
             os.unlink(scratch)

@@ -6,6 +6,7 @@ import weakref
 from collections.abc import Callable
 from typing import Protocol, TypeVar
 
+from tenfold.base import system
 from tenfold.base.threads import Threads
 from tenfold.net import tls
 from tenfold.net.channel import Caller, Channel
@@ -16,9 +17,6 @@ _KEPT_BLOCK_BYTES = 6 << 20
 """Once a block this large is freed, glibc reuses smaller ones. Else it would map, fault in and unmap each one."""
 
 T = TypeVar("T")
-
-# Linux's monotonic clock stops while the machine is suspended; macOS has no CLOCK_BOOTTIME and its clock goes on.
-_CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 
 
 class Listener(Protocol):
@@ -34,7 +32,7 @@ class Host:
 
     def now(self) -> float:
         """Seconds on a clock that never steps and that counts through suspension."""
-        return time.clock_gettime(_CLOCK)
+        return system.now()
 
     def wall_us(self) -> int:
         """The time of day. Only a hint: no promise depends on it."""

@@ -11,8 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import ParamSpec, TypeVar
 
-import uvloop
-
+from tenfold.base import system
 from tenfold.errors import TenfoldError
 
 P = ParamSpec("P")
@@ -32,7 +31,7 @@ class _Workers(ThreadPoolExecutor):
 
 class LoopThread:
     def __init__(self) -> None:
-        self.loop = uvloop.new_event_loop()
+        self.loop = system.new_event_loop()
         self.loop.set_default_executor(_Workers())
         self._pid = os.getpid()
         self._stopping = threading.RLock()  # The garbage collector may close a file while this is held.

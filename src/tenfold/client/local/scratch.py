@@ -5,13 +5,16 @@ Plaintext goes in a `ScratchFile`, which encrypts what it puts on disk, under a 
 
 import io
 import os
+import threading
+import weakref
 from pathlib import Path
 from typing import IO, Any, cast
 
 from tenfold.client.local.positioned import Positioned
 from tenfold.format.tree import merge
 
-_BLOCK_BYTES = 4096
+_BLOCK_BYTES = 16384
+"""Each takes a cipher context of its own. With 4 KiB, making those is two thirds of the work."""
 _IN_MEMORY_BYTES = 1 << 20
 _KEY_BYTES = 64
 _ZEROS = bytes(_BLOCK_BYTES)
@@ -22,17 +25,33 @@ def scratch_file(folder: Path | None) -> IO[bytes]:
     return io.BufferedRandom(ScratchFile(folder))
 
 
-def disk_file(folder: Path | None) -> IO[bytes]:
-    """Unbuffered, and only for ciphertext."""
-    from tempfile import TemporaryFile
+class DiskFile:
+    """Only for ciphertext. Threads may share it, and it is closed with its last reference at the latest."""
 
-    return TemporaryFile(dir=folder, buffering=0)
+    def __init__(self, folder: Path | None) -> None:
+        from tempfile import TemporaryFile
 
+        self._file = TemporaryFile(dir=folder, buffering=0)  # noqa: SIM115
+        self._position = threading.Lock()
+        """Windows has no pread or pwrite."""
+        self.close = weakref.finalize(self, self._file.close)
+        self.close.atexit = False
 
-def write_all(descriptor: int, offset: int, data: bytes | memoryview) -> None:
-    done = 0
-    while done < len(data):
-        done += os.pwrite(descriptor, memoryview(data)[done:], offset + done)
+    def read(self, offset: int, length: int) -> bytes:
+        with self._position:
+            self._file.seek(offset)
+            return self._file.read(length)
+
+    def write(self, offset: int, data: bytes | memoryview) -> None:
+        left = memoryview(data)
+        with self._position:
+            self._file.seek(offset)
+            while left:
+                left = left[self._file.write(left) :]
+
+    def truncate(self, size: int) -> None:
+        with self._position:
+            self._file.truncate(size)
 
 
 class _MemoryBlocks(dict[int, bytes]):
@@ -71,22 +90,30 @@ class _DiskBlocks:
     """Whole blocks at their own offsets in a sparse file. XTS is made for overwriting in place: it has no keystream."""
 
     def __init__(self, folder: Path | None) -> None:
-        from tenfold.client.local import _xts
+        from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-        self._xts = _xts
-        self._key = os.urandom(_KEY_BYTES)
-        self._file = disk_file(folder)
+        key = algorithms.AES(os.urandom(_KEY_BYTES))
+
+        def cipher(offset: int) -> Cipher[modes.XTS]:
+            return Cipher(key, modes.XTS(offset.to_bytes(16, "little")))
+
+        self._cipher = cipher
+        self._file = DiskFile(folder)
 
     def read(self, start: int, stop: int) -> bytes:
-        parts = []
-        for at in range(start, stop, _IN_MEMORY_BYTES):
-            length = min(stop - at, _IN_MEMORY_BYTES)
-            stored = os.pread(self._file.fileno(), length, at).ljust(length, b"\0")
-            parts.append(self._xts.decrypt(self._key, at // _BLOCK_BYTES, stored))
-        return b"".join(parts)
+        blocks = []
+        for first in range(start, stop, _IN_MEMORY_BYTES):
+            length = min(stop - first, _IN_MEMORY_BYTES)
+            stored = self._file.read(first, length).ljust(length, b"\0")
+            for at in range(0, length, _BLOCK_BYTES):
+                block = stored[at : at + _BLOCK_BYTES]
+                blocks.append(_ZEROS if block == _ZEROS else self._cipher(first + at).decryptor().update(block))
+        return b"".join(blocks)
 
     def write(self, start: int, blocks: bytes | memoryview) -> None:
-        write_all(self._file.fileno(), start, self._xts.encrypt(self._key, start // _BLOCK_BYTES, blocks))
+        offsets = range(0, len(blocks), _BLOCK_BYTES)
+        stored = [self._cipher(start + at).encryptor().update(blocks[at : at + _BLOCK_BYTES]) for at in offsets]
+        self._file.write(start, b"".join(stored))
 
     def cut(self, stop: int) -> None:
         self._file.truncate(stop)

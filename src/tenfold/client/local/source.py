@@ -1,11 +1,11 @@
 """The caller's bytes, in a form that can be read again if an edit has to be repeated."""
 
-import select
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import IO
 
+from tenfold.base import system
 from tenfold.client.local.scratch import scratch_file
 from tenfold.errors import BadInputError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
@@ -41,7 +41,7 @@ class Source:
             return cls(host, bytes(data))
         if not hasattr(data, "read") or not isinstance(data.read(0), bytes):
             raise BadInputError("the data must be bytes, or a file opened in binary mode")
-        if data.seekable() and _has_length(data):
+        if system.can_seek(data) and _has_length(data):
             return cls(host, data)
         copy = scratch_file(scratch)
         try:
@@ -95,9 +95,7 @@ def _read_waiting(stream: IO[bytes]) -> bytes:
         part: bytes | None = stream.read(WINDOW_BYTES)
         if part is not None:
             return part
-        poll = select.poll()
-        poll.register(stream, select.POLLIN)
-        poll.poll()
+        system.wait_for_input(stream.fileno(), 1)
 
 
 def _has_length(file: IO[bytes]) -> bool:

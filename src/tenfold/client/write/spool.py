@@ -5,8 +5,6 @@ attempt: the next one reuses every run whose plaintext and position are the same
 """
 
 import asyncio
-import os
-import weakref
 from array import array
 from collections import deque
 from collections.abc import Iterator
@@ -14,7 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from tenfold.base.waiting import abandon, ignore_failure
-from tenfold.client.local.scratch import disk_file, write_all
+from tenfold.client.local.scratch import DiskFile
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
 from tenfold.net.host import Host
@@ -27,21 +25,6 @@ _STRIPE_SLOTS = 256
 _UNSTRIPED = 32
 """This many stripes lie together, so that only a large spool takes several descriptors."""
 _NONE = 0
-
-
-class _File:
-    """Closed with its last reference, because a thread may still be using it when the spool is closed."""
-
-    def __init__(self, folder: Path | None) -> None:
-        file = disk_file(folder)
-        self._descriptor = file.fileno()
-        weakref.finalize(self, file.close).atexit = False
-
-    def read(self, offset: int, length: int) -> bytes:
-        return os.pread(self._descriptor, length, offset)
-
-    def write(self, offset: int, data: memoryview) -> None:
-        write_all(self._descriptor, offset, data)
 
 
 def _stripes(slot: int, count: int) -> Iterator[tuple[int, int, int]]:
@@ -63,7 +46,7 @@ class Spool:
         self._host = host
         self._key = read_key
         self._folder = folder
-        self._files: dict[int, _File] = {}
+        self._files: dict[int, DiskFile] = {}
         self._leaves = bytearray(HASH_BYTES)
         self._recent: dict[tuple[int, int], asyncio.Task[dict[int, bytes]]] = {}
         self._read_before: set[tuple[int, int]] = set()
@@ -81,7 +64,7 @@ class Spool:
         self._leaves += bytes(count * HASH_BYTES)
         for number, _, _ in _stripes(slot, count):
             if number not in self._files:
-                self._files[number] = _File(self._folder)
+                self._files[number] = DiskFile(self._folder)
         self._sealing.append(asyncio.create_task(self._seal(first, slot, plaintext)))
         return slot
 
