@@ -18,7 +18,7 @@ from tenfold.config.server import ServerFolder, load_server
 from tenfold.config.text import cannot_listen
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError, UnavailableError
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import COUNCIL_SIZE

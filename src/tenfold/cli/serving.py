@@ -3,9 +3,9 @@
 import argparse
 import asyncio
 import logging
-import signal
 from typing import TYPE_CHECKING
 
+from tenfold.base import system
 from tenfold.cli.options import add_home, checked, folder
 from tenfold.cli.places import PLACE, on_grid
 from tenfold.config.text import parse_address
@@ -80,7 +80,5 @@ def _run_in_foreground() -> asyncio.Event:
     """Failures go to the terminal from here on, and the event says when to stop."""
     logging.basicConfig(format="tenfold: %(message)s")
     stop = asyncio.Event()
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # nohup
-            asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    system.on_stop_signals(stop.set)
     return stop

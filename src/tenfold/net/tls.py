@@ -20,7 +20,6 @@ from tenfold.net.certificate import certificate, pem
 from tenfold.net.channel import Accepted, Caller, Channel, Receiver
 from tenfold.net.frames import PREFIX, FrameReader
 from tenfold.net.hello import hello
-from tenfold.net.names import split_address as split_address
 from tenfold.net.tunnel import Tunnel
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire.messages import encode

@@ -10,7 +10,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from tenfold.admin.groups import LOST_DISKS_ADVICE, Losses
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 from tenfold.protocol.wire.status_messages import Status
 
 SCRAPE_TIMEOUT_S = 5.0

@@ -19,7 +19,7 @@ from tenfold.format.caps import Cap
 from tenfold.frontends.webdav.gate import PASSWORD, Gate, Password
 from tenfold.frontends.webdav.listener import Listener
 from tenfold.frontends.webdav.resources import Provider
-from tenfold.net.tls import split_address
+from tenfold.net.names import split_address
 
 GRACE_S = 3
 

@@ -58,7 +58,7 @@ class _Turn:
 class Connections:
     """Every open connection, and the limits that they share."""
 
-    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster], relay: Relay | None = None) -> None:
+    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster], relay: Relay) -> None:
         self.now = host.now
         self.overload = Overload(host)
         self.pacer = Pacer(host.now)
@@ -222,8 +222,6 @@ class Connection:
 
     def _open_tunnel(self, first: Message) -> Receiver | None:
         if isinstance(first, Onward):
-            if not self._all.relay:
-                raise Refusal(Reason.MALFORMED, "this server is no relay")
             return self._all.relay.open(self.admission.key, self.channel, first.server)
         if not isinstance(first, Carried):
             return None

@@ -1,0 +1,140 @@
+"""A device that cannot reach some servers goes through others, which carry only so much, and only to the roster."""
+
+import asyncio
+import contextlib
+import os
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.client.api.grid import Grid
+from tenfold.config.device import load_device
+from tenfold.format.crypto import Signer
+from tenfold.net.connector import Route
+from tenfold.net.hello import hello
+from tenfold.net.host import Host
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.tunnel_messages import Carried, Onward
+from tenfold.server.serving import relay
+from tests.cluster.wire import frame, next_frame, tls_stream
+from tests.net.test_frames import Inbox
+
+
+class CutOff(Host):
+    """Its direct calls to some servers end up at `nowhere`."""
+
+    def __init__(self, keys, nowhere):
+        super().__init__()
+        self.keys, self.nowhere = keys, nowhere
+
+    def dial(self, server, receiver):
+        return super().dial(replace(server, address=self.nowhere) if server.key in self.keys else server, receiver)
+
+
+@pytest.fixture(params=["refused", "unanswered"])
+async def cut_off(request, shared_grid):
+    """A client that cannot reach four of the ten servers, and its peers."""
+    device = load_device(shared_grid.home)
+    with socket.socket() as nowhere:
+        nowhere.bind(("127.0.0.1", 0))
+        if request.param == "unanswered":
+            nowhere.listen()
+        host = CutOff(list(device.roster.by_key)[:4], f"127.0.0.1:{nowhere.getsockname()[1]}")
+        peers = Peers(host, device.identity, device.roster, device.roster_raw)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback((grid := Grid(peers)).close)
+            yield grid, peers
+
+
+async def test_saves_small_and_large_are_confirmed_with_four_holders_out_of_reach(cut_off, other):
+    grid, peers = cut_off
+    content = os.urandom(3 << 20)
+    file = await grid.create(content)
+    await file.append(b"more")
+    assert await (await other.open(file.cap)).read() == await file.read() == content + b"more"
+    assert Route.RELAYED in {peers.link(key).route for key in peers.host.keys}
+
+
+async def test_the_relay_is_left_once_the_direct_way_works(cut_off, monkeypatch):
+    monkeypatch.setattr("tenfold.net.link.REVIEW_S", 2)
+    grid, peers = cut_off
+    file = await grid.create(b"a")
+    link = next(peers.link(key) for key in peers.host.keys if peers.link(key).route is Route.RELAYED)
+    peers.host.keys = []
+    async with asyncio.timeout(120):
+        while link.route is not Route.DIRECT:
+            await file.append(b"a")
+            await asyncio.sleep(0.5)
+
+
+@pytest.mark.parametrize(
+    ("asking", "reason"), [(lambda hello: Onward(hello, bytes(32)), "not-admitted"), (Carried, "malformed")]
+)
+async def test_a_member_cannot_go_outside_the_roster_or_act_as_a_relay(raw, asking, reason):
+    server = raw.device.roster.servers[0]
+    async with tls_stream(server) as (reader, writer):
+        writer.write(frame(0, asking(hello(raw.identity, server.key))))
+        number, reply = await next_frame(reader)
+        assert (number, reply.reason) == (0, reason)
+
+
+async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(raw):
+    through, target = raw.device.roster.servers[8:]
+
+    async def tunnel(stack):
+        channel = Host().dial_through(through, raw.identity, target.key, inbox := Inbox())
+        stack.callback(channel.close)
+        return await inbox.get()
+
+    with contextlib.ExitStack() as stack:
+        opened = [await tunnel(stack) for _ in range(relay.MAX_MEMBER_TUNNELS + 1)]
+        assert opened[0] == "open" and opened[-1] is None
+    with contextlib.ExitStack() as stack:
+        async with asyncio.timeout(60):
+            while not await tunnel(stack):
+                await asyncio.sleep(0.05)
+
+
+async def test_nothing_is_passed_to_an_address_where_the_key_is_not_proved(raw, unused_tcp_port):
+    """Or a server that names some other machine as its address could have relays talk to that."""
+    heard = []
+
+    class Impostor(Inbox):
+        def on_frame(self, number, body):
+            heard.append(body)
+
+    class Device(Inbox):
+        def limit_frames(self, max_bytes):
+            pass
+
+        def close(self):
+            self.put_nowait("closed")
+
+    entry = ServerEntry(bytes(32), f"127.0.0.1:{unused_tcp_port}", 0, "")
+    impostor = Identity(Signer(bytes(32)), None)
+    with contextlib.closing(await Host().listen(entry.address, impostor, lambda _: Impostor())):
+        passage = relay.Relay(Host(), raw.identity, lambda _: entry).open(b"member", device := Device(), entry.key)
+        passage.on_frame(1, messages.encode(messages.Done()))
+        assert await device.get() == "closed"
+        passage.on_close()
+    assert not heard
+
+
+def test_each_member_has_a_rate_and_all_together_have_one():
+    class Clock:
+        time_s = 0.0
+
+        def now(self):
+            return self.time_s
+
+    clock = Clock()
+    limits, burst = relay.Relay(clock, None, None), int(relay.MEMBER_BYTES_S * relay.BURST_S)
+    assert not limits.charge(b"a", burst)
+    assert limits.charge(b"a", relay.MEMBER_BYTES_S)
+    assert not limits.charge(b"b", burst // 2)
+    assert limits.charge(b"c", burst // 2)
+    clock.time_s += 1.1
+    assert not limits.charge(b"a", 0)
