@@ -12,6 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 
+import tenfold
 from tests.live_grid import TENFOLD
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="this user cannot open /dev/fuse")
@@ -64,6 +65,14 @@ def traffic(pid):
     moved, before = SimpleNamespace(), counts()
     yield moved
     moved.sent, moved.received = (after - earlier for earlier, after in zip(before, counts(), strict=True))
+
+
+def is_deleted(file):
+    try:
+        file.stat()
+    except tenfold.NotFoundError:
+        return True
+    return False
 
 
 def at_once(function, *arguments):

@@ -12,9 +12,8 @@ import unicodedata
 
 import pytest
 
-import tenfold
 from tests.live_grid import wait_for
-from tests.mount.mounting import is_mounted, needs_fuse, sh
+from tests.mount.mounting import is_deleted, is_mounted, needs_fuse, sh
 
 pytestmark = needs_fuse
 
@@ -103,7 +102,7 @@ def test_a_sparse_file_and_the_size_limit(here, root):
 @pytest.mark.parametrize("lose_name", [os.unlink, lambda path: os.rename(path.with_name("other"), path)])
 def test_an_open_file_outlives_its_name_and_is_freed_on_closing(here, root, lose_name):
     stored = (root / "file").create(b"old" * 100_000)
-    (here / "other").write_bytes(b"other")
+    (root / "other").create(b"other")
     with open(here / "file", "r+b", buffering=0) as file:
         lose_name(here / "file")
         assert set(os.listdir(here.path)) < {"file", "other"}
@@ -112,14 +111,7 @@ def test_an_open_file_outlives_its_name_and_is_freed_on_closing(here, root, lose
         os.fchmod(file.fileno(), 0o600)
         assert os.pread(file.fileno(), 1 << 20, 0) == b"new" + b"old" * 99_999
         assert os.fstat(file.fileno()).st_nlink == 0
-
-    def deleted():
-        try:
-            stored.stat()
-        except tenfold.NotFoundError:
-            return True
-
-    wait_for(deleted)
+    wait_for(lambda: is_deleted(stored))
 
 
 def test_an_open_file_follows_renames_and_is_saved_before_each(here, root):
@@ -142,7 +134,7 @@ def test_errors_are_the_usual_ones(here):
     assert code_of(os.open, here / "file", os.O_CREAT | os.O_EXCL) == "EEXIST"
     assert code_of(os.mkdir, here / ("x" * 256)) == "ENAMETOOLONG"
     assert code_of(os.mkdir, bytes(here.path) + b"/\xff") == "EINVAL"
-    assert code_of(os.link, here / "file", here / "link") == code_of(os.mkfifo, here / "pipe") == "EPERM"
+    assert code_of(os.mkfifo, here / "pipe") == "EPERM"
     assert code_of(os.chown, here / "file", os.getuid() + 1, -1) == "EPERM"
     os.rename(here / "full", here / "empty")
     assert sh("find . | sort", here.path).split() == [".", "./empty", "./empty/sub", "./file"]

@@ -55,21 +55,6 @@ def test_rsync_keeps_content_modes_times_and_symlinks(here, there, tmp_path):
     assert sh(f"sleep 1; cd source; {listing}", here.path) == sh(listing, source)
 
 
-@pytest.mark.parametrize(
-    "editor",
-    [
-        "sed -i s/old/new/ note",
-        "vim -u NONE -N -es -c 'set backupcopy=no' -c s/old/new/ -c wq note",
-        "vim -u NONE -N -es -c 'set backupcopy=yes' -c s/old/new/ -c wq note",
-    ],
-)
-def test_editors(here, there, editor):
-    sh("echo old words > note; chmod 640 note", here.path)
-    assert (there / "note").read_text() == "old words\n"
-    sh(editor, here.path)
-    assert sh("cat note; stat -c %a note; ls -A", there.path) == "new words\n640\nnote"
-
-
 def test_tar_cp_mv_and_rm(here, there, root):
     sh("mkdir -p a/b; seq 100000 > a/b/n; tar cf a.tar a; mv a/b moved; rmdir a; tar xf a.tar; cp -a a c", here.path)
     sh("cmp moved/n c/b/n; cmp a/b/n <(seq 100000); rm -r a c moved a.tar", there.path)

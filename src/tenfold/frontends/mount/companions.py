@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator
 from tenfold.errors import TenfoldError
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.handles import Handle, OpenFile
-from tenfold.frontends.mount.nodes import Node
+from tenfold.frontends.mount.node import Node
 
 
 class Companions:

@@ -4,7 +4,7 @@ import errno
 import logging
 import os
 
-from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.refusal import Reason
 
 log = logging.getLogger("tenfold.mount")
@@ -22,6 +22,8 @@ def errno_of(error: Exception) -> int:
         return error.errno or errno.EIO
     if isinstance(error, ConflictError | NotFoundError):
         return errno.ESTALE
+    if isinstance(error, OutcomeUnknownError) and isinstance(error.__cause__, RefusedError):
+        return errno_of(error.__cause__)
     if isinstance(error, RefusedError):
         return _REFUSALS.get(error.reason, errno.EACCES)
     return errno.EIO

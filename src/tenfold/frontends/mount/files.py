@@ -11,22 +11,25 @@ import errno
 import itertools
 import os
 from collections.abc import AsyncIterator, Coroutine
+from functools import partial
 from typing import Any
 
 from tenfold.base.waiting import abandon
-from tenfold.client.directory.entry import Entry
-from tenfold.client.read.readahead import ReadAhead
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
-from tenfold.frontends.mount.nodes import Node, Nodes
-from tenfold.frontends.mount.view import View, extends
+from tenfold.frontends.mount.node import Node
+from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.view import Saved, View, extends
 
 IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
 _RETRY_S = 10.0
 """How long the kernel is given to repeat an open."""
+_FETCHED_AT_OPEN_BYTES = 64 << 10
 
 
 class Files:
@@ -49,13 +52,13 @@ class Files:
         if flags & (os.O_ACCMODE | os.O_TRUNC) and not node.writable:
             raise os_error(errno.EROFS)
         repeated = caller is not None and self._comes_back(caller, node)
-        checked, node.checked_for = caller and node.checked_for == caller and not self._nodes.is_due(node), 0
+        checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self._using(node) as shared, shared.turn:
             if not (node.view and (repeated or node.removed)):
                 # The version whose size the kernel has just been told.
                 snapshot = shared.file.latest if (repeated or checked) and shared.file.last_seen == node.stat else None
                 if not snapshot or snapshot.header.deleted:
-                    snapshot = await self._newest(node, shared, None if repeated or node.removed else caller)
+                    snapshot = await self._newest(node, shared, flags, None if repeated or node.removed else caller)
                 if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
                     node.view = node.view or View(self._grid, shared.file, snapshot)
                 else:
@@ -67,27 +70,28 @@ class Files:
 
     async def open_new(self, node: Node, flags: int) -> Handle:
         async with self._using(node) as shared:
-            node.view = View(self._grid, shared.file, shared.file.latest or await shared.current())
+            base = None if shared.make else shared.file.latest or await shared.current()
+            node.view = View(self._grid, shared.file, base, shared.make)
             return self._add_handle(node, shared, flags)
 
     def _add_handle(self, node: Node, shared: OpenFile, flags: int) -> Handle:
         view = node.view
         if not view:
             raise os_error(errno.ESTALE)
-        handle = Handle(
-            next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)), ReadAhead(view.base)
-        )
+        handle = Handle(next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)))
         self.handles[handle.id] = handle
-        node.incomplete, node.measured_at = False, self._nodes.now()
+        node.incomplete, node.measured_at = False, now()
         shared.handles.append(handle)
         shared.users += 1
         return handle
 
-    async def _newest(self, node: Node, shared: OpenFile, caller: int | None) -> Snapshot:
+    async def _newest(self, node: Node, shared: OpenFile, flags: int, caller: int | None) -> Snapshot:
         """With a `caller`, this checks at the same time that the name still leads to the node."""
+        unread = not flags & (os.O_WRONLY | os.O_TRUNC) and node.cached_version != node.stat.version
+        near = (0, node.stat.size) if unread and 0 < node.stat.size <= _FETCHED_AT_OPEN_BYTES else None
         if caller is None or not node.parent:
-            return await shared.current()
-        asking = asyncio.create_task(shared.current())
+            return await shared.current(near)
+        asking = asyncio.create_task(shared.current(near))
         try:
             if (named := await self._nodes.find(node.parent, node.entry.name)) is not node:
                 raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
@@ -104,28 +108,27 @@ class Files:
         return self._nodes.successor(old, snapshot.stat)
 
     def _send_back(self, caller: int | None, node: Node) -> OSError:
-        now = self._nodes.now()
-        self._retries = {thread: retry for thread, retry in self._retries.items() if now - retry[1] < _RETRY_S}
-        self._retries[caller or 0] = node, now
+        self._retries = {thread: retry for thread, retry in self._retries.items() if now() - retry[1] < _RETRY_S}
+        self._retries[caller or 0] = node, now()
         return os_error(errno.ESTALE)
 
     def _comes_back(self, caller: int, node: Node) -> bool:
         """The kernel repeats an open only once, so the second must succeed however busy the other devices are."""
         first, sent_at = self._retries.pop(caller, (None, 0.0))
-        same_name = first and (first.parent, first.entry.name) == (node.parent, node.entry.name)
-        return bool(same_name and self._nodes.now() - sent_at < _RETRY_S)
+        same_name = first and (first.parent, first.key) == (node.parent, node.key)
+        return bool(same_name and now() - sent_at < _RETRY_S)
 
     async def follow(self, node: Node) -> None:
         """Lets those who only read see what other devices have appended, as `tail -f` expects."""
-        if not (view := node.view) or not self._nodes.is_due(node):
+        if not (view := node.view) or not node.is_due:
             return
         async with self._using(node) as shared:
 
             def only_read() -> bool:
                 return node.view is view and not any(handle.writes for handle in shared.handles if handle.view is view)
 
-            if only_read() and view.saved == view.base.stat and not view.changed_ns:
-                base, node.measured_at = view.base, self._nodes.now()
+            if only_read() and view.is_plain and (base := view.base):
+                node.measured_at = now()
                 with contextlib.suppress(TenfoldError):
                     newer = await shared.current()
                     if await extends(newer, base) and only_read() and view.base is base and not shared.turn.locked():
@@ -181,8 +184,10 @@ class Files:
             log.warning("cannot save %r: %s", self._name(node), error)
             raise os_error(errno_of(error)) from None
         node.note(view.saved)
-        node.incomplete = False
-        shared.newest = view.base if view.base.stat == view.saved else None
+        node.incomplete, node.measured_at = False, now()
+        if node.written_at != NEVER:
+            node.written_at = now()
+        shared.newest = view.base if view.is_plain else None
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:
@@ -214,10 +219,9 @@ class Files:
             shared.handles.remove(handle)
             if not others:
                 view.close()
-                clean = view.saved == view.base.stat and not view.changed_ns
-                node.view, node.cached_version = None, view.saved.version if clean else ""
+                node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
-        await self._leave(shared)
+        self._leave(shared)
 
     async def _last_save(self, handle: Handle) -> None:
         node, view = handle.node, handle.view
@@ -230,34 +234,88 @@ class Files:
         view.failure = view.failure or os_error(errno.EIO)
         node.incomplete = True
 
-    def in_use(self, entry: Entry) -> bool:
-        """Whether a file that is losing its name is open. It is then freed when it is closed."""
-        if shared := entry.cap and self._open.get(entry.cap.index):
-            shared.unlinked = entry
-        return bool(shared)
+    # ---- Files that lose or change their names ----
+
+    def is_open(self, entry: Entry) -> bool:
+        return bool(entry.cap and entry.cap.index in self._open)
+
+    def is_written(self, node: Node) -> bool:
+        shared = self._open.get(node.cap.index)
+        return bool(shared and any(handle.writes for handle in shared.handles))
+
+    def is_locked(self, node: Node) -> bool:
+        shared = self._open.get(node.cap.index)
+        return bool(shared and shared.lease)
+
+    def free(self, entry: Entry | None) -> None:
+        """Lets the file of an entry that was removed go, as soon as it is not open."""
+        if entry and entry.cap and (shared := self._open.get(entry.cap.index)):
+            shared.unlinked |= entry.sole_name
+        elif entry and entry.cap:
+            self._grid.chores.release(entry.cap)
+
+    def set_apart(self, node: Node) -> OpenFile | None:
+        """Parts those who have a file open from those who will. If some came by another name, they stay."""
+        shared = self._open.get(node.cap.index)
+        if not shared or any((one.node.parent, one.node.key) != (node.parent, node.key) for one in shared.handles):
+            return None
+        self._rekey(shared, os.urandom(16))
+        shared.unlinked = True
+        for handle in shared.handles:
+            handle.node.removed, handle.node.apart = True, shared.key
+        return shared
+
+    def repoint(self, node: Node, entry: Entry, saved: Saved) -> None:
+        """The node's content has been saved as another file, for which it stands from now on. It must be held."""
+        shared, cached = self._open[node.cap.index], node.cached_version == node.stat.version
+        node.entry, node.stat, node.named_at, node.measured_at = entry, saved.stat, now(), now()
+        node.cached_version = saved.stat.version if cached and saved.exact else ""
+        if node.view and node.cap.index not in self._open:
+            self._rekey(shared, node.cap.index)
+            shared.file = node.view.file = self._grid.file(node.cap)
+            shared.make = shared.newest = None
+            node.view.note_saved(saved)
+        elif node.view:
+            node.view.failure = os_error(errno.ESTALE)
+
+    @contextlib.asynccontextmanager
+    async def holding(self, node: Node) -> AsyncIterator[None]:
+        """Saves the file, and keeps programs from changing it meanwhile."""
+        async with self._using(node) as shared, shared.turn:
+            if node.view:
+                await self._save(node, node.view, shared)
+            yield
+
+    # ---- Internals ----
 
     @contextlib.asynccontextmanager
     async def _using(self, node: Node) -> AsyncIterator[OpenFile]:
-        key = node.cap.index
-        shared = self._open.get(key) or self._open.setdefault(key, OpenFile(self._grid.file(node.cap)))
+        key = node.apart or node.cap.index
+        shared = self._open.get(key) or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
         if node.writable:
             shared.file = self._grid.file(node.cap)
+            if node.parent and node.entry.state is State.NEW:
+                shared.make = partial(self._nodes.directory(node.parent).fill, node.entry)
+        shared.unlinked |= bool(node.apart)
         shared.users += 1
         try:
             yield shared
         except NotFoundError:
             raise os_error(errno.ESTALE) from None
         finally:
-            await self._leave(shared)
+            self._leave(shared)
 
-    async def _leave(self, shared: OpenFile) -> None:
+    def _rekey(self, shared: OpenFile, key: bytes) -> None:
+        self._open[key] = self._open.pop(shared.key)
+        shared.key = key
+
+    def _leave(self, shared: OpenFile) -> None:
         shared.users -= 1
         if not shared.users:
-            del self._open[shared.file.cap.index]
+            del self._open[shared.key]
             if shared.timer:
                 shared.timer.cancel()
-            if shared.unlinked:
-                self._grid.chores.release(shared.unlinked.write_cap)
+            self._grid.chores.release(shared.file.cap)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
@@ -269,4 +327,4 @@ class Files:
             await asyncio.wait(self._background)
 
     def _name(self, node: Node) -> str:
-        return "/".join(self._nodes.full_path(node.parent, node.entry.name).names) if node.parent else ""
+        return "/".join([above.entry.name for above in node.upwards()][-2::-1])

@@ -4,26 +4,28 @@ import asyncio
 from dataclasses import dataclass, field
 
 from tenfold.client.api.file import File
-from tenfold.client.directory.entry import Entry
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.mount.lease import Lease
-from tenfold.frontends.mount.nodes import Node
+from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Ranges
-from tenfold.frontends.mount.view import View
+from tenfold.frontends.mount.view import Make, View
 
 
 @dataclass(eq=False)
 class OpenFile:
     """What all of this device's handles on a file share, whichever version they see."""
 
+    key: bytes
     file: File
+    make: Make | None = None
+    """If the file was named here, and may have no version yet."""
     users: int = 0
     handles: list["Handle"] = field(default_factory=list)
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held to change or save a view."""
-    unlinked: Entry | None = None
-    """The file has lost its only name, and is deleted when it is closed."""
+    unlinked: bool = False
+    """Nobody can open this content again, so changes to it are not saved."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
@@ -33,8 +35,10 @@ class OpenFile:
     lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     timer: asyncio.TimerHandle | None = None
 
-    async def current(self) -> Snapshot:
-        async with self.file.snapshot() as snapshot:
+    async def current(self, near: tuple[int, int] | None = None) -> Snapshot:
+        if self.make:
+            await self.make(b"")
+        async with self.file.snapshot(near) as snapshot:
             return snapshot
 
 
@@ -45,4 +49,4 @@ class Handle:
     view: View
     shared: OpenFile
     writes: bool
-    ahead: ReadAhead
+    ahead: ReadAhead | None = None

@@ -11,11 +11,12 @@ from collections.abc import Callable
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.removing import lease_cap
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
-from tenfold.format.caps import WriteCap
-from tenfold.format.crypto import tagged_hash
+from tenfold.format.caps import Cap
+from tenfold.frontends.mount.clock import now
 
 TERM_S = 15.0
 _TRUSTED_S = 8.0
@@ -24,10 +25,6 @@ _RENEW_S = 3.0
 _FORMAT = b"TFL\x01"
 _TOKEN_BYTES = len(_FORMAT) + 16
 _MOST_TOKENS = 64
-
-
-def lease_file(grid: Grid, cap: WriteCap) -> File:
-    return grid.file(WriteCap(tagged_hash("lease", cap.body)))
 
 
 class _Taken(Exception):
@@ -47,11 +44,16 @@ class Lease:
         self.lost = False
         self.rivals: list[bytes] = []
         """While another device has it: that one's token, and the tokens that it waits for."""
+        self.missing: set[tuple[Cap, str]] = set()
+        """The journals that are known not to exist, by directory and name. Others could change that only with this."""
+        self.undisturbed = False
+        """When it was last taken, nobody had had it since this device gave it back."""
+        self.given_back: Stat | None = None
         self._awaited = awaited
         self._grid = grid
         self._host = grid.peers.host
         self._guarded = guarded
-        self._file = lease_file(grid, guarded.cap.write_cap())
+        self._file = grid.file(lease_cap(guarded.cap.write_cap()))
         self.token = self._new_token()
         self._renewing: asyncio.Task[None] | None = None
         self._renewed_at = 0.0
@@ -63,13 +65,17 @@ class Lease:
         return self._renewing is not None
 
     @property
+    def trusted(self) -> bool:
+        return self.held and not self.lost and now() - self._renewed_at <= _TRUSTED_S
+
+    @property
     def seems_abandoned(self) -> bool:
         """A guess from the other device's clock, good only for deciding whether waiting is worthwhile."""
         return bool(self._rival and self._host.wall_us() / 1e6 - self._rival[0].modified_ns / 1e9 > _TRUSTED_S)
 
     async def take(self) -> bool:
         """Tries once."""
-        started_at = self._host.now()
+        started_at = now()
         expired = self._rival[0] if self._rival and started_at - self._rival[1] > TERM_S else None
 
         async def take(draft: Draft) -> bool:
@@ -77,6 +83,7 @@ class Lease:
             rival = tokens[:1] not in ([], [self.token])
             if rival and draft.base != expired:
                 raise _Taken(draft.base, tokens)
+            self.undisturbed = draft.base == self.given_back
             await self._write(draft)
             return rival
 
@@ -90,9 +97,9 @@ class Lease:
                 await self._grid.create(cap=self._file.cap.write_cap())
                 took_over = await self._file.edit(take)
         except _Taken as taken:
-            self.rivals = taken.tokens
+            self.rivals, self.given_back = taken.tokens, None
             if not self._rival or self._rival[0] != taken.stat:
-                self._rival = taken.stat, self._host.now()
+                self._rival = taken.stat, now()
             return False
         except BygoneError:
             # Lost disks have hidden who holds it. A token of nobody's has everyone wait a term, and take over.
@@ -106,7 +113,7 @@ class Lease:
 
     async def confirm(self) -> None:
         """Raises unless this device has had the lease without a break."""
-        if not self.lost and self._host.now() - self._renewed_at > _TRUSTED_S:
+        if not self.lost and now() - self._renewed_at > _TRUSTED_S:
             await self._renew()
         if self.lost:
             raise ConflictError("a lock was lost while this device was away, and another device has used the file")
@@ -120,9 +127,10 @@ class Lease:
 
         if self._renewing:
             self._renewing.cancel()
-            self._renewing = None
+            self._renewing = self.given_back = None
+            self.missing.clear()
             with contextlib.suppress(TenfoldError):
-                await self._file.edit(give_back)
+                self.given_back = await self._file.commit(give_back)
                 self.token = self._new_token()
 
     def _new_token(self) -> bytes:
@@ -144,7 +152,7 @@ class Lease:
                 raise _Taken(draft.base, tokens)
             await self._write(draft)
 
-        started_at = self._host.now()
+        started_at = now()
         try:
             await self._file.edit(renew)
             self._renewed_at = max(self._renewed_at, started_at)

@@ -12,14 +12,18 @@ from dataclasses import replace
 from fcntl import F_UNLCK
 from functools import partial
 
+from tenfold.base.waiting import abandon
 from tenfold.frontends.mount.channel import Channel
+from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.companions import Companions
 from tenfold.frontends.mount.deadlocks import Waits
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
+from tenfold.frontends.mount.journals import Journals, journals_of
 from tenfold.frontends.mount.lease import TERM_S, Lease
-from tenfold.frontends.mount.nodes import Node, Nodes
+from tenfold.frontends.mount.node import Node
+from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
 
 _LINGER_S = 0.05
@@ -30,10 +34,11 @@ _MAX_POLL_S = 0.25
 
 
 class Locking:
-    def __init__(self, nodes: Nodes, files: Files, channel: Channel) -> None:
+    def __init__(self, nodes: Nodes, files: Files, journals: Journals, channel: Channel) -> None:
         self.companions = Companions(channel)
         self._nodes = nodes
         self._files = files
+        self._journals = journals
         self._channel = channel
         self._lingering: dict[OpenFile, asyncio.TimerHandle] = {}
         self._changed = asyncio.Event()
@@ -48,7 +53,7 @@ class Locking:
                 await self._acquire(handle, lock, wait=wait)
 
     async def _acquire(self, handle: Handle, lock: Lock, *, wait: bool) -> None:
-        shared, started_at = handle.shared, self._nodes.now()
+        shared, started_at = handle.shared, now()
         while True:
             while shared.ranges.in_the_way(lock):
                 if not wait:
@@ -65,7 +70,7 @@ class Locking:
                     shared.ranges.set(lock)
                     self._note_change(handle)
                     return
-            waited_s = self._nodes.now() - started_at
+            waited_s = now() - started_at
             abandoned = shared.lease and shared.lease.seems_abandoned
             if not wait and waited_s > _BRIEF_WAIT_S + TERM_S * bool(abandoned):
                 raise os_error(errno.EAGAIN)
@@ -90,6 +95,19 @@ class Locking:
         if shared.lease_turn.locked() or (shared.lease and not shared.ranges.locks):
             await self._give_back(shared, handle.node.parent)
 
+    def give_up(self, shared: OpenFile) -> None:
+        """Locks on a file that has been saved over no longer keep anyone from the new one."""
+
+        async def give_up() -> None:
+            async with shared.lease_turn:
+                lease, shared.lease = shared.lease, None
+                self._files.leased.discard(shared)
+                if lease:
+                    await lease.give_back()
+
+        if shared.lease:
+            self._files.spawn(give_up())
+
     async def _prepare(self, handle: Handle) -> bool:
         """Gets the lease, if another device could be using the file, and shows the handle what it left."""
         shared, node = handle.shared, handle.node
@@ -101,20 +119,56 @@ class Locking:
                 shared.lease = Lease(self._nodes.grid, handle.view.file, partial(self._waits.awaited_by, shared))
             lease = shared.lease
             first = not lease.held if lease else not shared.ranges.locks
-            if lease and first and not await lease.take():
-                return False
             try:
+                if lease and first and not await self._take(handle, lease):
+                    return False
                 if lease:
-                    self._files.leased.add(shared)
                     await lease.confirm()
-                if first and node.parent:
-                    node.parent.doubt_children()
+                elif first and node.parent:
+                    node.parent.doubted_at = now()
                 # A version must not change under a lock, even for a device that writes without one.
                 if not any(self._files.handles[lock.handle].view is handle.view for lock in shared.ranges.locks):
-                    await self._catch_up(handle, ask=first or not lease)
+                    await self._catch_up(handle, ask=not lease)
             finally:
                 self._note_change(handle)
             return True
+
+    async def _take(self, handle: Handle, lease: Lease) -> bool:
+        """Also finds what the last holder left. If that was this device, the two can be done side by side."""
+        early = [asyncio.create_task(self._look_around(handle))] if lease.given_back else []
+        try:
+            if not await lease.take():
+                return False
+            self._files.leased.add(handle.shared)
+            await asyncio.gather(*early, return_exceptions=True)
+            missing = await (early[0] if early and lease.undisturbed else self._look_around(handle))
+        except FAILURES:
+            self._files.leased.discard(handle.shared)
+            await lease.give_back()
+            raise
+        finally:
+            abandon(early)
+        for name in missing:
+            self._journals.note(handle.node.parent or handle.node, name, missing=True)
+        return True
+
+    async def _look_around(self, handle: Handle) -> list[str]:
+        """Asks for the file's version and for its name. Returns those of its journals that do not exist."""
+        shared, folder, names = handle.shared, handle.node.parent, journals_of(handle.node.entry.name)
+
+        async def find_version() -> None:
+            async with shared.turn:
+                shared.newest = await shared.current()
+
+        async def find_names() -> list[str]:
+            if folder:
+                folder.doubted_at = now()
+                with contextlib.suppress(*FAILURES):
+                    *journals, _ = await self._nodes.find_each(folder, [*names, handle.node.entry.name])
+                    return [name for name, found in zip(names, journals, strict=True) if not found]
+            return []
+
+        return (await asyncio.gather(find_version(), find_names()))[1]
 
     async def _catch_up(self, handle: Handle, *, ask: bool) -> None:
         shared, view = handle.shared, handle.view
@@ -132,7 +186,7 @@ class Locking:
         await self._channel.invalidate(handle.node.id)  # This brings in what was written to a mapping.
         await self._files.save(handle)
         async with shared.turn:
-            newest = await shared.current()
+            newest = shared.newest or await shared.current()
             if view.changed_ns:
                 raise os_error(errno.ESTALE)
             view.move_to(newest)

@@ -1,118 +1,202 @@
 """Changes to directories. Each is saved before it returns."""
 
 import contextlib
+import enum
 import errno
 from collections.abc import AsyncIterator
 
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import GridPath
+from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
-from tenfold.frontends.mount.nodes import Node, Nodes
+from tenfold.frontends.mount.habits import is_backup
+from tenfold.frontends.mount.journals import Journals
+from tenfold.frontends.mount.keeping import Keeping
+from tenfold.frontends.mount.node import Node
+from tenfold.frontends.mount.nodes import Nodes
+
+
+class Made(enum.Enum):
+    """What a program gets when it asks for a new file."""
+
+    NEW = enum.auto()
+    TAKEN_BACK = enum.auto()
+    """The file that it has just renamed to a backup's name. It still has to be emptied."""
+    FOUND = enum.auto()
+    """One that another device has made since the kernel looked."""
 
 
 class Names:
-    def __init__(self, nodes: Nodes, files: Files) -> None:
+    def __init__(self, nodes: Nodes, files: Files, journals: Journals, keeping: Keeping) -> None:
         self._nodes = nodes
         self._files = files
+        self._journals = journals
+        self._keeping = keeping
 
-    async def create(self, parent: Node, name: str, mode: int) -> Node:
-        async with self._changing(parent):
-            file = await self._nodes.path(parent, name).create(mode=mode)
-            node = self._nodes.attach(parent, Entry.for_cap(name, file.cap, mode, owned=True))
-        self._nodes.note_last_seen(node)
-        return node
+    # ---- Adding ----
 
-    async def find_or_create(self, parent: Node, name: str, mode: int) -> tuple[Node, bool]:
-        """Another device may have made the name since the kernel looked. The flag says that the file is new."""
+    async def create(self, parent: Node, name: str, mode: int, *, exclusive: bool) -> tuple[Node, Made]:
         while True:
-            with contextlib.suppress(EntryExistsError):
-                return await self.create(parent, name, mode), True
+            try:
+                async with self._changing((parent, name)):
+                    if node := await self._keeping.take_back(parent, name, mode):
+                        return node, Made.TAKEN_BACK
+                    entry = await self._journals.reuse(parent, name, mode)
+                    entry = entry or await self._nodes.directory(parent).add_empty(name, Kind.FILE, mode)
+                    node = self._added(parent, entry)
+                    node.written_at = now()
+                    return node, Made.NEW
+            except EntryExistsError:
+                if exclusive:
+                    raise
             if node := await self._nodes.find(parent, name):
-                if node.entry.kind is not Kind.FILE:
+                if node.kind is not Kind.FILE:
                     raise os_error(errno.ESTALE)
-                return node, False
+                return node, Made.FOUND
 
-    async def mkdir(self, parent: Node, name: str, mode: int) -> Node:
-        async with self._changing(parent):
-            cap = await self._nodes.path(parent, name).mkdir(mode=mode)
-            node = self._nodes.attach(parent, Entry.for_cap(name, cap, mode, owned=True))
-        self._nodes.note_last_seen(node)
-        return node
+    async def make_empty(self, parent: Node, name: str, kind: Kind, mode: int) -> Node:
+        async with self._changing((parent, name)):
+            directory = self._nodes.directory(parent)
+            return self._added(parent, await directory.make(directory.new_entry(name, kind, mode)))
 
     async def symlink(self, parent: Node, name: str, target: str) -> Node:
-        async with self._changing(parent):
-            return self._nodes.attach(parent, await self._nodes.path(parent, name).symlink(target))
+        async with self._changing((parent, name)):
+            return self._nodes.attach(parent, await self._nodes.directory(parent).symlink(name, target))
 
-    async def remove(self, parent: Node, name: str) -> None:
-        async with self._changing(parent):
-            await self._nodes.table(parent).remove(name, in_use=self._files.in_use)
+    async def link(self, source: Node, parent: Node, name: str) -> Node:
+        if not source.parent or source.removed:
+            raise os_error(errno.ENOENT)
+        await self._files.save_node(source)
+        async with self._changing((source.parent, source.key), (parent, name)):
+            home = self._nodes.directory(source.parent)
+            entry = await self._nodes.directory(parent).link(name, home, source.entry.name)
+            node = self._nodes.attach(parent, entry, source.kind)
+        source.entry = source.entry.but(register=entry.register)
+        source.names += entry.counted
+        source.named_at, source.written_at = NEVER, NEVER
+        node.inode = source.inode
+        self._keeping.note_new_name(source.parent, source.key, node)
+        await self._nodes.measure(node)
+        return node
+
+    # ---- Removing and renaming ----
+
+    async def remove(self, parent: Node, name: str, caller: int) -> None:
+        node = parent.children.get(fold(name))
+        if node and node.named_by == caller and node.entry.name != name:
+            raise os_error(errno.EEXIST)  # As `tar` does before it unpacks the name's other Unicode form.
+        if node and (draft := self._keeping.successor_of(node)):
+            await self._files.save_node(draft)
+            async with self._changing((parent, name), (parent, draft.key)):
+                if not draft.incomplete and await self._keeping.save_over(draft, node, draft.entry.name):
+                    return
+        directory = self._nodes.directory(parent)
+        reusable = bool(node and self._journals.is_reusable(node) and not self._files.is_open(node.entry))
+        link = node.entry if node and node.kind is not node.entry.kind else None
+        if link and await self._nodes.kind_shown(parent, link) is Kind.DIRECTORY:
+            parent.children.pop(fold(name), None)
+            raise os_error(errno.ESTALE)  # It is no longer a link, and so must not go with all that is in it.
+        async with self._changing((parent, name)):
+            entry = await directory.remove(
+                name,
+                recursive=bool(link),
+                seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
+                in_use=lambda entry: reusable or self._files.is_open(entry),
+            )
             self._drop(parent, name)
+        self._journals.note(parent, name, missing=True)
+        self._journals.drop_those_of(parent, name)
+        if node and reusable and entry.sole_name and entry.cap == node.cap:
+            self._journals.keep(parent, entry)
+        else:
+            self._files.free(entry)
 
     async def rename(self, parent: Node, name: str, new_parent: Node, new_name: str, *, replace: bool) -> None:
         """A file is saved before it is renamed, and one whose save failed does not take a good one's place."""
-        if node := parent.children.get(name):
+        node, old = parent.children.get(fold(name)), new_parent.children.get(fold(new_name))
+        if old and old.entry.name != new_name:
+            raise os_error(errno.EEXIST)  # The two names differ only in their Unicode form, and one would be lost.
+        if node:
             await self._files.save_node(node)
-            if node.incomplete and replace and new_name in new_parent.children:
+            if node.incomplete and replace and old:
                 raise os_error(errno.EIO)
-        async with self._changing(parent, new_parent):
-            target = self._nodes.path(new_parent, new_name)
-            if parent is not new_parent and not (node and node.entry.kind is not Kind.DIRECTORY):
-                target = self._nodes.full_path(new_parent, new_name)
-                if await target.parent.cap() != new_parent.cap:
-                    raise os_error(errno.ESTALE)
-            await self._nodes.table(parent).rename(
+        async with self._changing((parent, name), (new_parent, new_name)):
+            if node and self._keeping.is_draft(node) and not is_backup(fold(new_name), node.key):
+                old = old if replace and old else await self._keeping.take_back(new_parent, new_name, None)
+                if old and await self._keeping.save_over(node, old, new_name):
+                    return
+            displaced = await self._nodes.directory(parent).rename(
                 name,
-                self._nodes.table(new_parent),
+                self._nodes.directory(new_parent),
                 new_name,
                 replace=replace,
-                in_use=self._files.in_use,
-                trail=target.parent.trail,
+                in_use=self._files.is_open,
+                trail=self._path(new_parent).trail,
+                wait=bool(node and node.kind is Kind.DIRECTORY),  # Until its old name is freed, it counts as linked.
             )
-            node = parent.children.pop(name, None)
+            node = parent.children.pop(fold(name), None)
             self._drop(new_parent, new_name)
             if node:
-                node.parent, node.entry = new_parent, node.entry.but(name=new_name)
-                new_parent.children[new_name] = node
+                node.parent, node.key, node.entry = new_parent, fold(new_name), node.entry.but(name=new_name)
+                new_parent.children[node.key] = node
+                self._keeping.note_new_name(parent, fold(name), node)
+        self._journals.drop_those_of(parent, name)
+        self._files.free(displaced)
+
+    # ---- Attributes ----
 
     async def set_attributes(self, node: Node, mode: int | None, mtime_ns: int | None) -> None:
         """The root has no entry, and nor has a removed file. Theirs last as long as the node."""
-        changes = {} if mode is None or mode == node.entry.mode else {"mode": mode}
+        if mtime_ns is None and mode in (None, node.entry.mode):
+            return
         if mtime_ns is not None:
             await self._files.save_node(node)
             await self._nodes.measure(node)
-            timed = node.entry.timed(mtime_ns, node.view.saved if node.view else node.stat)
-            changes |= {"mtime_ns": mtime_ns, "sequence": timed.sequence}
-
-        if changes:
-            await self._store(node, changes)
-
-    async def _store(self, node: Node, changes: dict[str, int]) -> None:
-        def change(old: Entry | None) -> Entry:
-            if not (old and old.names_same(node.entry)):
-                node.detach()
-                raise os_error(errno.ESTALE)
-            return old.but(**changes)
-
+        stat = node.view.saved if node.view else node.stat
         if not (parent := node.parent) or node.removed:
-            node.entry = node.entry.but(**changes)
+            now_ns = self._nodes.grid.peers.host.wall_us() * 1000
+            entry = node.entry.but(mode=node.entry.mode if mode is None else mode, ctime_ns=now_ns)
+            node.entry = entry if mtime_ns is None else entry.timed(mtime_ns, stat)
             return
-        async with self._changing(parent):
-            table = self._nodes.table(parent)
-            node.entry = change(await table.edit(lambda rows: rows.swap(node.entry.name, change)))
+        async with self._changing((parent, node.entry.name)):
+            try:
+                node.entry = await self._nodes.directory(parent).set_attributes(
+                    node.entry.name, mode=mode, mtime_ns=mtime_ns, stat=stat, same_as=node.entry
+                )
+            except NoSuchEntryError:
+                node.detach()
+                raise os_error(errno.ESTALE) from None
+
+    # ---- Internals ----
+
+    def _added(self, parent: Node, entry: Entry) -> Node:
+        node = self._nodes.attach(parent, entry)
+        self._nodes.note_last_seen(node)
+        return node
+
+    def _path(self, folder: Node) -> GridPath:
+        names = [above.entry.name for above in folder.upwards()][-2::-1]
+        return GridPath(self._nodes.grid, self._nodes.root.cap, tuple(names))
 
     def _drop(self, parent: Node, name: str) -> None:
-        if node := parent.children.pop(name, None):
-            node.removed = True
+        if node := parent.children.pop(fold(name), None):
+            node.removed = node.names == 1
 
     @contextlib.asynccontextmanager
-    async def _changing(self, *directories: Node) -> AsyncIterator[None]:
-        if not all(directory.writable for directory in directories):
+    async def _changing(self, *places: tuple[Node, str]) -> AsyncIterator[None]:
+        folders = sorted({folder for folder, _ in places}, key=lambda folder: folder.id)
+        if not all(folder.writable for folder in folders):
             raise os_error(errno.EROFS)
         async with contextlib.AsyncExitStack() as stack:
-            for directory in sorted(set(directories), key=lambda directory: directory.id):
-                await stack.enter_async_context(directory.turn)
-            await stack.enter_async_context(self._files.guarded(*directories))
+            for folder in folders:
+                await stack.enter_async_context(folder.turn)
+            for folder, name in places:
+                self._journals.note(folder, name, missing=False)
+                stack.callback(self._nodes.outdate, folder, name)
+            await stack.enter_async_context(self._files.guarded(*folders))
             yield
-        for directory in directories:
-            self._nodes.note_last_seen(directory)
+        for folder in folders:
+            self._nodes.note_last_seen(folder)

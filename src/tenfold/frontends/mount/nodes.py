@@ -1,97 +1,34 @@
-"""The files and directories that the kernel knows by number, and what was last heard of them."""
+"""Finding nodes, by number and by name, and keeping what is known of them fresh."""
 
 import asyncio
 import contextlib
 import errno
-import hashlib
 import itertools
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from functools import partial
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.frontends.mount.ahead import Ahead, Place
+from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
-from tenfold.frontends.mount.listing import Listing
-from tenfold.frontends.mount.view import View
-
-FRESH_S = 1
-"""How long a name that exists, and its size and times, are believed without asking the grid."""
-NOTHING = Stat(0, 0, "")
-_NEVER = float("-inf")
-
-
-@dataclass(eq=False, slots=True)
-class Node:
-    """The kernel keeps one page cache for each node, so versions that are open side by side get a node each."""
-
-    id: int
-    entry: Entry
-    parent: "Node | None"
-    stat: Stat = NOTHING
-    view: View | None = None
-    """While the file is open."""
-    children: dict[str, "Node"] = field(default_factory=dict)
-    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
-    """Held while a directory's entries are looked up or changed, so that no old answer overwrites a new one."""
-    listing: Listing = field(default_factory=Listing)
-    lookups: int = 0
-    checked_for: int = 0
-    """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""
-    named_at: float = _NEVER
-    measured_at: float = _NEVER
-    cached_version: str = ""
-    """The version whose pages the kernel may still have."""
-    removed: bool = False
-    incomplete: bool = False
-    """What was last written to it could not be saved."""
-
-    @property
-    def cap(self) -> Cap:
-        if self.entry.cap is None:
-            raise os_error(errno.EINVAL)
-        return self.entry.cap
-
-    @property
-    def writable(self) -> bool:
-        return isinstance(self.entry.cap, WriteCap)
-
-    @property
-    def attached(self) -> bool:
-        return bool(self.parent and self.parent.children.get(self.entry.name) is self)
-
-    def lies_in(self, *folders: "Node | None") -> bool:
-        return any(folder and self.parent and folder.cap == self.parent.cap for folder in folders)
-
-    def note(self, stat: Stat | None) -> None:
-        if stat and stat.sequence >= self.stat.sequence:
-            self.stat = stat
-
-    def detach(self) -> None:
-        """Its name will lead to a new node."""
-        if self.parent and self.attached:
-            del self.parent.children[self.entry.name]
-
-    def doubt_children(self) -> None:
-        for child in self.children.values():
-            child.named_at = child.measured_at = _NEVER
-
-
-def inode_number(entry: Entry) -> int:
-    """The same on every device and in every mount."""
-    identity = entry.cap.index if entry.cap else hashlib.sha256(f"{entry.name}/{entry.target}".encode()).digest()
-    return int.from_bytes(identity[:8]) >> 1 or 1
+from tenfold.frontends.mount.node import BEHIND_LINK, Node, inode_number
+from tenfold.frontends.mount.view import NOTHING
 
 
 class Nodes:
     def __init__(self, grid: Grid, cap: Cap) -> None:
         self.grid = grid
-        self.now = grid.peers.host.now
-        self.root = Node(ROOT_ID, Entry.for_cap("", cap), None)
+        self.ahead = Ahead(grid)
+        top = Entry.for_cap("", cap)
+        self.root = Node(ROOT_ID, top, None, "", top.kind, inode_number(top, top.kind))
         self._known = {ROOT_ID: self.root}
         self._ids = itertools.count(ROOT_ID + 1)
 
@@ -110,93 +47,152 @@ class Nodes:
             if not node.view:
                 node.detach()
 
-    def table(self, directory: Node) -> Directory:
-        return self.grid.directory(directory.cap)
+    def directory(self, folder: Node) -> Directory:
+        return self.grid.directory(folder.cap)
 
-    def path(self, parent: Node, name: str) -> GridPath:
-        return GridPath(self.grid, parent.cap, (name,))
-
-    def full_path(self, parent: Node, name: str) -> GridPath:
-        names = [name]
-        while parent.parent:
-            names.append(parent.entry.name)
-            parent = parent.parent
-        return GridPath(self.grid, parent.cap, tuple(reversed(names)))
-
-    def attach(self, parent: Node, entry: Entry) -> Node:
+    def attach(self, parent: Node, entry: Entry, kind: Kind | None = None, key: str = "") -> Node:
         """The node for an entry that the grid has just shown."""
-        node = parent.children.get(entry.name)
-        if not node or not node.entry.names_same(entry):
-            node = parent.children[entry.name] = Node(next(self._ids), entry, parent)
-        node.entry, node.named_at = entry, self.now()
+        key, kind = key or fold(entry.name), kind or entry.kind
+        node = parent.children.get(key)
+        if not (node and node.entry.names_same(entry) and node.kind is kind):
+            node = parent.children[key] = Node(next(self._ids), entry, parent, key, kind, inode_number(entry, kind))
+        node.entry, node.named_at = entry, now()
         return node
 
     def successor(self, old: Node, stat: Stat) -> Node:
         """A new node for the same file, which takes over the name."""
-        node = Node(next(self._ids), old.entry, old.parent, stat, named_at=old.named_at, measured_at=self.now())
+        node = Node(next(self._ids), old.entry, old.parent, old.key, old.kind, old.inode, stat, old.names)
+        node.named_at, node.measured_at, node.written_at = old.named_at, now(), old.written_at
         if old.parent and old.attached:
-            old.parent.children[old.entry.name] = node
+            old.parent.children[old.key] = node
         return node
+
+    # ---- Names ----
 
     async def look_up(self, parent: Node, name: str, caller: int) -> Node | None:
         """The node with its size and time. That a name does not exist is never taken from memory."""
-        known = parent.children.get(name)
-        if known and self.now() - known.named_at < FRESH_S:
-            await self.measure(known)
-            known.checked_for = 0
-            return known
-        asking = self._ask(parent, [name, *parent.listing.likely_after(name)])
-        (node, *likely), measured = await asyncio.gather(asking, self._measure_quietly(known))
+        key = fold(name)
+        node = known = parent.children.get(key)
+        if not (node and node.believes(node.named_at)):
+            node = await self._foreseen(parent, key)
+        checked = False
         if node:
-            others = map(self._measure_quietly, likely)
-            measured_now, *_ = await asyncio.gather(self.measure(node), *others)
-            node.checked_for = caller if measured_now or (measured and node is known) else 0
+            if await self.measure(node, before_asking=partial(self._sweep, parent, key)) and node.stat is NOTHING:
+                node = None  # Its file is gone, and so most likely is the name.
+        elif known or not name.startswith("."):  # Programs try for many dot files that do not exist.
+            self._sweep(parent, key)
+        if not node:
+            node, measured = await asyncio.gather(self.find(parent, name), self._measure_quietly(known))
+            checked = bool(node and (await self.measure(node) or (measured and node is known)))
+        if node:
+            node.checked_for, node.spelling = caller * checked, name
+            if node.kind is Kind.FILE:
+                self.ahead.note_look(node.cap)
         return node
 
     async def find(self, parent: Node, name: str) -> Node | None:
-        """Asks the grid."""
-        return (await self._ask(parent, [name]))[0]
+        return (await self.find_each(parent, [name]))[0]
 
-    async def _ask(self, parent: Node, names: list[str]) -> list[Node | None]:
+    async def find_each(self, parent: Node, names: list[str]) -> list[Node | None]:
+        """Asks the grid."""
+        linked = [name.removeprefix(BEHIND_LINK) for name in names if name.startswith(BEHIND_LINK)]
         async with parent.turn:
-            asked_at = self.now()
+            asked_at = now()
             try:
-                entries = await self.table(parent).get_each(names)
+                found = dict(zip(names + linked, await self.directory(parent).get_each(names + linked), strict=True))
             except NotFoundError:
                 parent.detach()
                 raise os_error(errno.ESTALE) from None
             self.note_last_seen(parent)
-            for name, entry in zip(names, entries, strict=True):
-                if entry:
-                    self.attach(parent, entry.but(name=name)).named_at = asked_at
+            for name in names:
+                behind = found[name.removeprefix(BEHIND_LINK)]
+                if entry := found[name]:
+                    self.attach(parent, entry, await self.kind_shown(parent, entry)).named_at = asked_at
+                elif behind and behind.kind is Kind.DIRECTORY:
+                    self.attach(parent, behind, key=fold(name)).named_at = asked_at
                 else:
-                    parent.children.pop(name, None)
-            return list(map(parent.children.get, names))
+                    parent.children.pop(fold(name), None)
+                    self.outdate(parent, name)
+            return [parent.children.get(fold(name)) for name in names]
+
+    async def listing(self, folder: Node) -> list[tuple[str, Kind, int]]:
+        """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
+        asked_at = now()
+        entries = await self.directory(folder).entries()
+        self.ahead.note_listing(folder.cap, asked_at, entries)
+        self.note_last_seen(folder)
+        folder.listed = [fold(entry.name) for entry in entries]
+        listing = []
+        for key, entry in zip(folder.listed, entries, strict=True):
+            kind, known = await self.kind_shown(folder, entry), folder.children.get(key)
+            same = known and known.kind is kind and known.entry.names_same(entry)
+            listing.append((entry.name, kind, known.inode if known and same else inode_number(entry, kind)))
+        return listing
+
+    async def kind_shown(self, parent: Node, entry: Entry) -> Kind:
+        if entry.kind is not Kind.DIRECTORY:
+            return entry.kind
+        inside_itself = any(above.entry.cap == entry.cap for above in parent.upwards())
+        elsewhere = await self._count_names(entry) > 1 if _is_counted(entry) else not entry.owned
+        return Kind.SYMLINK if inside_itself or elsewhere else entry.kind
+
+    def outdate(self, parent: Node, name: str) -> None:
+        """What was foreseen of a name no longer holds."""
+        self.ahead.entries.note((parent.cap, fold(name)), now(), None)
+
+    async def _foreseen(self, parent: Node, key: str) -> Node | None:
+        seen = self.ahead.entries.get((parent.cap, key))
+        if not (seen and seen.value and seen.at > parent.doubted_at) or seen.value.register or parent.turn.locked():
+            return None
+        node = self.attach(parent, seen.value, await self.kind_shown(parent, seen.value))
+        node.named_at = seen.at
+        return node
+
+    def _sweep(self, parent: Node, key: str) -> None:
+        keys = itertools.chain([key], (folder.key for folder in parent.upwards()))
+        self.ahead.sweep(
+            Place(above.cap, key, above.listed) for above, key in zip(parent.upwards(), keys, strict=False)
+        )
+
+    # ---- Sizes and times ----
+
+    async def measure(self, node: Node, before_asking: Callable[[], None] = lambda: None) -> bool:
+        """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
+        if node.kind is Kind.SYMLINK or node.view or not node.is_due:
+            return False
+        if (seen := self.ahead.stats.get(node.cap)) and node.believes(seen.at) and not node.entry.register:
+            node.note(seen.value)
+            node.measured_at, node.names = seen.at, 1
+            return False
+        before_asking()
+        asked_at, before = now(), node.stat
+        stat, names = await asyncio.gather(self._stat(node.cap), self._count_names(node.entry))
+        if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
+            node.stat = stat
+        node.note(stat)
+        node.measured_at, node.names = asked_at, names
+        return True
+
+    def note_last_seen(self, node: Node) -> None:
+        """Takes the size and time from a read or a save that has just ended."""
+        node.note(self.grid.file(node.cap).last_seen)
+        node.measured_at = now()
 
     async def _measure_quietly(self, node: Node | None) -> bool:
         with contextlib.suppress(TenfoldError):
             return bool(node and await self.measure(node))
         return False
 
-    def is_due(self, node: Node) -> bool:
-        return not node.removed and self.now() - node.measured_at >= FRESH_S
-
-    async def measure(self, node: Node) -> bool:
-        """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
-        if node.entry.kind is Kind.SYMLINK or node.view or not self.is_due(node):
-            return False
-        asked_at, before = self.now(), node.stat
+    async def _stat(self, cap: Cap) -> Stat:
         try:
-            stat = await self.grid.file(node.cap).stat()
+            return await self.grid.file(cap).stat()
         except NotFoundError:  # A name whose file is gone must still be there to list and remove.
-            stat = NOTHING
-        if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
-            node.stat = stat
-        node.note(stat)
-        node.measured_at = asked_at
-        return True
+            return NOTHING
 
-    def note_last_seen(self, node: Node) -> None:
-        """Takes the size and time from a read or a save that has just ended."""
-        node.note(self.grid.file(node.cap).last_seen)
-        node.measured_at = self.now()
+    async def _count_names(self, entry: Entry) -> int:
+        return max(1, len(await Register(self.grid, entry).tokens())) if _is_counted(entry) else 1
+
+
+def _is_counted(entry: Entry) -> bool:
+    """Whether its file may have had other names, and this mount can find out."""
+    return bool(entry.register) and isinstance(entry.cap, WriteCap)

@@ -7,19 +7,22 @@ import stat
 from fcntl import F_UNLCK
 from functools import partial
 
-from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
+from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
+from tenfold.frontends.mount.ahead import FRESH_S
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle
+from tenfold.frontends.mount.journals import Journals
+from tenfold.frontends.mount.keeping import Keeping
 from tenfold.frontends.mount.kernel import Feature, Op
-from tenfold.frontends.mount.listing import Listing
 from tenfold.frontends.mount.locking import Locking
-from tenfold.frontends.mount.names import Names
-from tenfold.frontends.mount.nodes import FRESH_S, Node, Nodes, inode_number
+from tenfold.frontends.mount.names import Made, Names
+from tenfold.frontends.mount.node import BEHIND_LINK, Node
+from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
 
 _BILLION = 10**9
@@ -35,7 +38,7 @@ def _name(body: bytes, start: int = 0) -> str:
 
 def _cached_s(node: Node) -> int:
     """A file's name and size may have to be doubted at any moment, so only this process remembers them."""
-    return FRESH_S if node.entry.kind is Kind.DIRECTORY else 0
+    return FRESH_S if node.kind is Kind.DIRECTORY else 0
 
 
 class Operations:
@@ -43,10 +46,11 @@ class Operations:
         self.files = Files(nodes)
         self._nodes = nodes
         self._channel = channel
-        self._names = Names(nodes, self.files)
-        self._locking = Locking(nodes, self.files, channel)
+        self._journals = Journals(nodes, self.files)
+        self._locking = Locking(nodes, self.files, self._journals, channel)
+        self._names = Names(nodes, self.files, self._journals, Keeping(nodes, self.files, self._locking))
         self._companions = self._locking.companions
-        self._listings: dict[int, list[Entry]] = {}
+        self._listings: dict[int, list[tuple[str, Kind, int]]] = {}
         self._listing_ids = itertools.count(1)
         self._owner = os.getuid(), os.getgid()
 
@@ -57,7 +61,10 @@ class Operations:
     # ---- Names and attributes ----
 
     async def lookup(self, request: Request) -> Reply:
-        folder, name = self._nodes[request.node], _name(request.body)
+        folder, (name,) = self._nodes[request.node], _texts(request.body)
+        clean_name(name.removeprefix(BEHIND_LINK) or name)
+        if self._journals.is_missing(folder, name):
+            raise os_error(errno.ENOENT)
         async with self._companions.looking(folder, name):
             node = await self._nodes.look_up(folder, name, request.caller)
         if not node:
@@ -92,7 +99,7 @@ class Operations:
         return await self.getattr(request)
 
     async def readlink(self, request: Request) -> Reply:
-        return self._nodes[request.node].entry.target.encode()
+        return self._nodes[request.node].target.encode()
 
     async def symlink(self, request: Request) -> Reply:
         name, target = _texts(request.body)
@@ -103,19 +110,21 @@ class Operations:
         if not stat.S_ISREG(mode):
             raise os_error(errno.EPERM)
         name = _name(request.body, kernel.MKNOD_IN.size)
-        return self._entry(await self._names.create(self._nodes[request.node], name, mode & MODE_BITS))
+        return self._entry(await self._names.make_empty(self._nodes[request.node], name, Kind.FILE, mode & MODE_BITS))
 
     async def mkdir(self, request: Request) -> Reply:
         (mode,) = kernel.MKDIR_IN.unpack_from(request.body)
         name = _name(request.body, kernel.MKDIR_IN.size)
-        return self._entry(await self._names.mkdir(self._nodes[request.node], name, mode & MODE_BITS))
+        return self._entry(
+            await self._names.make_empty(self._nodes[request.node], name, Kind.DIRECTORY, mode & MODE_BITS)
+        )
 
     async def link(self, request: Request) -> Reply:
-        """A file with two names could never be freed. Programs take this answer to mean that they should rename."""
-        raise os_error(errno.EPERM)
+        source, name = self._nodes[kernel.NUMBER.unpack_from(request.body)[0]], _name(request.body, kernel.NUMBER.size)
+        return self._entry(await self._names.link(source, self._nodes[request.node], name))
 
     async def unlink(self, request: Request) -> None:
-        await self._names.remove(self._nodes[request.node], _name(request.body))
+        await self._names.remove(self._nodes[request.node], _name(request.body), request.caller)
 
     async def rename(self, request: Request) -> None:
         (parent,) = kernel.NUMBER.unpack_from(request.body)
@@ -142,15 +151,13 @@ class Operations:
         number, offset, length, _, _ = kernel.TRANSFER_IN.unpack(request.body)
         if not (offset and self._listings[number]):
             node = self._nodes[request.node]
-            dots = [node.entry.but(name="."), (node.parent or node).entry.but(name="..")]
-            entries = await self._nodes.table(node).entries()
-            self._listings[number], node.listing = dots + entries, Listing([entry.name for entry in entries])
+            dots = [(".", Kind.DIRECTORY, node.inode), ("..", Kind.DIRECTORY, (node.parent or node).inode)]
+            self._listings[number] = dots + await self._nodes.listing(node)
         listing, reply = self._listings[number], bytearray()
         for at in range(offset, len(listing)):
-            name = listing[at].name.encode()
-            record = kernel.DIRENT.pack(
-                inode_number(listing[at]), at + 1, len(name), FILE_TYPES[listing[at].kind] >> 12
-            )
+            text, kind, inode = listing[at]
+            name = text.encode()
+            record = kernel.DIRENT.pack(inode, at + 1, len(name), FILE_TYPES[kind] >> 12)
             record += name + bytes(-len(name) % 8)
             if len(reply) + len(record) > length:
                 break
@@ -165,6 +172,8 @@ class Operations:
     async def open(self, request: Request) -> Reply:
         (flags,) = kernel.WORD.unpack_from(request.body)
         node = self._nodes[request.node]
+        if flags & os.O_TRUNC and node.named_by == request.caller and node.spelling != node.entry.name:
+            raise os_error(errno.EEXIST)  # It is copying two names that differ only in their Unicode form.
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)
         return await self._opened(handle, flags)
@@ -172,19 +181,19 @@ class Operations:
     async def create(self, request: Request) -> Reply:
         flags, mode = kernel.CREATE_IN.unpack_from(request.body)
         place = self._nodes[request.node], _name(request.body, kernel.CREATE_IN.size), mode & MODE_BITS
-        if flags & os.O_EXCL:
-            node, new = await self._names.create(*place), True
-        else:
-            node, new = await self._names.find_or_create(*place)
-        handle = await (self.files.open_new(node, flags) if new else self.files.open(node, flags, None))
+        node, made = await self._names.create(*place, exclusive=bool(flags & os.O_EXCL))
+        if made is not Made.FOUND:
+            node.named_by, node.spelling = request.caller, node.entry.name
+            flags |= os.O_TRUNC
+        handle = await (self.files.open(node, flags, None) if made is Made.FOUND else self.files.open_new(node, flags))
         opened = await self._opened(handle, flags)
         return self._entry(handle.node) + opened
 
     async def read(self, request: Request) -> Reply:
         number, offset, length, _, _ = kernel.TRANSFER_IN.unpack(request.body)
         handle = self.files.handles[number]
-        if handle.ahead.snapshot is not handle.view.base:
-            handle.ahead = ReadAhead(handle.view.base)
+        if (base := handle.view.base) and not (handle.ahead and handle.ahead.snapshot is base):
+            handle.ahead = ReadAhead(base)
         return await handle.view.read(offset, length, handle.ahead)
 
     async def write(self, request: Request) -> Reply:
@@ -261,11 +270,14 @@ class Operations:
     def _attributes(self, node: Node) -> bytes:
         entry, view = node.entry, node.view
         version = view.saved if view else node.stat
-        size = view.size if view else version.size or len(entry.target.encode())
+        size = view.size if view else version.size or len(node.target.encode())
         unsaved_ns = view.changed_ns if view else 0
         modified_s, modified_ns = divmod(unsaved_ns or entry.modified_ns(version), _BILLION)
-        changed_s, changed_ns = divmod(unsaved_ns or version.modified_ns or entry.mtime_ns, _BILLION)
-        mode = FILE_TYPES[entry.kind] | entry.mode & ~(0 if node.writable or not entry.cap else 0o222)
+        changed_s, changed_ns = divmod(
+            max(unsaved_ns or version.modified_ns or entry.mtime_ns, entry.ctime_ns), _BILLION
+        )
+        allowed = 0o777 if node.kind is Kind.SYMLINK else entry.mode & ~(0 if node.writable else 0o222)
+        mode = FILE_TYPES[node.kind] | allowed
         times = modified_s, modified_s, changed_s, modified_ns, modified_ns, changed_ns
-        rest = mode, not node.removed, *self._owner, kernel.PAGE_BYTES
-        return kernel.ATTRIBUTES.pack(inode_number(entry), size, -(-size // 512), *times, *rest)
+        rest = mode, 0 if node.removed else node.names, *self._owner, kernel.PAGE_BYTES
+        return kernel.ATTRIBUTES.pack(node.inode, size, -(-size // 512), *times, *rest)

@@ -5,10 +5,13 @@ of mixing with it. Appends depend on nothing, and go to the end of whatever is t
 """
 
 import errno
+from collections.abc import Awaitable, Callable
 from contextlib import ExitStack
+from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
+from tenfold.client.local.source import Data
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
@@ -20,6 +23,17 @@ from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
+
+NOTHING = Stat(0, 0, "")
+
+Make = Callable[[Data], Awaitable[bool]]
+"""Gives a file that has only just been named its first version. False if it has one already."""
+
+
+class Saved(NamedTuple):
+    stat: Stat
+    exact: Snapshot | None
+    """That version, if it is known to be what was sent. One that was confirmed late may have others' edits too."""
 
 
 def same_content(one: Header, other: Header) -> bool:
@@ -37,16 +51,26 @@ async def extends(newer: Snapshot, old: Snapshot) -> bool:
     return await newer.read(old.size - rest, rest) == await old.read(old.size - rest, rest)
 
 
-def _only_own_saves(base: Header, newer: Header) -> bool:
-    """A save that had to be confirmed by a second one may return a version that has other devices' edits too."""
-    return max([newer.forgotten, *newer.editors.values()]) <= base.sequence
+async def commit(file: File, change: Callable[[Draft], Awaitable[None]], near: tuple[int, int] | None = None) -> Saved:
+    built_on = 0
+
+    async def apply(draft: Draft) -> None:
+        nonlocal built_on
+        await change(draft)
+        built_on = built_on or draft.base.sequence
+
+    stat, newer = await file.commit(apply, near), file.latest
+    exact = newer and newer.stat == stat and max([newer.header.forgotten, *newer.header.editors.values()]) <= built_on
+    return Saved(stat, newer if exact else None)
 
 
 class View:
     """Callers take turns, except to read."""
 
-    def __init__(self, grid: Grid, file: File, base: Snapshot) -> None:
+    def __init__(self, grid: Grid, file: File, base: Snapshot | None, make: Make | None = None) -> None:
+        """A new file has no base. It counts as changed, and is made by its first save."""
         self.file = file
+        self._make = make
         self.failure: Exception | None = None
         """Why the unsaved changes are lost. From then on the view can only be read."""
         self.unreadable = False
@@ -55,20 +79,30 @@ class View:
         self._pin = ExitStack()
         self._changes = Changes(0, None)
         self.move_to(base)
+        if not base:
+            self._note_change(appended=True)
 
-    def move_to(self, base: Snapshot) -> None:
+    def move_to(self, base: Snapshot | None) -> None:
         self.close()
         self.base = base
-        self.saved: Stat = base.stat
+        self.saved = base.stat if base else NOTHING
         """The base, or a later version that has these programs' saves in it."""
         self.changed_ns = 0
         """When the newest unsaved change was made, or 0 if there is none."""
         self.reported_ns = 0
         """What that was when a program was last told that a save had failed."""
         self.appends_only = True
-        self._saved_size = base.size
-        self._changes = Changes(base.size, self._grid.folder)
-        self._pin.enter_context(self.file.pinned(base, brief=True))
+        self._saved_size = self.saved.size
+        self._changes = Changes(self.saved.size, self._grid.folder)
+        if base and base.size:
+            self._pin.enter_context(self.file.pinned(base, brief=True))
+
+    def note_saved(self, saved: Saved) -> None:
+        if saved.exact:
+            self.move_to(saved.exact)
+        else:
+            # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
+            self.saved, self.changed_ns, self.appends_only, self._saved_size = saved.stat, 0, True, self.size
 
     def close(self) -> None:
         self._pin.close()
@@ -79,15 +113,21 @@ class View:
         return self._changes.size
 
     @property
+    def is_plain(self) -> bool:
+        """Whether this is exactly the version that was last saved or read."""
+        return bool(self.base and self.saved == self.base.stat and not self.changed_ns)
+
+    @property
     def unreported(self) -> bool:
         """There are changes that the programs have every reason to think will be saved."""
         return self.changed_ns not in (0, self.reported_ns)
 
     def shows(self, snapshot: Snapshot) -> bool:
         """Whether this is that version, but for changes that are not saved yet."""
-        return not self.failure and same_content(self.base.header, snapshot.header)
+        same = same_content(self.base.header, snapshot.header) if self.base else not (snapshot.size or self._saved_size)
+        return same and not self.failure
 
-    async def read(self, offset: int, length: int, ahead: ReadAhead) -> bytes | memoryview:
+    async def read(self, offset: int, length: int, ahead: ReadAhead | None) -> bytes | memoryview:
         """`ahead` must be of the base."""
         if self.unreadable:
             raise os_error(errno.ESTALE)
@@ -98,7 +138,7 @@ class View:
         own = [(start, self._changes.read(start, end)) for start, end in self._changes.ranges(offset, stop)]
         if own and len(own[0][1]) == stop - offset:
             return own[0][1]
-        old = await self._fetch(ahead, offset, kept) if kept > offset else b""
+        old = await self._fetch(ahead, offset, kept) if ahead and kept > offset else b""
         if not own and kept == stop:
             return old
         data = bytearray(stop - offset)
@@ -114,29 +154,22 @@ class View:
         self._note_change(appended=offset is None)
 
     def truncate(self, size: int) -> None:
+        """Even to the size that it has, this is a change, and moves the file's time."""
         self._check_change(size)
-        if size != self.size:
-            self._changes.truncate(size)
-            self._note_change(appended=False)
+        self._note_change(appended=size == self.size)
+        self._changes.truncate(size)
 
     async def save(self) -> None:
         """Only a save that certainly did not happen, and for want of servers, can be tried again."""
         self.check()
         if not self.changed_ns:
             return
-        bases: list[Header] = []
         try:
-            self.saved = await self._send(bases)
+            self.note_saved(await self._send_first() or await self._send())
         except FAILURES as error:
             if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
                 self.failure = error
             raise
-        newer = self.file.latest
-        if newer and newer.stat == self.saved and bases and _only_own_saves(bases[0], newer.header):
-            self.move_to(newer)
-        else:
-            # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
-            self.changed_ns, self.appends_only, self._saved_size = 0, True, self.size
 
     def check(self) -> None:
         if self.failure:
@@ -151,18 +184,24 @@ class View:
         self.changed_ns = self._grid.peers.host.wall_us() * 1000
         self.appends_only &= appended
 
-    async def _send(self, bases: list[Header]) -> Stat:
-        """Adds to `bases` each version with the base's content that an attempt is built on."""
-        changes = self._changes
+    async def _send_first(self) -> Saved | None:
+        """None if the changes still have to be sent: the file has been made already, or has holes."""
+        if self.saved.version or not self._make:
+            return None
+        content = self._changes.whole_content()
+        if await self._make(content or b"") and (content or not self.size) and (made := self.file.latest):
+            return Saved(made.stat, None if made.header.editors else made)
+        return None
+
+    async def _send(self) -> Saved:
+        changes, overtaken = self._changes, False
 
         def unchanged(draft: Draft) -> bool:
-            if not (draft.snapshot and self.shows(draft.snapshot)):
-                return False
-            bases.append(draft.snapshot.header)
-            return True
+            return bool(draft.snapshot and self.shows(draft.snapshot))
 
         async def append(draft: Draft) -> None:
-            unchanged(draft)
+            nonlocal overtaken
+            overtaken |= not unchanged(draft)
             if draft.size + changes.size - self._saved_size > MAX_FILE_BYTES:
                 raise os_error(errno.EFBIG)
             await changes.write_to(draft, self._saved_size, draft.size - self._saved_size)
@@ -170,7 +209,7 @@ class View:
         async def change(draft: Draft) -> None:
             if not unchanged(draft):
                 raise ConflictError("another device has changed the file since it was opened here")
-            if self.base.size and not changes.kept and (content := changes.whole_content()):
+            if draft.size and not changes.kept and (content := changes.whole_content()):
                 await self.file.replace_in(draft, content)
                 return
             await draft.truncate(changes.kept)
@@ -179,7 +218,8 @@ class View:
 
         start, stop = next(changes.ranges(0, changes.kept + 1), (0, 0))
         near = (start, stop - start) if start % CHUNK_BYTES or stop % CHUNK_BYTES else None
-        return await self.file.commit(append if self.appends_only else change, near if changes.kept else None)
+        saved = await commit(self.file, append if self.appends_only else change, near if changes.kept else None)
+        return Saved(saved.stat, None) if overtaken else saved
 
     async def _fetch(self, ahead: ReadAhead, start: int, stop: int) -> bytes | memoryview:
         patience = Patience(self._grid.peers.host, self._grid.peers.timeout_s)

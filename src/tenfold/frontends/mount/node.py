@@ -1,0 +1,113 @@
+"""A file or directory that the kernel knows by number, and what was last heard of it."""
+
+import asyncio
+import errno
+import hashlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.read.snapshot import Stat
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.frontends.mount.ahead import FRESH_S
+from tenfold.frontends.mount.clock import NEVER, now
+from tenfold.frontends.mount.errors import os_error
+from tenfold.frontends.mount.view import NOTHING, View
+
+BEHIND_LINK = ".linked-"
+"""A directory that also lives elsewhere is shown as a symlink, so that no program walks into it unasked. That leads
+to its name with this in front, which no listing shows."""
+
+
+@dataclass(eq=False, slots=True)
+class Node:
+    """The kernel keeps one page cache for each node, so versions that are open side by side get a node each."""
+
+    id: int
+    entry: Entry
+    parent: "Node | None"
+    key: str
+    """Its place among its parent's children."""
+    kind: Kind
+    """What programs are shown."""
+    inode: int
+    stat: Stat = NOTHING
+    names: int = 1
+    view: View | None = None
+    """While the file is open."""
+    children: dict[str, "Node"] = field(default_factory=dict)
+    turn: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Held while a directory's entries are looked up or changed, so that no old answer overwrites a new one."""
+    listed: list[str] = field(default_factory=list)
+    lookups: int = 0
+    checked_for: int = 0
+    """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""
+    spelling: str = ""
+    """The Unicode form of its name by which it was last looked up."""
+    named_by: int = 0
+    """The thread that gave it its name, if that was through this mount."""
+    named_at: float = NEVER
+    measured_at: float = NEVER
+    doubted_at: float = NEVER
+    """Nothing that was heard of a directory's children before this is believed."""
+    written_at: float = NEVER
+    """When it was last saved, if this mount made it and it has not yet taken another file's place."""
+    cached_version: str = ""
+    """The version whose pages the kernel may still have."""
+    removed: bool = False
+    apart: bytes = b""
+    """Once its file has been saved over, it shares its locks and turns only with the nodes that have this too."""
+    incomplete: bool = False
+    """What was last written to it could not be saved."""
+
+    @property
+    def cap(self) -> Cap:
+        if self.entry.cap is None:
+            raise os_error(errno.EINVAL)
+        return self.entry.cap
+
+    @property
+    def target(self) -> str:
+        return BEHIND_LINK + self.entry.name if self.kind is not self.entry.kind else self.entry.target
+
+    @property
+    def writable(self) -> bool:
+        return isinstance(self.entry.cap, WriteCap)
+
+    @property
+    def attached(self) -> bool:
+        return bool(self.parent and self.parent.children.get(self.key) is self)
+
+    @property
+    def is_due(self) -> bool:
+        return not self.removed and not self.believes(self.measured_at)
+
+    def believes(self, heard_at: float) -> bool:
+        return now() - heard_at < FRESH_S and not (self.parent and heard_at < self.parent.doubted_at)
+
+    def lies_in(self, *folders: "Node | None") -> bool:
+        return any(folder and self.parent and folder.cap == self.parent.cap for folder in folders)
+
+    def upwards(self) -> Iterator["Node"]:
+        node: Node | None = self
+        while node:
+            yield node
+            node = node.parent
+
+    def note(self, stat: Stat | None) -> None:
+        if stat and stat.sequence >= self.stat.sequence:
+            self.stat = stat
+
+    def detach(self) -> None:
+        """Its name will lead to a new node."""
+        if self.parent and self.attached:
+            del self.parent.children[self.key]
+
+
+def inode_number(entry: Entry, kind: Kind) -> int:
+    """The same on every device and in every mount."""
+    if entry.cap and kind is not Kind.SYMLINK:
+        identity = entry.cap.index
+    else:
+        identity = hashlib.sha256(f"{entry.name}/{entry.target}".encode()).digest()
+    return int.from_bytes(identity[:8]) >> 1 or 1

@@ -1,0 +1,97 @@
+"""Links, Unicode forms and times, as programs that copy and remove trees need them."""
+
+import os
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.live_grid import wait_for
+from tests.mount.mounting import is_deleted, needs_fuse, sh
+
+pytestmark = needs_fuse
+
+COMPOSED, DECOMPOSED = "caf\u00e9.txt", "cafe\u0301.txt"
+
+
+@pytest.mark.parametrize("by", ["cap", "path"])
+@pytest.mark.parametrize("script", ["rm -r folder", "find folder -delete", "mkdir e; rsync -a --delete e/ folder"])
+def test_nothing_is_deleted_through_a_linked_directory(here, grid, root, by, script):
+    top = grid.path(grid.create(directory=True).cap)
+    (top / "theirs/sub").mkdir(parents=True)
+    file = (top / "theirs/sub/file").create(b"theirs")
+    (root / "folder").mkdir()
+    (root / "folder/share").link(top / "theirs" if by == "path" else grid.path((top / "theirs").cap()))
+    assert sh("echo mine > folder/share/note; cat folder/share/sub/file; ls -A folder", here.path) == "theirsshare"
+    sh(script, here.path)
+    assert not (root / "folder/share").find()
+    assert (file.read(), (top / "theirs/note").open().read()) == (b"theirs", b"mine\n")
+
+
+def test_a_directory_that_is_linked_inside_itself_can_be_copied(here, root, tmp_path):
+    (root / "a").mkdir()
+    (root / "a/file").create(b"x")
+    (root / "a/loop").link(root / "a")
+    assert sh(f"rsync -a a {tmp_path}/copy; cat a/loop/loop/file; find . | wc -l", here.path) == "x4"
+
+
+def test_a_directory_that_was_moved_is_still_a_directory(here, there):
+    sh("mkdir -p a/b c; mv a/b c", here.path)
+    assert sh("sleep 1.1; stat -c %F c/b", here.path) == sh("stat -c %F c/b", there.path) == "directory"
+
+
+def test_a_tar_with_hard_links_unpacks_and_the_last_name_frees_the_file(here, there, root, tmp_path):
+    sh("mkdir -p t/sub; echo one > t/a; ln t/a t/sub/b; tar cf t.tar t", tmp_path)
+    sh(f"tar xf {tmp_path}/t.tar; echo two >> t/sub/b", here.path)
+    assert sh("cat t/a; stat -c %h t/a; test t/a -ef t/sub/b", there.path) == "one\ntwo\n2"
+    file = (root / "t/a").open()
+    with open(here / "t/a", "ab", buffering=0) as opened:
+        os.unlink(here / "t/a")
+        opened.write(b"three")
+    assert file.read() == b"one\ntwo\nthree"
+    sh("rm -r t", there.path)
+    wait_for(lambda: is_deleted(file))
+
+
+def test_rsync_keeps_a_name_that_is_not_in_the_usual_unicode_form(here, there, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    (source / DECOMPOSED).write_text("x")
+    sh(f"rsync -a --delete-after {source}/ .", here.path)
+    assert os.listdir(there.path) == [DECOMPOSED] and (there / COMPOSED).read_text() == "x"
+
+
+@pytest.mark.parametrize("script", ["rsync -a {}/ .", "cp -r {}/. .", "tar cC {} . | tar x"])
+def test_two_names_that_differ_only_in_their_form_are_reported(here, tmp_path, script):
+    (source := tmp_path / "source").mkdir()
+    (source / COMPOSED).write_text("composed")
+    (source / DECOMPOSED).write_text("decomposed")
+    assert "File exists" in sh(f"! ({script.format(source)})", here.path)
+    (name,) = os.listdir(here.path)
+    assert (here / name).read_text() == (source / name).read_text()
+
+
+@pytest.mark.parametrize(
+    ("script", "modifies"), [("chmod 600 stamp", False), (": > stamp", True), ("truncate -s 0 stamp", True)]
+)
+def test_times_move(here, there, script, modifies):
+    sh("touch -d @5 stamp", here.path)
+    before = (here / "stamp").stat()
+    sh(script, here.path)
+    for after in (here / "stamp").stat(), (there / "stamp").stat():
+        assert after.st_ctime_ns > before.st_ctime_ns
+        assert (after.st_mtime_ns > before.st_mtime_ns) == modifies
+
+
+def test_sqlite_uses_one_file_for_all_its_journals(here, root):
+    caps = set()
+    with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
+        database.execute("CREATE TABLE t(n)")
+        for number in range(10):
+            database.executescript(f"BEGIN; INSERT INTO t VALUES({number})")
+            caps.add((journal := (root / "db-journal").open()).cap)
+            database.execute("COMMIT" if number % 2 else "ROLLBACK")
+            assert os.listdir(here.path) == ["db"]
+        assert database.execute("SELECT sum(n) FROM t").fetchall() == [(25,)]
+    assert len(caps) == 1
+    os.unlink(here / "db")
+    wait_for(lambda: is_deleted(journal))
