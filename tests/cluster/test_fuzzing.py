@@ -96,7 +96,7 @@ async def test_the_decoders_refuse_or_decode_in_little_memory(raw):
     bodies = [fuzzed(rng, rng.choice(samples)) for _ in range(5000)]
     bodies += [mutated(rng, msgspec.msgpack.encode(invented(rng, replies))) for _ in range(5000)]
     # Each list claims as many items as four bytes can count, or nests as deep as a frame allows.
-    for name in "Write", "GetHashes", "Report", "Files", "Beat", "News":
+    for name in "Write", "GetHashes", "Report", "States", "Beat", "News":
         for fields in [], [0, b"", None, 0], [bytes(32), bytes(32), 0], [0], [0, 0, 0], [0, b""]:
             start = b"\x9f" + msgspec.msgpack.encode([name, *fields])[1:]
             bodies += [start + b"\xdd\xff\xff\xff\xff", start + b"\xc6\xff\xff\xff\xff", start + b"\x91" * 100_000]

@@ -6,7 +6,8 @@ import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.wire.messages import Announce, Write
-from tenfold.protocol.wire.repair_messages import Compare, Supply
+from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.pace import NARROWEST_BYTES
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, restored
 from tests.simulation.world import simulated
@@ -17,6 +18,7 @@ CHUNK_COST = 3 * RECORD_BYTES
 @simulated()
 async def test_all_ten_get_a_save_whose_writer_died_at_once(world):
     file = await world.device().create(b"old")
+    await asyncio.sleep(10)
     world.hold(Write, Announce, targets=world.holders(file)[2:5])
     await file.append(b"new")
     file.device.kill(power=True)
@@ -31,7 +33,7 @@ async def test_laggards_that_a_save_needs_fetch_only_what_they_missed(world):
     file = await world.device().create(world.random.randbytes(MIB))
     await restored(world, file)
     holders = world.holders(file)
-    world.hold(Compare)
+    world.hold(Changed)
     for server in holders[:3]:
         server.kill()
     await file.write(5 * CHUNK_BYTES, b"missed")
@@ -156,6 +158,7 @@ async def test_a_file_deleted_while_three_were_away_stays_deleted_and_frees_thei
 async def test_a_calm_grid_lists_nothing_however_busy(world):
     device = world.device()
     files = [await device.create(b"x") for _ in range(8)]
+    await asyncio.sleep(5)
     for at, server in enumerate(world.servers):
         server.latency_s = 0.01 * at
 
@@ -166,8 +169,8 @@ async def test_a_calm_grid_lists_nothing_however_busy(world):
 
     traffic = Traffic(world)
     await asyncio.gather(*map(edit, files))
-    assert traffic.messages["Compare"] and not traffic.messages["Supply"]
-    assert traffic.messages["Inventory"] <= len(world.servers)
+    assert traffic.messages["Changed"] and not traffic.messages["Supply"]
+    assert not traffic.messages["GetHeads"] + traffic.messages["Look"]
     await asyncio.sleep(15)
     traffic.messages.clear()
     await asyncio.sleep(200)

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.repair import test_catching_up as catching_up
+from tests.repair import test_handing_over as handing_over
 from tests.repair import test_rot as rot
 from tests.repair import test_rules as rules
 from tests.repair import test_stand_ins as stand_ins
@@ -19,7 +20,7 @@ BUGS = {
         stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
     ),
     "move before copying": (
-        swap("server.repair.gaps.Gaps.copy", agree),
+        swap("server.repair.review.Reviews.copy", agree),
         stand_ins.test_a_leaver_keeps_its_share_until_its_successor_has_proved_it,
     ),
     "call any empty version recoverable": (
@@ -50,9 +51,13 @@ BUGS = {
         edit("server.repair.mender.Mender._pull", "job.patch or ", ""),
         catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
     ),
-    "list every difference at once": (
-        swap("server.repair.comparing._is_overdue", lambda looks: True),
-        catching_up.test_a_calm_grid_lists_nothing_however_busy,
+    "compare only at the start": (
+        swap("server.sync.feed.Feed.tick", nothing),
+        catching_up.test_all_ten_get_a_save_whose_writer_died_at_once,
+    ),
+    "free what the successor has not read back": (
+        swap("server.repair.surplus.Surplus._is_read_back", agree),
+        handing_over.test_a_share_is_kept_while_its_replacement_has_rot_that_its_holder_has_not_noticed,
     ),
     "all rebuild in one order": (
         swap("protocol.file.danger._turn", lambda index, share: 0),

@@ -9,7 +9,7 @@ from tenfold.errors import UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.possession import gaps
 from tenfold.protocol.wire.messages import Write
-from tenfold.protocol.wire.repair_messages import Compare
+from tenfold.protocol.wire.sync_messages import Changed
 from tests.format import reference
 from tests.history.convergence import eventually
 from tests.repair.scripts import Traffic, check, head, offers, repair, restored
@@ -46,7 +46,7 @@ async def test_a_write_that_reached_two_is_not_spread_nor_asked_about_for_ever(w
     traffic = Traffic(world)
     await asyncio.sleep(700)
     assert len(await offers(world, file, draft.header.version)) == 2
-    assert not traffic.messages["Look"] + traffic.messages["Inventory"] + traffic.messages["SumRanges"]
+    assert not traffic.messages["Look"] + traffic.messages["GetDigests"]
     assert (await check(world, file)).shares == 10
 
 
@@ -66,7 +66,7 @@ def test_a_holder_with_a_newer_unrecoverable_head_has_a_spare_kept_until_the_nex
     @simulated(servers=count)
     async def script(world):
         file, hand, base = await start(world)
-        held_back = world.hold(Compare)
+        held_back = world.hold(Changed)
         recoverable = hand.sign(base, b"recoverable")
         lost = hand.sign(base, b"lost", base.sequence + 5)
         for at, server in enumerate(hand.holders):
@@ -134,7 +134,7 @@ async def test_a_file_with_two_shares_is_reported_and_recovers_when_a_holder_ret
 @simulated()
 async def test_check_shows_no_older_copy_when_the_proof_of_the_newest_is_lost(world, left_behind):
     file, hand, base = await start(world)
-    world.hold(Compare)
+    world.hold(Changed)
     server, own, later = hand.holders[0], hand.sign(base, b"own"), hand.sign(base, b"later", base.sequence + 5)
     await hand.send(own, server)
     for other in hand.holders[1:] if left_behind else ():

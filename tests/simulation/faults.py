@@ -6,9 +6,9 @@ import contextlib
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
 from tenfold.protocol.membership.quorum import ROLLBACKS
-from tenfold.protocol.wire.group_messages import Files, Poll, Seen, Sums
+from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Records, Report, Stored, Write
-from tenfold.protocol.wire.repair_messages import Inventory
+from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import flip
 from tests.simulation.taps import kind_of
@@ -36,7 +36,22 @@ _OF_THE_GRID = {
     "replace_holders": 2,
 }
 _MILD = ("kill", "kill_while_writing", "pause", "hang_disk", "fill_disk", "partition", "old_disk", "empty_disk", "rot")
-_KINDS = (Write, Write, Stored, Stored, Propose, Report, Announce, Commit, Records, Poll, Seen, Sums, Files)
+_KINDS = (
+    Write,
+    Write,
+    Stored,
+    Stored,
+    Propose,
+    Report,
+    Announce,
+    Commit,
+    Records,
+    Poll,
+    Seen,
+    Digests,
+    States,
+    Changed,
+)
 
 
 class Faults:
@@ -270,7 +285,7 @@ class Faults:
         disks = {server: self.random.choice(({}, server.snapshot())) for server in self.forgetful}
         await self._save_without(behind)
         # They can still take part in a join, but their repair hears nothing.
-        starved = self.world.hold(Look, Inventory, sources=behind + self.forgetful)
+        starved = self.world.hold(Look, sources=behind + self.forgetful)
         if self.random.random() < 0.6:
             self.world.network.heal()
         self._just_forgot = self._pick("make forget", self.forgetful, (1, 1, 3))
@@ -294,7 +309,7 @@ class Faults:
         writer, reader = world.device(timeout_s=0.5), world.device()
         rules = [
             world.hold(Write, Announce, sources=[writer], targets=behind),
-            world.hold(Look, Inventory, sources=behind),
+            world.hold(Look, sources=behind),
         ]
         await self._append(writer)
         slow = world.hold(Report, sources=[server for server in honest if server not in behind], targets=[reader])

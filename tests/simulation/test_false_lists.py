@@ -15,9 +15,9 @@ from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, View
-from tenfold.protocol.wire.group_messages import ListFiles
 from tenfold.protocol.wire.messages import Look
-from tenfold.server.membership import adopting, listing
+from tenfold.protocol.wire.sync_messages import MAX_RANGE_FILES, GetDigests, GetHeads, GetStates
+from tenfold.server.sync import comparison, table
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated
 
@@ -35,21 +35,40 @@ async def rejoin_empty(world, liar, joiner, file):
     return state
 
 
-def misfiled(states):
-    return [(index[:2] + bytes(30), raw) for index, raw in states]
+def changing_states(change):
+    return GetStates, lambda _, reply: replace(reply, states=list(map(change, reply.states)))
 
 
-def nested(states):
-    return [(index, b"\x96" + raw[1:] + b"\x91" * 100_000 + b"\0") for index, raw in states]
+def changing_heads(change):
+    return GetHeads, lambda _, reply: replace(reply, cells=list(map(change, reply.cells)))
 
 
-@pytest.mark.parametrize("lie", [misfiled, nested])
+def forged(raw):
+    """Every statement keeps its id, so the state still matches what the honest holders announced."""
+    state = FileState.decode(raw)
+    for statement in filter(None, (*state.headers(), state.notice, state.claim)):
+        raw = raw.replace(statement.raw, statement.raw[:-8] + bytes(8))
+    return raw
+
+
+FALSE_LISTS = {
+    "misfiled": changing_heads(lambda cell: cell[:2] + bytes(30) + cell[32:]),
+    "misplaced": changing_heads(lambda cell: bytes([cell[0] ^ 128]) + cell[1:]),
+    "left out": changing_heads(lambda cell: b""),
+    "nested": changing_states(lambda raw: raw[:1] + b"\x91" * 100_000 + b"\0"),
+    "denied": changing_states(lambda raw: FileState().encode()),
+    "forged": changing_states(forged),
+    "endless": (GetDigests, lambda _, reply: replace(reply, files=MAX_RANGE_FILES + 1, cells=[])),
+}
+
+
+@pytest.mark.parametrize("lie", FALSE_LISTS)
 @simulated()
 async def test_a_false_list_hides_no_file_from_a_joiner(world, lie):
     file = await world.device().create(b"saved")
     await asyncio.sleep(5)
     liar, joiner = world.servers[:2]
-    answer(liar, ListFiles, lambda request, files: replace(files, states=lie(files.states)))
+    answer(liar, *FALSE_LISTS[lie])
     assert (await rejoin_empty(world, liar, joiner, file)).newest()
 
 
@@ -71,8 +90,8 @@ async def test_a_joiner_keeps_nothing_of_files_that_only_a_liar_knows(world):
 
 @simulated()
 async def test_a_member_cannot_bar_joiners_by_crowding_a_range_with_files(world):
-    world.patches.enter_context(mock.patch.object(listing, "MAX_FILES", 2))
-    world.patches.enter_context(mock.patch.object(adopting, "MAX_PAGES", 2))
+    world.patches.enter_context(mock.patch.object(table, "MAX_RANGE_FILES", 4))
+    world.patches.enter_context(mock.patch.multiple(comparison, MAX_RANGE_FILES=4, RANGE_FILES=2))
     device = world.device()
     caps = [cap for cap in (WriteCap(n.to_bytes(32)) for n in range(3000)) if cap.index[0] == 0]
     assert len(caps) > 8

@@ -4,8 +4,8 @@ import asyncio
 from collections import Counter
 
 from tenfold.errors import OverloadedError
-from tenfold.protocol.wire.group_messages import SumRanges
 from tenfold.protocol.wire.messages import Look, Write
+from tenfold.protocol.wire.sync_messages import GetDigests
 from tenfold.server.limits.overload import CROWD
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -132,7 +132,7 @@ async def test_reads_that_wait_for_a_starting_server_to_join_are_not_load(world)
     cap = (await world.device().create(b"first")).cap
     starting = world.servers[0]
     starting.kill()
-    world.hold(SumRanges, sources=[starting])
+    world.hold(GetDigests, sources=[starting])
     starting.start()
     await world.until(lambda: starting.server)
     lowest = lowest_arc(world, starting)

@@ -8,7 +8,8 @@ from tenfold.errors import OutcomeUnknownError, UnavailableError
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.wire.group_messages import Invite, Poll
 from tenfold.protocol.wire.messages import Done, Fetch, Look, Records, Refused, Write
-from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
+from tenfold.protocol.wire.repair_messages import Mend, Supply
+from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.jobs import REVIEW_S
 from tests.repair.scripts import head, offers, restored
 from tests.simulation.by_hand import Hand
@@ -145,7 +146,7 @@ async def test_repair_does_not_give_up_on_a_version_before_all_holders_have_answ
 async def test_a_spare_copy_that_is_lost_unnoticed_is_placed_again(world):
     file, hand, saved = await saved_file(world)
     (stand_in,) = (server for server in world.servers if server not in hand.holders)
-    held_back = world.hold(Compare)
+    held_back = world.hold(Changed)
     below, lost = hand.sign(saved, b"below"), hand.sign(saved, b"lost", saved.sequence + 5)
     for server in hand.holders:
         await hand.send(lost if server is hand.holders[0] else below, server)
@@ -229,7 +230,7 @@ async def test_a_writer_stops_building_on_a_version_that_the_other_servers_canno
 async def test_a_pull_of_a_version_that_was_here_as_a_spare_is_followed_by_another(world):
     """A second share of one version changes no digest, so nobody would tell this server again of the newer one."""
     file, hand, saved = await saved_file(world)
-    server, held_back = hand.holders[0], world.hold(Compare)
+    server, held_back = hand.holders[0], world.hold(Changed)
     first = hand.sign(saved, b"first")
     for holder in hand.holders[2:]:
         await hand.send(first, holder)

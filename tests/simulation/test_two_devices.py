@@ -8,7 +8,8 @@ from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, Un
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.file.editors import ALWAYS_KEPT
 from tenfold.protocol.wire.messages import Announce, Done, Fetch, GetHashes, Propose, Refused, Stored, Write
-from tenfold.protocol.wire.repair_messages import Compare, Mend, Supply
+from tenfold.protocol.wire.repair_messages import Mend, Supply
+from tenfold.protocol.wire.sync_messages import Changed
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
@@ -263,7 +264,7 @@ async def test_a_spare_copy_does_not_count_toward_calling_a_version_saved(world)
     file = await world.device().create(b"_")
     await asyncio.sleep(5)
     hand = Hand(world, file)
-    world.hold(Compare)
+    world.hold(Changed)
     keeper, base = hand.holders[0], (await hand.look(hand.holders[0])).head
     draft = hand.sign(base, b"unsaved")
     for server in hand.holders[1:6]:

@@ -5,11 +5,12 @@ the last still had six. So each file puts those that lack it in an order of its 
 and each server ranks a file by the shares that it will have once the servers ahead have done their part.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import pairwise
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.summary import Summary
 
 WAITED_FOR = 0
 """The rank of a file whose save needs this server. Lower goes first."""
@@ -21,6 +22,15 @@ ROUTINE = LAST_SHARE + 1
 RANKS = ROUTINE + 1
 FEW_FILES = 32
 """A holder that lacks more than this many is rebuilding, and has not just missed some saves."""
+PATIENCE_S = (18 * 3600.0, 18 * 3600.0, 18 * 3600.0, 120.0)
+"""How long a stand-in puts off copying, by the number of its group's own servers that are away. With four, it does not.
+
+Rebuilding a full server's shares takes about two days, so copying for one that is off for the night would be wasted.
+"""
+
+
+def patience_s(away: int) -> float:
+    return PATIENCE_S[away] if away < len(PATIENCE_S) else 0.0
 
 
 def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
@@ -30,6 +40,16 @@ def rank(index: bytes, share: int, live: int, rebuilding: Iterable[int]) -> int:
     ahead = sum(_turn(index, other) < _turn(index, share) for other in rebuilding)
     # Shares that are only expected count for a little less than shares that exist.
     return 2 * min(live + ahead, TOTAL_SHARES - 1) - bool(ahead)
+
+
+def rank_among(index: bytes, share: int, summaries: Mapping[int, Summary], present: Iterable[int]) -> int:
+    """`rank`, from what the other holders say by slot. The third newest number is about the newest recoverable."""
+    numbers = sorted((summary.sequence for summary in summaries.values() if summary.sequence), reverse=True)
+    needed = max((1, *numbers[:NEEDED_SHARES][-1:], *(summary.floor for summary in summaries.values())))
+    live = [slot for slot, summary in summaries.items() if summary.sequence >= needed]
+    # Below a quorum the absent holders are replaced at once, so their slots are as good as being rebuilt.
+    slots = range(TOTAL_SHARES) if len(live) < WRITE_QUORUM else present
+    return rank(index, share, len(live), (slot for slot in slots if slot not in live))
 
 
 def estimate(files: int, lacking: Sequence[int]) -> list[int]:

@@ -11,6 +11,8 @@ GIST_BYTES = 16
 _ID_BYTES = 4
 _PACKED = struct.Struct(f">{GIST_BYTES}sQQ{_ID_BYTES}sB")
 SUMMARY_BYTES = _PACKED.size
+LOST = _PACKED.pack(b"\xff" * GIST_BYTES, 0, 0, b"", 0)
+"""Stands for a file whose state has rotted away here. The server can neither vouch for any version nor deny one."""
 
 
 class Summary(NamedTuple):
@@ -60,6 +62,15 @@ def is_current(summary: bytes) -> bool:
 def is_wanting(summary: bytes) -> bool:
     """Whether the server knows of a version of which it has no complete share."""
     return bool(summary and summary[-1] & _WANTING)
+
+
+def is_ahead(one: bytes, other: bytes) -> bool:
+    """Whether the first server may have something to teach the second."""
+    if one == other:
+        return False
+    first, second = Summary.unpack(one), Summary.unpack(other)
+    differs = (first.sequence, first.id_start) != (second.sequence, second.id_start)
+    return first.floor > second.floor or (differs and first.sequence >= max(second.floor, 1))
 
 
 def is_news(theirs: Summary, state: FileState, share: int) -> bool:

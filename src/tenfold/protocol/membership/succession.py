@@ -9,8 +9,12 @@ from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.group_messages import Seen
 
-GRACE_S = (900.0, 900.0, 900.0, 120.0)
-"""How long a holder may stay away, by the number that are away. With four, saves are blocked, so nobody waits."""
+GRACE_S = (900.0, 900.0)
+"""How long a holder may stay away, by the number that are away.
+
+Nine holders can still leave out their two slowest. With fewer, every slow line or lost packet delays a save, so nobody
+waits. That moves only the votes: `danger.patience_s` says when the shares follow.
+"""
 
 
 class Change(NamedTuple):
@@ -47,8 +51,10 @@ def plan(
         and not (server.key in answers and answers[server.key].leaving)
     ]
     cramped = {key for key, seen in answers.items() if seen.full and seen.aim == seen.kept == NO_SLOT} - staying
-    roomy = [server for server in willing if server.key not in cramped]
-    willing = roomy + [server for server in willing if vacant and server.key in cramped]
+    willing = [server for server in willing if vacant or server.key not in cramped]
+    # A stand-in keeps its slot against all but the roster's first ten, since a move would copy every share.
+    preferred = [server.key for server in council[:TOTAL_SHARES]]
+    willing.sort(key=lambda server: (server.key in cramped, server.key not in preferred, server.key not in staying))
     wanted = [server.key for server in spread(willing, TOTAL_SHARES, ZONE_SHARES)]
     newcomers = {key: answers[key] for key in wanted if key not in staying}
     if urgent := _pair(view, sorted(vacant), newcomers):
@@ -57,7 +63,6 @@ def plan(
         return []
     unwanted = [slot for slot, key in enumerate(view.servers) if key not in wanted]
     # A preferred server that returns takes its own slot back from a stand-in, since it has most of those shares.
-    preferred = [server.key for server in council[:TOTAL_SHARES]]
     kept = [seen.kept for key, seen in newcomers.items() if key in preferred and seen.kept != NO_SLOT]
     unwanted += [slot for slot in kept if view.servers[slot] not in preferred]
     return [Change(slot, key, urgent=False) for slot, key in _pair(view, unwanted, newcomers)[:1]]

@@ -7,19 +7,14 @@ import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.addresses import Move
-from tenfold.protocol.membership.placement import BUCKET_BITS, Group
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory, SignedPoint
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import NO_SLOT, Era, Number, Record, Signature, Slot, SlotOrNone, View
 from tenfold.protocol.wire.message import Message
 
-MAX_RANGES = 256
-MAX_FILES = 512
 MAX_MARKS = 4096
 MAX_TAKEOVERS = 32
-SHORT_DIGEST_BYTES = 16
-
-Bucket = Annotated[int, msgspec.Meta(ge=0, le=1 << BUCKET_BITS)]
 
 
 class Poll(Message):
@@ -106,34 +101,6 @@ class News(Message):
     moves: tuple[Move, ...] = ()
 
 
-class SumRanges(Message):
-    """The digest of the files between each of these buckets and the next. Answered by Sums."""
-
-    edges: Annotated[list[Bucket], msgspec.Meta(min_length=2, max_length=MAX_RANGES + 1)]
-    modulus: Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)] = b""
-    """Digests are long, so each comes as its remainder by this number, or if that is 0 as its hash."""
-
-
-class Sums(Message):
-    boot: int
-    sums: Annotated[
-        list[Annotated[bytes, msgspec.Meta(max_length=SHORT_DIGEST_BYTES)]], msgspec.Meta(max_length=MAX_RANGES)
-    ]
-
-
-class ListFiles(Message):
-    """What the server knows of the files in these buckets whose indexes are above `after`. Answered by Files."""
-
-    buckets: Annotated[list[Bucket], msgspec.Meta(max_length=MAX_RANGES)]
-    after: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
-
-
-class Files(Message):
-    boot: int
-    states: Annotated[list[tuple[Key, bytes]], msgspec.Meta(max_length=MAX_FILES)]
-    more: bool
-
-
 class AskHistory(Message):
     """Did the server ever have this version? Answered by History."""
 
@@ -173,5 +140,5 @@ class History(Message):
     takeovers: Annotated[tuple[Takeover, ...], msgspec.Meta(max_length=MAX_TAKEOVERS)] = ()
 
 
-GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | SumRanges | ListFiles | AskHistory
-GroupReply = Seen | Endorsed | Beat | News | Sums | Files | History
+GroupRequest = Poll | Endorse | Invite | Reopen | Beat | News | AskHistory
+GroupReply = Seen | Endorsed | Beat | News | History

@@ -17,6 +17,7 @@ from tenfold.protocol.wire.group_messages import GroupReply, GroupRequest
 from tenfold.protocol.wire.message import Message as Message
 from tenfold.protocol.wire.repair_messages import RepairReply, RepairRequest
 from tenfold.protocol.wire.status_messages import StatusReply, StatusRequest
+from tenfold.protocol.wire.sync_messages import SyncReply, SyncRequest
 
 PROTOCOL = 2
 MAX_FRAME_BYTES = 2 << 20
@@ -226,9 +227,12 @@ Request = (
     | Watch
     | GroupRequest
     | RepairRequest
+    | SyncRequest
     | StatusRequest
 )
-Reply = Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | RepairReply | StatusReply
+Reply = (
+    Done | Refused | Records | Report | Stored | Hashes | Pinned | GroupReply | RepairReply | SyncReply | StatusReply
+)
 
 encode = msgspec.msgpack.Encoder().encode
 

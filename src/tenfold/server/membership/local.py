@@ -20,6 +20,8 @@ STALLED_S = 10.0
 
 A shingled disk stalls for up to 5 s, and a write may have to wait for two such stalls.
 """
+JOINING_RANGES = 32
+"""How many ranges of files all of a server's joins compare at once."""
 _LEAVING = b"leaving"
 
 
@@ -48,6 +50,7 @@ class Local(Contacts):
         self.guard = RollbackGuard(self.host, self.signer, self.boot, store, keys)
         self.checked = asyncio.Event()
         """Until the data folder's age is known and taken into account, the server says nothing of its groups."""
+        self.joining = asyncio.Semaphore(JOINING_RANGES)
         self._answer = answer
 
     @property

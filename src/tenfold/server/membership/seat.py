@@ -89,6 +89,7 @@ class Seat(Known):
         self.moved_at = -math.inf
         """When a slot last changed hands, or its holder began a new tenure."""
         self.informed = False
+        self.adopting = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
         self.loss = DiskLoss(local.host)

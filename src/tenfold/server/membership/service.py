@@ -1,7 +1,7 @@
 """A server's membership: its seats, its answers to other servers, and what the rest of the server may ask of it."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, Protocol, get_args
 
@@ -10,13 +10,15 @@ from msgspec.structs import replace
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import REDIAL_S
+from tenfold.peers.contacts import Contacts
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT, Standing, View
 from tenfold.protocol.wire import group_messages as asked
+from tenfold.protocol.wire import sync_messages as compared
 from tenfold.protocol.wire.messages import Done, Message
-from tenfold.server.membership import doubts, endorsing, listing
+from tenfold.server.membership import doubts, endorsing
 from tenfold.server.membership.duty import Copier, Duty
 from tenfold.server.membership.gate import Gate
 from tenfold.server.membership.heartbeat import Heartbeat
@@ -25,6 +27,7 @@ from tenfold.server.membership.news import Newsroom
 from tenfold.server.membership.old_disks import DiskCheck
 from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.server.serving.connection import Handler
+from tenfold.server.sync import table
 from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
 
@@ -66,6 +69,10 @@ class Membership:
         return self.book.roster
 
     @property
+    def contacts(self) -> Contacts:
+        return self._local
+
+    @property
     def roster_raw(self) -> bytes:
         return self.book.roster_raw
 
@@ -86,7 +93,7 @@ class Membership:
         async def answer(peer: Peer, request: Message) -> Message:
             return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
 
-        handlers.update(dict.fromkeys(get_args(asked.GroupRequest), answer))
+        handlers.update(dict.fromkeys(get_args(asked.GroupRequest | compared.Question), answer))
         self._take_seats()
         if not self.ready:
             gate = Gate(handlers)
@@ -122,6 +129,10 @@ class Membership:
 
     def is_absent(self, key: bytes) -> bool:
         return self._heartbeat.is_absent(key)
+
+    def present(self, holders: Sequence[bytes]) -> dict[int, bytes]:
+        """The other holders that are not known to be away, by share number."""
+        return {at: key for at, key in enumerate(holders) if key != self._local.key and not self.is_absent(key)}
 
     def on_change(self, callback: Callable[[Group], None]) -> None:
         """Called when this server joins a group, loses its slot or finds it bereft, or a holder changes or returns."""
@@ -283,10 +294,8 @@ class Membership:
                 reply = self._heartbeat.beat_for(server)  # With what it remembered until now.
                 self._heartbeat.hear(server, request)
                 return reply
-            case asked.SumRanges():
-                return await listing.sum_ranges(local, request)
-            case asked.ListFiles():
-                return await listing.list_files(local, request)
+            case compared.GetDigests() | compared.GetHeads() | compared.GetStates():
+                return table.answer(local.store, local.boot, request)
             case asked.AskHistory():
                 seat = self.seat(request.index)
                 return await doubts.history(seat, request, rotten=self.is_rotten(request.index))

@@ -4,7 +4,7 @@ import asyncio
 import heapq
 import itertools
 import logging
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -12,7 +12,7 @@ from tenfold.base.tasks import stop
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
-from tenfold.protocol.membership.placement import Group, bucket_of
+from tenfold.protocol.membership.placement import Group
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.writes import CATCH_UP_S
 from tenfold.store.store import StoreError
@@ -50,6 +50,10 @@ class Job:
     """The share is not that of this server's slot."""
     verify: bool = False
     """Read the whole share for rot as well."""
+    demanded: bool = False
+    """Someone has asked for this very repair, or it mends rot. A stand-in does not put it off."""
+    changes_only: bool = False
+    """Get only what a waiting write needs, and leave the share incomplete."""
     rotten: bool = False
     """It has failed to mend a chunk that an unsaved version changed."""
     waited_at: float = -_FAR
@@ -82,7 +86,6 @@ class Jobs:
         self._now = host.now
         self._work = work
         self._queues: list[deque[Job]] = [deque() for _ in range(RANKS)]
-        self._queued_by_bucket: Counter[int] = Counter()
         self._resting: list[tuple[float, int, Job]] = []
         self._numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -90,24 +93,14 @@ class Jobs:
         self._express: dict[Job, asyncio.Task[None]] = {}
         self._closed = False
 
-    def is_ranked(self, index: bytes, share: int) -> bool:
-        job = self.jobs.get((index, share))
-        return job is not None and job.listed
-
-    def queued_in(self, group: Group) -> int:
-        """How many listed jobs wait for a worker."""
-        return sum(count for bucket, count in self._queued_by_bucket.items() if group.lo <= bucket < group.hi)
-
     def want(self, index: bytes, share: int, rank: int, *, after_s: float = 0.0, listed: bool = False) -> Job | None:
-        """None if too many are waiting. Files below a quorum have more room. Digests will show the rest again."""
+        """None if too many are waiting. Files below a quorum have more room. A review will find the rest again."""
         job = self.jobs.get((index, share))
         if not job:
             if len(self.jobs) >= MAX_JOBS * (1.5 if rank < SAVABLE else 1):
                 return None
             job = self.jobs[index, share] = Job(index, share, rank)
-        if listed and not job.listed:
-            self._mark_queued(job, False)
-            job.listed = True
+        job.listed |= listed
         job.rank, sooner = min(rank, job.rank), rank < job.rank
         if job.running:
             job.again = True
@@ -137,12 +130,7 @@ class Jobs:
         return await asyncio.shield(job.outcome)
 
     def retry(self, group: Group) -> None:
-        """Something has changed in this group, so its ranks are out of date, and jobs that failed may now succeed."""
-        for job in self.jobs.values() if self.queued_in(group) else ():
-            if job.queued and group.holds(job.index):
-                self._mark_queued(job, False)
-                job.listed = False
-                self._mark_queued(job, True)
+        """Something has changed in this group, so jobs that failed may now succeed."""
         for _, _, job in list(self._resting):
             if job.failures and job.due_at != _FAR and group.holds(job.index):
                 job.failures = 1
@@ -165,15 +153,8 @@ class Jobs:
     def _enqueue(self, job: Job) -> None:
         if not job.is_awaited(self._now()):
             job.due_at = _FAR
-        self._mark_queued(job, True)
+        job.queued = True
         self._queues[job.rank].append(job)
-
-    def _mark_queued(self, job: Job, queued: bool) -> None:
-        bucket = bucket_of(job.index)
-        self._queued_by_bucket[bucket] += (queued - job.queued) * job.listed
-        if not self._queued_by_bucket[bucket]:
-            del self._queued_by_bucket[bucket]
-        job.queued = queued
 
     def _rest(self, job: Job, for_s: float) -> None:
         due_at = self._now() + for_s
@@ -221,7 +202,7 @@ class Jobs:
         return busy < WORKERS and len(self._workers) < 4 * WORKERS and not self._closed
 
     def _start(self, job: Job, lane: dict[Job, asyncio.Task[None]]) -> None:
-        self._mark_queued(job, False)
+        job.queued = False
         job.running, job.again, job.due_at = True, False, _FAR
         lane[job] = asyncio.create_task(self._run(job))
 

@@ -118,7 +118,7 @@ class Mender:
         return own or job.spare
 
     async def _to_fill(self, job: Job) -> list[Copy]:
-        copies = accept.to_fill(await self._store.load(job.index), job.share)
+        copies = [] if job.changes_only else accept.to_fill(await self._store.load(job.index), job.share)
         return [copy for copy in copies if not is_miscoded(self._store, copy.header)]
 
     async def _window(self, job: Job, start: int) -> list[Span]:
@@ -247,8 +247,8 @@ class Mender:
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Nothing more can be had now. Raise if there is reason to look again.
 
-        A difference between digests is listed only once an hour. So a job may end sooner only when every holder has
-        been heard, and no version was turned down for want of room: then nothing can change without a digest.
+        Holders tell of each change once, and compare everything only once an hour. So a job may end sooner only when
+        every holder has been heard, and no version was turned down for want of room: then any news is a new change.
         """
         base = state.held(job.share)
         version = base.version if base else NO_VERSION

@@ -7,27 +7,29 @@ import msgspec
 
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.file.danger import LAST_SHARE, SAVABLE
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import repair_messages as asked
 from tenfold.protocol.wire.messages import Done, Message
+from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.membership import Membership
-from tenfold.server.repair import stock
-from tenfold.server.repair.comparing import Comparer
-from tenfold.server.repair.gaps import Gaps
-from tenfold.server.repair.jobs import Jobs
+from tenfold.server.repair.jobs import Job, Jobs, queue_full
 from tenfold.server.repair.mender import MEND_S, Mender
 from tenfold.server.repair.pace import Pace
+from tenfold.server.repair.patience import Patience
+from tenfold.server.repair.review import Reviews
 from tenfold.server.repair.scrub import Scrubber
-from tenfold.server.repair.shelter import Shelters
+from tenfold.server.repair.spares import Spares
 from tenfold.server.repair.supply import supply
 from tenfold.server.repair.surplus import Surplus
+from tenfold.server.repair.tallies import Tallies
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
+from tenfold.server.sync.feed import GAP_S, Feed
 from tenfold.store.store import DiskFullError, StoreError
 
-TICK_S = 2.0
+TICK_S = GAP_S
 _MEMBERS_QUIET_S = 0.25
 _AFTER_NOTICE_S = 0.5
 """A notice may overtake the last of the writes that it speaks of."""
@@ -37,7 +39,7 @@ class Stats(msgspec.Struct, frozen=True):
     """All but the first two count from the server's start."""
 
     files_by_shares: list[int]
-    """An estimate, from the counts that go with digests."""
+    """An estimate, from the counts that holders exchange."""
     waiting: int
     done: int
     fetched_bytes: int
@@ -62,17 +64,19 @@ class Repair:
         self._tasks: list[asyncio.Task[None]] = []
         self.inward = Pace(host, bandwidth_bytes_s, self._members_active)
         self.outward = Pace(host, bandwidth_bytes_s, self._members_active)
-        self.jobs = Jobs(host, lambda job: self.mender.mend(job))
+        self.jobs = Jobs(host, self._work)
         self.mender = Mender(shares, writes, membership, self.inward, self.jobs)
-        gaps = Gaps(shares, membership, self.jobs)
-        self.comparer = Comparer(shares, membership, self.jobs, gaps)
-        self.surplus = Surplus(shares, membership, self.jobs)
-        self.shelters = Shelters(shares, membership, gaps)
+        self.patience = Patience(host, shares.store, membership)
+        self.feed = Feed(shares.peers, shares.store, membership.is_absent)
+        self.reviews = Reviews(shares, membership, self.jobs, self.feed)
+        self.tallies = Tallies(shares.store, membership)
+        self.surplus = Surplus(shares, membership, self.jobs, self.reviews)
+        self.spares = Spares(membership, self.reviews)
         self.scrubber = Scrubber(shares)
-        membership.copier = gaps.copy
+        membership.copier = self.reviews.copy
         membership.is_rotten = self._is_rotten
         membership.on_change(self._on_change)
-        connections.handlers |= dict.fromkeys(asked.RepairRequest.__args__, self._answer)
+        connections.handlers |= dict.fromkeys((*asked.RepairRequest.__args__, Changed), self._answer)
 
     def start(self) -> None:
         self._tasks = [asyncio.create_task(work) for work in (self._run(), self._meet_needs(), self.scrubber.run())]
@@ -80,14 +84,14 @@ class Repair:
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
-        parts = self.comparer, self.surplus, self.shelters, self.jobs
+        parts = self.feed, self.reviews, self.surplus, self.spares, self.jobs
         await asyncio.gather(*self._tasks, *(part.close() for part in parts), return_exceptions=True)
         self.inward.close()
         self.outward.close()
 
     def stats(self) -> Stats:
         return Stats(
-            self.comparer.files_by_shares(),
+            self.tallies.files_by_shares(),
             len(self.jobs.jobs),
             self.mender.rebuilt,
             self.inward.moved_bytes,
@@ -100,16 +104,32 @@ class Repair:
         with suppress(StoreError):
             while True:
                 with suppress(DiskFullError):
-                    self.comparer.tick()
-                    self.shelters.tick()
-                    self.surplus.tick()
+                    self._tick()
                 await asyncio.sleep(TICK_S)
+
+    def _tick(self) -> None:
+        shared: dict[bytes, list[Group]] = {}
+        for seat in filter(self.reviews.is_under_way, self._membership.seats()):
+            for key in dict.fromkeys((*seat.holders, *seat.view.bidders)):
+                shared.setdefault(key, []).append(seat.group)
+        shared.pop(self._connections.key, None)
+        self.feed.tick(shared)
+        self.reviews.tick()
+        self.spares.tick()
+        for group in self.patience.tick():
+            self.reviews.repeat(group)
+        self.surplus.tick()
+
+    async def _work(self, job: Job) -> None:
+        job.changes_only = self.patience.holds_back(job)
+        if job.is_awaited(self._shares.peers.host.now()) or not job.changes_only:
+            await self.mender.mend(job)
 
     def _members_active(self) -> bool:
         return asyncio.get_running_loop().time() - self._connections.member_request_at < _MEMBERS_QUIET_S
 
     def _on_change(self, group: Group) -> None:
-        self.comparer.forget(group)
+        self.feed.repeat_tallies(self._membership.seat_of(group).holders)
         self.surplus.reconsider(group)
         self.jobs.retry(group)
 
@@ -119,7 +139,7 @@ class Repair:
             own = self._membership.seat(need.index).share
             if need.rotten_share is not None:
                 if job := self.jobs.want(need.index, need.rotten_share, LAST_SHARE, after_s=0.01):
-                    job.spare = need.rotten_share != own
+                    job.spare, job.demanded = need.rotten_share != own, True
             elif own is not None and need.awaited:
                 self.jobs.hurry(need.index, own)
             elif own is not None:
@@ -141,12 +161,11 @@ class Repair:
                 pass
             case asked.Supply():
                 return await supply(self._shares, self.outward, request)
-            case asked.Compare():
-                return self.comparer.answer(peer.admission.key, request)
-            case asked.Inventory():
-                return await stock.take_stock(self._shares.store, request)
-            case asked.Shelter():
-                return self.shelters.answer(peer.admission.key, request)
+            case asked.Verify():
+                return await self.surplus.verify(request)
+            case Changed():
+                self.tallies.take(peer.admission.key, request.tallies)
+                return self.reviews.take(peer.admission.key, request)
         raise Refusal(Reason.NOT_ADMITTED, "only a server may ask that")
 
     async def _mend(self, request: asked.Mend) -> Message:
@@ -154,9 +173,13 @@ class Repair:
         spare = request.share != seat.share
         if spare and self._connections.key not in (*seat.holders, *seat.stand_ins):
             raise Refusal(Reason.WRONG_SHARE, "this server has no part in that file")
-        job = self.jobs.hurry(request.index, request.share)
-        job.spare = spare
-        job.verify = job.verify or not job.running
+        job: Job | None
+        if request.awaited:
+            job = self.jobs.hurry(request.index, request.share)
+            job.verify = job.verify or not job.running
+        elif not (job := self.jobs.want(request.index, request.share, SAVABLE - 1)):
+            raise queue_full()
+        job.spare, job.demanded = spare, True
         try:
             async with asyncio.timeout(MEND_S):
                 failure = await self.jobs.outcome(job)

@@ -1,24 +1,34 @@
-"""Freeing handed-over shares and spare copies, each only once its replacement has been proved."""
+"""Freeing handed-over shares and spare copies, each only once its replacement is safe.
+
+The slot's holder must have that version or a later saved one. It must also have just read back, from its disk, every
+chunk that is about to be freed here, because its copy may be incomplete, or have rotted without its knowing.
+Two random chunks are then fetched, against a holder that stores nothing. No proof could keep one from dropping the
+share afterwards, so a liar is simply one of the three that a file can do without.
+"""
 
 import asyncio
 from contextlib import suppress
 
 from tenfold.base.tasks import stop
 from tenfold.base.waiting import together
-from tenfold.format.refusal import Refusal
-from tenfold.format.statements import Header
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.possession import proves
 from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.danger import LAST_SHARE
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.summary import Summary
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import NO_SLOT
-from tenfold.protocol.wire.repair_messages import Item
+from tenfold.protocol.membership.view import NO_SLOT, Tenure
+from tenfold.protocol.wire.messages import Done
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Verify
 from tenfold.server.membership import Membership
-from tenfold.server.repair import stock
 from tenfold.server.repair.jobs import Jobs
+from tenfold.server.repair.review import Reviews
 from tenfold.server.serving.shares import Shares
-from tenfold.store.store import DiskFullError, StoreError
+from tenfold.server.sync import table
+from tenfold.server.sync.comparison import Difference
+from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 RETRY_S = (2.0, 3600.0)
 RETURN_S = 3600.0
@@ -26,6 +36,7 @@ RETURN_S = 3600.0
 _MARK = b"repair/held/"
 _SAMPLES = 2
 _AT_ONCE = 4
+_VERIFY_S = 30.0
 
 Mark = tuple[Group, int]
 """A group, and a share number that this disk may have copies of."""
@@ -39,7 +50,7 @@ def _key(mark: Mark) -> bytes:
 class Surplus:
     """Marks are on disk before the copies that they stand for, so no scan is needed to know where to look."""
 
-    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs) -> None:
+    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, reviews: Reviews) -> None:
         self.freed = 0
         self._shares = shares
         self._store = shares.store
@@ -47,6 +58,7 @@ class Surplus:
         self._key = shares.peers.key
         self._membership = membership
         self._jobs = jobs
+        self._reviews = reviews
         self._marks: dict[Mark, tuple[float, float]] = {}
         """Since when each has been surplus, and when to look at it next."""
         self._used: dict[Mark, None] = {}
@@ -75,6 +87,22 @@ class Surplus:
         due = [mark for mark, (_, due_at) in self._marks.items() if due_at <= now and self._is_surplus(mark)]
         if due:
             self._task = asyncio.create_task(self._sweep_all(due))
+
+    async def verify(self, request: Verify) -> Done:
+        """The holder's part."""
+        index, share = request.index, request.share
+        state = await self._store.load(index)
+        copies = [copy for copy in state.copies if copy.share == share and copy.header.sequence >= request.sequence]
+        if not copies:
+            raise Refusal(Reason.NOT_HELD, "this server has no copy of that share")
+        with self._store.working_for(Urgency.REPAIR):
+            for copy in copies:
+                if (count := min(request.count, copy.header.chunks - request.first)) > 0:
+                    await self._shares.records(copy, request.first, count)
+        await self._store.durable(index)
+        if self._membership.seat(index).slot != share:
+            raise Refusal(Reason.WRONG_SHARE, "this server does not hold that slot")
+        return Done()
 
     async def close(self) -> None:
         if self._task:
@@ -113,41 +141,71 @@ class Surplus:
         """Whether any copies are left, or may be about to arrive."""
         group, share = mark
         seat = self._membership.seat_of(group)
-        holder = seat.holders[share]
-        if not self._membership.is_absent(holder) and self._store.totals(group.lo, group.hi).digest:
-            with suppress(Refusal):
-                async for page in stock.pages(self._peers, holder, [(group.lo, group.hi)]):
-                    await together((self._free(mark, holder, item) for item in page), _AT_ONCE)
+        if not self._membership.is_absent(seat.holders[share]):
+            await self._free_all(mark, seat.view.holders[share])
         left = False
-        async for index, state in stock.scan(self._store, group.lo, group.hi):
+        async for index, _ in table.scan(self._store, group):
+            state = self._store.head(index)
             if header := state.held(share):
                 left = True
-                # Digests do not tell share numbers apart, so they cannot show that this server lacks its own.
+                # Summaries do not tell share numbers apart, so they cannot show that this server lacks its own.
                 own = state.held(seat.slot)
                 if seat.slot != NO_SLOT and (not own or own.version < header.version):
                     self._jobs.want(index, seat.slot, LAST_SHARE)
         return left or any(job.share == share and job.running for job in self._jobs.jobs.values())
 
-    async def _free(self, mark: Mark, holder: bytes, item: Item) -> None:
-        index, share = item.index, mark[1]
-        state = await self._store.load(index)
+    async def _free_all(self, mark: Mark, holder: Tenure) -> None:
+        theirs: dict[bytes, bytes] = {}
+
+        async def note(differences: list[Difference]) -> None:
+            theirs.update((one.file, one.theirs.get(holder.server, b"")) for one in differences)
+
+        if await self._reviews.compare(mark[0], [holder.server], note):
+            heads = [(index, theirs.get(index, own)) async for index, own in table.scan(self._store, mark[0])]
+            await together((self._free(mark, holder, index, summary) for index, summary in heads), _AT_ONCE)
+
+    async def _free(self, mark: Mark, holder: Tenure, index: bytes, summary: bytes) -> None:
         await asyncio.sleep(0)
-        own = [copy.header for copy in state.copies if copy.share == share and copy.header.sequence <= item.sequence]
-        if not own:
+        share, sequence = mark[1], Summary.unpack(summary).sequence
+        own = [copy for copy in self._store.head(index).copies if copy.share == share]
+        if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
             return
         inquiry = Inquiry(self._peers, index)
-        await inquiry.take([holder])
-        answer = inquiry.answers.get(holder)
-        for header in own:
-            replacement = recovery.replacement(header, share, answer) if answer else None
-            if replacement and await proves(self._peers, holder, replacement, share, _SAMPLES, 0):
-                await self._drop(mark, header, inquiry)
+        await inquiry.take([holder.server])
+        answer = inquiry.answers.get(holder.server)
+        for copy in own:
+            replacement = recovery.replacement(copy.header, share, answer) if answer else None
+            if (
+                replacement
+                and await self._is_read_back(holder.server, copy, replacement.sequence)
+                and await proves(self._peers, holder.server, replacement, share, _SAMPLES, 0, copy.missing)
+            ):
+                await self._drop(mark, holder, copy, inquiry)
 
-    async def _drop(self, mark: Mark, header: Header, inquiry: Inquiry) -> None:
-        state = await self._store.load(header.index)
-        if mark in self._marks and self._is_surplus(mark) and state.find(header.id, mark[1]):
+    async def _is_read_back(self, key: bytes, copy: Copy, sequence: int) -> bool:
+        held = copy.present() or [(0, 1)]
+        for first, count in held:
+            for at in range(first, first + count, MAX_SUPPLY_CHUNKS):
+                request = Verify(
+                    copy.header.index, sequence, copy.share, at, min(MAX_SUPPLY_CHUNKS, first + count - at)
+                )
+                if not isinstance(await self._peers.ask(key, request, _VERIFY_S), Done):
+                    return False
+        return True
+
+    async def _drop(self, mark: Mark, holder: Tenure, copy: Copy, inquiry: Inquiry) -> None:
+        header, share = copy.header, copy.share
+
+        def freed(state: FileState) -> FileState:
+            # Had the slot come back here meanwhile, that holder might have freed its copy on the strength of this one.
+            unmoved = self._membership.seat(header.index).view.holders[share].rank == holder.rank
+            if not (unmoved and mark in self._marks and self._is_surplus(mark) and copy in state.copies):
+                return state
             statement = inquiry.floor_statement()
             learnt = accept.with_notice(state, statement) if statement else state
-            if accept.may_free(learnt, mark[1], header):
-                self._shares.update(header.index, state, accept.without_share(learnt, mark[1], header.id))
-                self.freed += 1
+            if not accept.may_free(learnt, share, header):
+                return state
+            self.freed += 1
+            return accept.without_share(learnt, share, header.id)
+
+        await self._shares.learn(header.index, freed)

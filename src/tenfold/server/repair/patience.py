@@ -1,0 +1,61 @@
+"""Holding back a stand-in's bulk copying while the server that it stands in for may well come back."""
+
+from tenfold.net.host import Host
+from tenfold.protocol.file import danger
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.jobs import Job
+from tenfold.store.store import Store
+
+_SINCE = b"repair/standing-in/"
+"""The time of day at which this server began to stand in for a group. A wrong clock only moves the copying."""
+
+
+def _key(group: Group) -> bytes:
+    return _SINCE + bytes([group.bits]) + group.prefix.to_bytes(2)
+
+
+class Patience:
+    def __init__(self, host: Host, store: Store, membership: Membership) -> None:
+        self._host = host
+        self._store = store
+        self._membership = membership
+        self._waiting: list[Group] = []
+
+    def tick(self) -> list[Group]:
+        """Returns the groups in which the waiting has just ended."""
+        standing_in = [seat for seat in self._membership.seats() if self._stands_in(seat)]
+        keys, now_us = [_key(seat.group) for seat in standing_in], self._host.wall_us()
+        for key, _ in self._store.meta_items(_SINCE):
+            if key not in keys:
+                self._store.put_meta(key, None)
+        for key in keys:
+            if not self._store.get_meta(key):
+                self._store.put_meta(key, now_us.to_bytes(8))
+        before, self._waiting = self._waiting, [seat.group for seat in standing_in if self._is_waiting(seat)]
+        return [group for group in before if group not in self._waiting]
+
+    def holds_back(self, job: Job) -> bool:
+        """Shares that are here are kept up to date all the same, since that costs only what changes."""
+        seat = self._membership.seat(job.index)
+        if job.share != seat.slot or job.rank < danger.SAVABLE or job.demanded:
+            return False
+        if not (self._stands_in(seat) and self._is_waiting(seat)):
+            return False
+        if seat.group not in self._waiting:
+            self._waiting.append(seat.group)
+        return all(copy.missing or copy.share != job.share for copy in self._store.head(job.index).copies)
+
+    def _preferred(self, seat: Seat) -> list[bytes]:
+        return [server.key for server in self._membership.roster.placement.preferred(seat.group)]
+
+    def _stands_in(self, seat: Seat) -> bool:
+        planned = seat.invitation and not seat.invitation.urgent
+        return seat.slot != NO_SLOT and not planned and seat.holders[seat.slot] not in self._preferred(seat)
+
+    def _is_waiting(self, seat: Seat) -> bool:
+        away = sum(key not in seat.holders or self._membership.is_absent(key) for key in self._preferred(seat))
+        since = self._store.get_meta(_key(seat.group))
+        waited_s = abs(self._host.wall_us() - int.from_bytes(since)) / 1e6 if since else 0.0
+        return waited_s < danger.patience_s(away)

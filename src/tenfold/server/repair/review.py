@@ -1,0 +1,226 @@
+"""Turning what fellow holders have into jobs for this server, each ranked by its danger."""
+
+import asyncio
+import math
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from tenfold.base.tasks import Tasks
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.file import danger
+from tenfold.protocol.file.summary import Summary, is_ahead, is_news, is_wanting
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.view import NO_SLOT
+from tenfold.protocol.wire.sync_messages import MAX_CHANGED, Changed, Noted
+from tenfold.server.membership import Membership, Seat
+from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
+from tenfold.server.serving.shares import Shares
+from tenfold.server.sync import table
+from tenfold.server.sync.comparison import Comparison, Difference
+from tenfold.server.sync.feed import GAP_S, Feed, tally_of
+from tenfold.server.sync.sources import Sources
+from tenfold.store.store import StoreError
+
+JOIN_FIRST_S = 4.0
+"""How long after a start the first reviews wait for the joins to begin. They then wait for those to end."""
+IN_FLIGHT_S = 1.0
+"""Word of a save may overtake the save itself."""
+_RANGES_AT_ONCE = 2
+_COPY_TRIES = 3
+
+Take = Callable[[list[Difference]], Awaitable[None]]
+
+
+@dataclass(slots=True)
+class _Progress:
+    """How far this run has got with one group."""
+
+    slot: int
+    present: Sequence[bytes] = ()
+    """The holders that were present at the last review."""
+    compared: set[bytes] = field(default_factory=set)
+    """Those with which a review has been finished since this server took the slot, or started."""
+    due_at: float = 0.0
+    rested_at: float = 0.0
+    failing_since: float = math.inf
+
+
+class Reviews:
+    """A review compares a whole group with its other holders. Between reviews, their feeds say what has changed."""
+
+    def __init__(self, shares: Shares, membership: Membership, jobs: Jobs, feed: Feed) -> None:
+        self._store = shares.store
+        self._now = shares.peers.host.now
+        self._started_at = self._now()
+        self._membership = membership
+        self._jobs = jobs
+        self._feed = feed
+        self._progress: dict[Group, _Progress] = {}
+        self._heard: OrderedDict[table.Head, float] = OrderedDict()
+        """Heads that showed something to be lacking here, and when they did."""
+        self._seen_up_to: int | None = None
+        """How far this server has gone through its own changes."""
+        self._turns = asyncio.Semaphore(_RANGES_AT_ONCE)
+        self._tasks: Tasks[Group] = Tasks()
+
+    def tick(self) -> None:
+        before, self._progress = self._progress, {}
+        for seat in self._membership.seats():
+            if seat.slot != NO_SLOT:
+                known = before.get(seat.group)
+                self._progress[seat.group] = known if known and known.slot == seat.slot else _Progress(seat.slot)
+                if self._is_due(seat, self._progress[seat.group]):
+                    self._tasks.start(seat.group, self._review(seat, self._progress[seat.group]))
+        self._notice_own_wants()
+        while self._heard and next(iter(self._heard.values())) < self._now() - IN_FLIGHT_S:
+            self._want_if_news(*self._heard.popitem(last=False)[0])
+
+    def is_under_way(self, seat: Seat) -> bool:
+        """A holder that cannot join, for want of a quorum, still repairs."""
+        joining = seat.adopting or self._now() < self._started_at + JOIN_FIRST_S
+        return seat.slot != NO_SLOT and (seat.witness or not joining)
+
+    def repeat(self, group: Group) -> None:
+        """Jobs have been left out, which another review will find."""
+        if progress := self._progress.get(group):
+            progress.due_at = 0.0
+
+    def take(self, sender: bytes, changed: Changed) -> Noted:
+        shared = [seat.group for seat in self._membership.seats() if sender in seat.holders]
+        for index, summary in table.unpack(changed.heads):
+            if is_ahead(summary, table.summary_of(self._store, index)):
+                self._hear(index, summary, shared)
+        return Noted(bool(shared) and all(self._will_compare(group, sender) for group in shared))
+
+    async def copy(self, group: Group, share: int, holders: Sequence[bytes]) -> None:
+        """Get one share of every file in a group that can be recovered, and return when they are all on disk."""
+        present = self._membership.present(holders)
+
+        async def take(differences: list[Difference]) -> None:
+            await self._finish(self._queue(differences, share, present))
+
+        if not await self.compare(group, list(present.values()), take):
+            raise Refusal(Reason.NOT_HELD, "no holder listed its files")
+        # Summaries do not tell share numbers apart.
+        async for index, _ in table.scan(self._store, group):
+            state = self._store.head(index)
+            if state.head and state.held(share) != state.head:
+                await self._finish([self._jobs.want(index, share, danger.ROUTINE)])
+        await self._store.sync()
+
+    async def close(self) -> None:
+        await self._tasks.close()
+
+    def _will_compare(self, group: Group, key: bytes) -> bool:
+        progress = self._progress.get(group)
+        return not progress or (key not in progress.compared and group not in self._tasks)
+
+    def _notice_own_wants(self) -> None:
+        """A notice, rot or a freed copy can leave this server wanting, with no change anywhere else."""
+        since = self._store.change_number if self._seen_up_to is None else self._seen_up_to
+        self._seen_up_to = self._store.change_number
+        groups = [group for group, progress in self._progress.items() if progress.compared]
+        while changes := self._store.changes(since, MAX_CHANGED):
+            since = changes[-1][0]
+            for _, index, summary in changes:
+                if is_wanting(summary):
+                    self._hear(index, b"", groups)
+
+    def _hear(self, index: bytes, summary: bytes, groups: Sequence[Group]) -> None:
+        for group in (group for group in groups if group.holds(index)):
+            if len(self._heard) < MAX_JOBS:
+                self._heard.setdefault((index, summary), self._now())
+            else:
+                self.repeat(group)
+
+    def _want_if_news(self, index: bytes, summary: bytes) -> None:
+        """With no summary, go by this server's own."""
+        seat = self._membership.seat(index)
+        if seat.share is None:
+            return
+        if summary and not is_news(Summary.unpack(summary), self._store.head(index), seat.share):
+            return
+        if not summary and (
+            (index, seat.share) in self._jobs.jobs or not is_wanting(table.summary_of(self._store, index))
+        ):
+            return
+        rank = danger.rank(index, seat.share, max(NEEDED_SHARES, len(self._membership.present(seat.holders))), ())
+        if not self._jobs.want(index, seat.share, rank, listed=True):
+            self.repeat(seat.group)
+
+    def _is_due(self, seat: Seat, progress: _Progress) -> bool:
+        now, present = self._now(), list(self._membership.present(seat.holders).values())
+        if now < progress.rested_at or not self.is_under_way(seat):
+            return False
+        if not progress.compared.issuperset(present):
+            return True
+        if present != progress.present:
+            tally = tally_of(self._store, seat.group)
+            if tally.current < tally.files:  # The ranks of its jobs are out of date.
+                return True
+            progress.present = present
+        return now >= progress.due_at and len(self._jobs.jobs) < MAX_JOBS // 2
+
+    async def _review(self, seat: Seat, progress: _Progress) -> None:
+        started_at, present = self._now(), self._membership.present(seat.holders)
+        progress.present, progress.due_at = list(present.values()), started_at + REVIEW_S
+        untold: set[bytes] = set()
+
+        async def take(differences: list[Difference]) -> None:
+            if not all(self._queue(differences, progress.slot, present)):
+                self.repeat(seat.group)
+            # This server's feed began at its start, so they may not have heard what it took just before that.
+            for key in progress.present:
+                if key not in progress.compared and key not in untold and not await self._tell(key, differences):
+                    untold.add(key)
+
+        with suppress(StoreError):
+            answered = set(await self.compare(seat.group, progress.present, take)) - untold
+            progress.compared = progress.compared.difference(progress.present) | answered
+            async for index, summary in table.scan(self._store, seat.group):
+                if is_wanting(summary) and (index, progress.slot) not in self._jobs.jobs:
+                    self._jobs.want(index, progress.slot, danger.ROUTINE)
+        failed = not progress.compared.issuperset(progress.present)
+        progress.failing_since = min(progress.failing_since, started_at) if failed else math.inf
+        progress.rested_at = self._now() + min(GAP_S + max(0, self._now() - progress.failing_since) / 4, REVIEW_S)
+
+    async def compare(self, group: Group, keys: Sequence[bytes], take: Take) -> list[bytes]:
+        """Returns those that answered throughout."""
+        sources = Sources(self._membership.contacts, dict.fromkeys(keys), lambda left: 2 * len(left) > len(keys))
+        await Comparison(self._store, sources, take).run(group, self._turns, _RANGES_AT_ONCE)
+        return list(sources.remaining)
+
+    def _queue(self, differences: list[Difference], share: int, present: dict[int, bytes]) -> list[Job | None]:
+        ranked = []
+        for index, own, theirs in differences:
+            unpacked = {packed: Summary.unpack(packed) for packed in theirs.values() if packed != own}
+            state = self._store.head(index)
+            if any(is_news(summary, state, share) for summary in unpacked.values()):
+                unpacked[own] = Summary.unpack(own)
+                by_slot = {slot: unpacked[theirs[key]] for slot, key in present.items() if key in theirs}
+                ranked.append((danger.rank_among(index, share, by_slot, present), index))
+        return [self._jobs.want(index, share, rank, listed=True) for rank, index in sorted(ranked)]
+
+    async def _tell(self, key: bytes, differences: list[Difference]) -> bool:
+        heads = [(index, own) for index, own, theirs in differences if key in theirs and is_ahead(own, theirs[key])]
+        for at in range(0, len(heads), MAX_CHANGED):
+            if not await self._feed.send(key, heads[at : at + MAX_CHANGED]):
+                return False
+        return True
+
+    async def _finish(self, jobs: list[Job | None]) -> None:
+        """Wait until each job is done, or has failed a few times."""
+        for job in jobs:
+            if not job:
+                raise queue_full()
+            tries = job.failures
+            while tries < _COPY_TRIES and self._jobs.jobs.get((job.index, job.share)) is job:
+                failure = await self._jobs.outcome(job)
+                if not failure:
+                    break
+                if failure.reason == Reason.DISK_FULL:
+                    raise Refusal(failure.reason, failure.detail)
+                tries = 0 if failure.reason == Reason.BUSY else job.failures

@@ -1,0 +1,85 @@
+"""Telling each fellow holder which of this server's files have changed since it was last told."""
+
+import asyncio
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
+
+from tenfold.base.tasks import Tasks
+from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.placement import Group, prefix_of
+from tenfold.protocol.wire.sync_messages import MAX_CHANGED, MAX_TALLIES, Changed, Noted, Tally
+from tenfold.server.sync import table
+from tenfold.server.sync.sources import TIMEOUT_S
+from tenfold.store.store import Store, StoreError
+
+GAP_S = 2.0
+"""A busy file is told of once in this time, however often it changes."""
+_PAGE_GAP_S = 0.1
+"""Between the pages of long backlogs, which leaves a slow line mostly to members."""
+
+
+def tally_of(store: Store, group: Group) -> Tally:
+    totals = store.totals(group.lo, group.hi)
+    return Tally(group, totals.files, totals.current)
+
+
+class Feed:
+    """The place that each holder has reached is kept only in memory. A server that starts compares everything."""
+
+    def __init__(self, peers: Peers, store: Store, is_absent: Callable[[bytes], bool]) -> None:
+        self._peers = peers
+        self._store = store
+        self._is_absent = is_absent
+        self._shared: Mapping[bytes, Sequence[Group]] = {}
+        self._told_up_to: dict[bytes, int] = {}
+        self._told_tallies: dict[bytes, list[Tally]] = {}
+        self._last_tick: int | None = None
+        self._backlog = asyncio.Lock()
+        self._tasks: Tasks[bytes] = Tasks()
+
+    def tick(self, shared: Mapping[bytes, Sequence[Group]]) -> None:
+        """`shared` has each fellow holder, and the groups in which it is one. Call it every `GAP_S`."""
+        self._shared = shared
+        start = self._store.change_number if self._last_tick is None else self._last_tick
+        self._told_up_to = {key: self._told_up_to.get(key, start) for key in shared}
+        self._last_tick = self._store.change_number
+        for key, number in self._told_up_to.items():
+            if (number < self._last_tick or key not in self._told_tallies) and not self._is_absent(key):
+                self._tasks.start(key, self._tell(key))
+
+    def repeat_tallies(self, keys: Sequence[bytes]) -> None:
+        """One of these may have forgotten them."""
+        for key in keys:
+            self._told_tallies.pop(key, None)
+
+    async def send(self, key: bytes, heads: Sequence[table.Head], tallies: Sequence[Tally] = ()) -> Noted | None:
+        reply = await self._peers.ask(key, Changed(table.pack(heads), list(tallies)), TIMEOUT_S)
+        return reply if isinstance(reply, Noted) else None
+
+    async def close(self) -> None:
+        await self._tasks.close()
+
+    async def _tell(self, key: bytes) -> None:
+        # Each holder at a moment of its own, since a burst would queue up in front of members' replies.
+        await asyncio.sleep(self._peers.host.random.uniform(0, 0.75 * GAP_S))
+        with suppress(StoreError):
+            while key in self._shared and await self._tell_page(key):
+                async with self._backlog:
+                    await asyncio.sleep(_PAGE_GAP_S)
+
+    async def _tell_page(self, key: bytes) -> bool:
+        """Returns whether there is more."""
+        store, groups = self._store, self._shared[key]
+        bits, prefixes = groups[0].bits, {group.prefix for group in groups}
+        newest, changes = store.change_number, store.changes(self._told_up_to[key], MAX_CHANGED)
+        heads = [(index, summary) for _, index, summary in changes if summary and prefix_of(index, bits) in prefixes]
+        reached = changes[-1][0] if len(changes) == MAX_CHANGED else newest
+        tallies = [tally_of(store, group) for group in groups[:MAX_TALLIES]]
+        if heads or tallies != self._told_tallies.get(key):
+            reply = await self.send(key, heads, tallies)
+            if not reply:
+                return False
+            self._told_tallies[key] = tallies
+            reached = newest if reply.will_compare else reached
+        self._told_up_to[key] = reached
+        return reached < newest
