@@ -1,46 +1,59 @@
-"""Finding a path in one round trip, however deep it lies.
+"""Finding a file and its version in one round trip.
 
-Every request names its file from the root. The directories on the way are remembered, only so that all of them can be
-asked at once. An answer counts if the directory above, asked at the same time, still leads there.
+The cap that a path last led to is remembered, only so that its file can be asked while the path is looked up again.
 """
 
 import asyncio
+from contextlib import suppress
 
 from tenfold.base.waiting import abandon
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import NotDirectoryError
+from tenfold.client.directory.path import GridPath, Info
+from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
 
 REMEMBERED = 10_000
 
+Names = tuple[str, ...]
+
 
 class Lookup:
+    """For use on the connection's loop."""
+
     def __init__(self, grid: Grid, root: Cap) -> None:
         self._grid = grid
         self._root = root
-        self._directories: dict[tuple[str, ...], Cap] = {}
+        self._caps: dict[Names, Cap] = {}
 
-    async def trail(self, names: tuple[str, ...]) -> list[Entry]:
+    async def trail(self, names: Names) -> list[Entry]:
         """The entries from the root on, as far as they exist."""
-        guesses = [self._root, *(self._directories.get(names[:depth]) for depth in range(1, len(names)))]
-        asked = {(cap, name): self._ask(cap, name) for cap, name in zip(guesses, names, strict=False) if cap}
-        trail = [Entry.for_cap("", self._root)]
         try:
-            for depth, name in enumerate(names):
-                if not ((cap := trail[-1].cap) and cap.directory):
-                    break
-                self._remember(names[:depth], cap)
-                if not (entry := await (asked.get((cap, name)) or self._ask(cap, name))):
-                    break
-                trail.append(entry)
-        finally:
-            abandon(asked.values())
+            trail = await GridPath(self._grid, self._root, names).known_trail()
+        except NotDirectoryError:
+            return await self.trail(names[:-1])
+        if len(trail) > len(names) and trail[-1].cap:
+            self.remember(names, trail[-1].cap)
         return trail
 
-    def _ask(self, directory: Cap, name: str) -> asyncio.Task[Entry | None]:
-        return asyncio.create_task((self._grid.path(directory) / name).find())
+    async def described_trail(self, names: Names) -> tuple[list[Entry], Info | None]:
+        """With the last entry's size and version, if its cap was guessed right."""
+        if not (guess := self._caps.get(names)):
+            return await self.trail(names), None
+        asked = asyncio.create_task(self._grid.file(guess).stat())
+        try:
+            trail = await self.trail(names)
+            with suppress(TenfoldError):
+                if trail[-1].cap == guess:
+                    stat = await asked
+                    return trail, Info(trail[-1], stat.size, trail[-1].modified_ns(stat), stat.version)
+            return trail, None
+        finally:
+            abandon([asked])
 
-    def _remember(self, names: tuple[str, ...], cap: Cap) -> None:
-        self._directories[names] = cap
-        if len(self._directories) > REMEMBERED:
-            del self._directories[next(iter(self._directories))]
+    def remember(self, names: Names, cap: Cap) -> None:
+        self._caps.pop(names, None)
+        self._caps[names] = cap
+        if len(self._caps) > REMEMBERED:
+            del self._caps[next(iter(self._caps))]

@@ -10,12 +10,13 @@ from wsgidav.dav_provider import DAVProvider
 
 from tenfold.client.api.blocking import Grid, GridPath
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.names import fold
+from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.path import Info
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap
 from tenfold.frontends.webdav.errors import translated
 from tenfold.frontends.webdav.history import History
+from tenfold.frontends.webdav.lookup import Lookup
 from tenfold.frontends.webdav.properties import Custom, Properties
 from tenfold.frontends.webdav.uploads import Uploads
 
@@ -31,8 +32,13 @@ class Served(DAVProvider):  # type: ignore[misc]
         self.root = grid.path(cap)
         self.uploads = Uploads(grid.twin.folder)
         self.history = History()
+        self.lookup = Lookup(grid.twin, cap)
         self.custom: dict[bytes, Custom] = {}
         """By storage index, so that they follow a file when it moves, and never pass to another of the same name."""
+
+    def note_made(self, path: str, cap: Cap) -> None:
+        self.history.note_made(cap)
+        self.grid.thread.loop.call_soon_threadsafe(self.lookup.remember, split_path(path), cap)
 
 
 class Resource(Properties):

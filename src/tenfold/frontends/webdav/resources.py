@@ -10,33 +10,29 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 from wsgidav.dav_provider import DAVCollection, DAVNonCollection
 
-from tenfold.client.api.blocking import Grid, GridPath
+from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.path import Info
 from tenfold.errors import ConflictError
-from tenfold.format.caps import Cap
 from tenfold.frontends.streams import Reader
 from tenfold.frontends.webdav.arranging import CREATED, Arrangeable
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, MTIME_NS, reveal
-from tenfold.frontends.webdav.lookup import Lookup
 from tenfold.frontends.webdav.resource import Resource, Served
 from tenfold.frontends.webdav.uploads import key_of
 
 _FOUND = "tenfold.found"
 _CONTENT = "tenfold.content"
+_DESCRIBING = ("PROPFIND", "HEAD", "PUT", "PROPPATCH", "DELETE", "MOVE", "COPY", "LOCK")
+"""WsgiDAV needs the file's version for these. A GET learns it from what it reads."""
 _RANGE = re.compile(r"bytes=([0-9]{1,12})-([0-9]{1,12})")
 _SMALL_BYTES = 16 * 1024
 
 
 class Provider(Served):
-    def __init__(self, grid: Grid, cap: Cap) -> None:
-        super().__init__(grid, cap)
-        self._lookup = Lookup(grid.twin, cap)
-
     @translated()
     def get_resource_inst(self, path: str | None, environ: WSGIEnvironment) -> "Resource | None":
         """WsgiDAV asks for a path and its parent several times. A request sees each as it first found it."""
@@ -45,10 +41,15 @@ class Provider(Served):
         found: dict[tuple[str, ...], Resource | None] = environ.setdefault(_FOUND, {})
         names = split_path(reveal(path))
         if names not in found:
-            trail = self.grid.thread.run(lambda: self._lookup.trail(names))
+            if environ["REQUEST_METHOD"] in _DESCRIBING:
+                trail, info = self.grid.thread.run(lambda: self.lookup.described_trail(names))
+            else:
+                trail, info = self.grid.thread.run(lambda: self.lookup.trail(names)), None
             for depth in range(len(names) + 1):
                 there = depth < len(trail) and resource("/" + "/".join(names[:depth]), environ, trail[: depth + 1])
                 found.setdefault(names[:depth], there or None)
+            if info and (wanted := found[names]):
+                wanted.info = info
         return found[names]
 
     def custom_request_handler(
@@ -92,7 +93,7 @@ class Folder(Arrangeable, DAVCollection):  # type: ignore[misc]
         return members
 
     def create_collection(self, name: str) -> None:
-        self.provider.history.note_made((self.inside / name).mkdir())
+        self.provider.note_made(self._path_of(name), (self.inside / name).mkdir())
         if self.environ[MTIME_NS] is not None:
             (self.inside / name).set_attributes(mtime_ns=self.environ[MTIME_NS])
 
@@ -102,7 +103,7 @@ class Folder(Arrangeable, DAVCollection):  # type: ignore[misc]
             raise failure(HTTPStatus.PRECONDITION_FAILED, "the file no longer exists")
         entry = Entry(name, Kind.FILE, 0)
         if self.environ["REQUEST_METHOD"] != "PUT":
-            self.provider.history.note_made(cap := (self.inside / name).create().cap)
+            self.provider.note_made(self._path_of(name), cap := (self.inside / name).create().cap)
             entry = Entry.for_cap(name, cap, owned=True)
         made = Document(self._path_of(name), self.environ, [*self.trail, entry])
         self.environ[_FOUND][split_path(made.path)] = made
@@ -175,7 +176,7 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
                 file = self.place.create(data, mtime_ns=mtime_ns, replace="HTTP_IF_NONE_MATCH" not in self.environ)
             except EntryExistsError as error:
                 raise ConflictError(str(error)) from None
-            self.provider.history.note_made(file.cap)
+            self.provider.note_made(self.path, file.cap)
             stat = file.twin.last_seen or file.stat()
         self.info = Info(self.entry, stat.size, stat.modified_ns, stat.version)
 
