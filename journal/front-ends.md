@@ -79,6 +79,9 @@ A 230 MB `PUT` takes 307 s or more at 20 Mbit/s, and rclone waits 300 s for the 
 The refusal is 409, since rclone repeats a 423 until it succeeds. The same `DELETE` follows a `PUT` that fails, for a full quota
 say, and took the old content with it; so it is refused then too.
 
+The first run in the field still sent the file twice. WsgiDAV's directory pages look up the path of every request as it arrives,
+so the retry remembered that there was no such file, and made a second. The test had used a file that existed.
+
 ## Caps through WebDAV saves
 
 Office moves the old file aside before the new one has its name. Acting at that second step would need a full copy for the

@@ -297,7 +297,8 @@ def test_a_remembered_directory_is_not_used_once_another_has_its_name(dav, root)
     assert dav("GET", "a/b/file").body == b"second"
 
 
-def test_an_upload_whose_client_gave_up_is_saved_once(start_dav, make_grid):
+@pytest.mark.parametrize("name", ["file", "new"])
+def test_an_upload_whose_client_gave_up_is_saved_once(start_dav, make_grid, name):
     """As rclone does it: hang up, delete what it takes for a partial file, and send it again."""
     servers, data = make_grid(), random.Random(0).randbytes(3_000_000)
     top, linked = (servers.cli("mkdir").text for _ in range(2))
@@ -307,13 +308,13 @@ def test_an_upload_whose_client_gave_up_is_saved_once(start_dav, make_grid):
     assert dav("DELETE", "link/file").status == 403
     servers.pause(0, 1, 2, 3)
     with traffic(dav.process.pid) as moved, ThreadPoolExecutor() as pool:
-        dav.begin("PUT", "link/file", data).close()
-        wait_for(lambda: dav("DELETE", "link/file").status == 409)
-        again = pool.submit(dav, "PUT", "link/file", data)
+        dav.begin("PUT", f"link/{name}", data).close()
+        wait_for(lambda: dav("DELETE", f"link/{name}").status == 409)
+        again = pool.submit(dav, "PUT", f"link/{name}", data)
         servers.resume(0, 1, 2, 3)
         assert again.result().status == 204
     assert moved.sent < 1.5 * len(data) * 10 / 3
-    assert servers.cli("get", f"{linked}/file").stdout == data
+    assert servers.cli("get", f"{linked}/{name}").stdout == data
 
 
 def test_stopping_waits_for_no_save(start_dav, make_grid):

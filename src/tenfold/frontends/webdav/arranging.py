@@ -11,7 +11,6 @@ from tenfold.frontends.webdav.copying import copy
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import reveal
 from tenfold.frontends.webdav.resource import Resource
-from tenfold.frontends.webdav.uploads import key_of
 
 CREATED = "tenfold.created"
 """The key that says whether a MOVE or COPY has made its destination."""
@@ -23,7 +22,6 @@ class Arrangeable(Resource):
         tokens, user = self.environ["wsgidav.ifLockTokenList"], self.environ["wsgidav.user_name"]
         locks = self.provider.lock_manager
         locks.check_write_permission(url=self.get_ref_url(), depth="infinity", token_list=tokens, principal=user)
-        self.provider.uploads.check_deletable(key_of(self.path))
         self._delete()
         return True
 

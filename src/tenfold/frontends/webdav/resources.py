@@ -63,6 +63,8 @@ class Provider(Served):
             return start_response(status, headers, error)
 
         with translated():
+            if environ["REQUEST_METHOD"] == "DELETE":  # Before the lookup, which an upload may hold up until it ends.
+                self.uploads.check_deletable(key_of(environ["PATH_INFO"]))
             if environ["REQUEST_METHOD"] != "PUT":
                 yield from handler(environ, respond)
                 return

@@ -6,7 +6,13 @@ import secrets
 import threading
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
+from wsgiref.types import StartResponse, WSGIEnvironment
 
+from wsgidav.dir_browser import WsgiDavDirBrowser
+from wsgidav.error_printer import ErrorPrinter
+from wsgidav.http_authenticator import HTTPAuthenticator
+from wsgidav.request_resolver import RequestResolver
 from wsgidav.wsgidav_app import WsgiDAVApp
 
 from tenfold.client.api.blocking import Grid
@@ -71,6 +77,13 @@ async def serve(
         await asyncio.to_thread(stopping.join, GRACE_S)
 
 
+class _Pages(WsgiDavDirBrowser):  # type: ignore[misc]
+    def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Any:
+        """WsgiDAV's own looks every path up at once, and a PUT must not until the upload before it is saved."""
+        reading = environ["REQUEST_METHOD"] in ("GET", "HEAD")
+        return (super().__call__ if reading else self.next_app)(environ, start_response)
+
+
 def _application(grid: Grid, cap: Cap, password: str) -> object:
     logging.getLogger("wsgidav").setLevel(logging.CRITICAL)  # It would log a password that was typed as the user name.
     schemes = {"accept_basic": True, "accept_digest": False, "default_to_digest": False}
@@ -79,6 +92,7 @@ def _application(grid: Grid, cap: Cap, password: str) -> object:
         {
             PASSWORD: password,
             "provider_mapping": {"/": Provider(grid, cap)},
+            "middleware_stack": [ErrorPrinter, HTTPAuthenticator, _Pages, RequestResolver],
             "http_authenticator": {"domain_controller": Password, **schemes},
             "dir_browser": dict.fromkeys(extras, False),
             "block_size": WINDOW_BYTES,

@@ -28,7 +28,7 @@ from tenfold.frontends.webdav.listener import HAS_HUNG_UP
 
 SHIELD_S = 5
 """How long after a failed or unanswered PUT its file cannot be deleted. rclone tries after one second."""
-TRICKLE_BYTES_S = 32 * 1024
+TRICKLE_BYTES_S = 256 * 1024
 
 Key = tuple[str, ...]
 
