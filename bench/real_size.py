@@ -16,12 +16,15 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from tenfold.config.units import parse_rate, parse_size
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.protocol.file import danger
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import succession
-from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.placement import RINGS, Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.view import View
 from tenfold.protocol.wire.group_messages import Seen
@@ -51,7 +54,8 @@ class Cooperative:
         rng = random.Random(options.seed)
         sizes = [options.disk * rng.uniform(1 - options.unequal, 1 + options.unequal) for _ in range(options.servers)]
         entries = [ServerEntry(spot.to_bytes(32), "", int(size), "", spot=spot) for spot, size in enumerate(sizes)]
-        self.roster = Roster(bytes(32), 1, tuple(entries))
+        self.roster = Roster(bytes(32), 1, tuple(entries), rings=1 if options.one_ring else RINGS)
+        self.roster = self.roster if options.one_ring else balanced(self.roster)
         self.keys = [entry.key for entry in entries]
         self.views = {group: View.first(self.roster, group) for group in Group(0, 0).at(self.roster.placement.bits)}
         self.files_per_group = options.files / len(self.views)
@@ -65,9 +69,16 @@ class Cooperative:
         figures |= {"most": used[-1], "share_of_servers_over_full": sum(part > 1 for part in used) / len(used)}
         return {name: round(value, 3) for name, value in figures.items()}
 
-    def stand_ins(self, group: Group, lost: set[bytes]) -> dict[int, bytes]:
+    def stand_ins(self, group: Group, lost: set[bytes], slots: Counter[bytes]) -> dict[int, bytes]:
+        """`slots` counts each server's groups."""
         view, council = self.views[group], self.roster.placement.council(group)
-        answers = {server.key: _PRESENT for server in council if server.key not in lost}
+        answers = {
+            server.key: replace(
+                _PRESENT, room=succession.room(server.capacity_bytes / self.share_bytes - slots[server.key])
+            )
+            for server in council
+            if server.key not in lost
+        }
         vacant = [slot for slot, key in enumerate(view.servers) if key in lost]
         return {change.slot: change.server for change in succession.plan(view, council, answers, vacant) if vacant}
 
@@ -82,11 +93,14 @@ class Storm:
         self._by_rank = order in ORDERS[::2]
         self._weight = grid.files_per_group / options.samples
         rng = random.Random(options.seed)
-        for group, view in grid.views.items():
+        slots = Counter(key for view in grid.views.values() for key in view.servers)
+        for group, view in rng.sample(list(grid.views.items()), len(grid.views)):
             live = [key for key in view.servers if key not in lost]
-            stand_ins = grid.stand_ins(group, lost) if len(live) >= NEEDED_SHARES else {}
+            stand_ins = grid.stand_ins(group, lost, slots) if len(live) >= NEEDED_SHARES else {}
+            slots.update(stand_ins.values())
             self.holders += [*live, *stand_ins.values()]
-            start_s = max(NOTICED_S, succession.grace_s(TOTAL_SHARES - len(live)) + 2 * service.TICK_S)
+            away = TOTAL_SHARES - len(live)
+            start_s = max(NOTICED_S, succession.grace_s(away) + 2 * service.TICK_S) + danger.patience_s(away)
             start_s += NOTICED_S * (len(live) < READ_QUORUM)  # Spare copies, since nobody can be admitted.
             for _ in range(options.samples):
                 index, sources = rng.randbytes(32), live.copy()
@@ -213,6 +227,7 @@ def main() -> None:
     add("--size", type=parse_size, default=30_000_000, help="a file's mean; 30 MB fills four fifths of the disks")
     add("--disk", type=parse_size, default=3 * 10**12)
     add("--unequal", type=float, default=0.0, help="disks differ from the mean by up to this part of it")
+    add("--one-ring", action="store_true", help="the placement of a grid that release 0.1.0 founded, unbalanced")
     add("--uplink", type=parse_rate, default=2_500_000)
     add("--downlink", type=parse_rate, default=12_500_000)
     add("--lost", type=int, nargs="+", help="servers' numbers; by default a random 15%%")

@@ -31,9 +31,14 @@ def test_a_stand_in_keeps_to_the_zone_limit():
 
 
 def test_a_full_server_is_the_last_resort():
-    assert changes(vacant=[0], full={10: True}) == [Change(0, KEYS[11], True)]
-    assert changes(vacant=[0], full=dict.fromkeys(range(14), True)) == [Change(0, KEYS[10], True)]
-    assert changes(holders=[10, *range(1, 10)], full={0: True}) == []
+    assert changes(vacant=[0], room={10: 0}) == [Change(0, KEYS[11], True)]
+    assert changes(vacant=[0], room=dict.fromkeys(range(14), 0)) == [Change(0, KEYS[10], True)]
+    assert changes(holders=[10, *range(1, 10)], room={0: 0}) == []
+    assert changes(vacant=[0], room={10: 1, 11: 2, 12: 3, 13: 2}) == [Change(0, KEYS[12], True)]
+
+
+def test_a_stand_in_is_not_moved_for_a_nearer_one():
+    assert changes(holders=[12, *range(1, 10)], leaving={0: True}) == []
 
 
 def test_a_server_that_has_bid_is_invited_to_that_slot():

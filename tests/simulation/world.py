@@ -26,7 +26,8 @@ from nacl import bindings
 
 from tenfold.format.crypto import Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.membership.placement import Group, bits_for, free_spot
+from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.placement import RINGS, Group, bits_for, free_spot
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
 from tenfold.store.errors import ForgottenError
@@ -59,6 +60,8 @@ class World:
 
     def __init__(self, seed, group_bits=1):
         self.group_bits = group_bits
+        self.one_ring = True
+        """The placement of the first release, in which scripts can foresee the stand-ins."""
         self.random = random.Random(seed)
         self.scheduler = Scheduler()
         self.loop = Loop(self.scheduler, "the script")
@@ -105,7 +108,11 @@ class World:
 
     def amend(self, **changes):
         """Sign the next roster."""
-        self.roster = self.roster.amended(**changes) if self.roster else Roster(COOPERATIVE.key, 1, **changes)
+        if self.roster:
+            roster = self.roster.amended(**changes)
+        else:
+            roster = Roster(COOPERATIVE.key, 1, rings=1 if self.one_ring else RINGS, **changes)
+        self.roster = roster if self.one_ring else balanced(roster)
         self.roster_raw = self.roster.sign(COOPERATIVE)
 
     def retire(self, *servers):

@@ -17,7 +17,8 @@ from tenfold.errors import BadInputError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
-from tenfold.protocol.membership.placement import free_spot
+from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.roster import Key, Roster, ServerEntry
 
 KEY_FILE = "cooperative-key.json"
@@ -69,7 +70,7 @@ class Cooperative:
         if len(offers) < TOTAL_SHARES:
             raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {len(offers)}")
         signer = Signer(os.urandom(KEY_BYTES))
-        cooperative = cls(path, signer, Roster(signer.key, 0, ()), b"", [])
+        cooperative = cls(path, signer, Roster(signer.key, 0, (), rings=RINGS), b"", [])
         servers = cooperative._with_offers(offers)
         make_private_folder(path)
         with locked(path):
@@ -186,7 +187,8 @@ class Cooperative:
         return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
 
     def _issue(self, **changes: object) -> None:
-        self.roster = self.roster.amended(**changes)
+        roster = self.roster.amended(**changes)
+        self.roster = roster if roster.placement.servers == self.roster.placement.servers else balanced(roster)
         self.roster_raw = self.roster.sign(self._signer)
         write_private(self.path / ROSTER_FILE, self.roster_raw)
 

@@ -1,8 +1,13 @@
 """Which servers a file prefers.
 
-Storage indexes fall into groups by their first bits, and groups and servers are points on one ring. A group ranks
-the servers by distance divided by capacity. So a server's part of the data follows its capacity, a new server
-changes no ranking except by entering it, and a server only ever deals with its neighbours.
+Storage indexes fall into groups by their first bits, and groups and servers are points on a ring. A group ranks
+the servers by distance divided by capacity. So a server's part of the data roughly follows its capacity, a new server
+changes no ranking except by entering it, and a server only ever deals with its neighbours. `balance.py` makes the
+parts exact.
+
+On a single ring, the servers that a storm happens to leave in one stretch would have to supply the repair of all their
+groups at once, and find room for it among themselves. So each quarter of the groups has a ring of its own, with the
+servers in another order. Grids that were founded with one ring keep it.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -21,8 +26,14 @@ ZONE_SHARES = 3
 ZONE_COUNCILLORS = 7
 
 _RING = 1 << 64
-_GOLDEN = 0x9E3779B97F4A7C15
-"""Multiples of the golden ratio spread evenly round a ring, however many of them are taken."""
+_STEPS = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 0xBB67AE8584CAA73B, 0x4D82B446159F360F
+"""For each ring, the part of a turn from one spot to the next: the golden ratio, √2, √3 and (√13 - 3) / 2.
+
+Their multiples spread evenly round a ring, however many of them are taken.
+"""
+RINGS = len(_STEPS)
+_SMALL_DISK = 0.75
+"""As a part of the mean."""
 
 
 def bucket_of(index: bytes) -> int:
@@ -77,6 +88,12 @@ def bits_for(servers: int) -> int:
     return 0 if servers <= TOTAL_SHARES else min(BUCKET_BITS, (servers - 1).bit_length())
 
 
+def extra_bits(servers: Sequence["ServerEntry"], rings: int) -> int:
+    """A small disk holds so few groups that one more or less matters, so a grid with such disks has twice as many."""
+    sizes = [server.capacity_bytes for server in servers]
+    return int(rings > 1 and len(sizes) > TOTAL_SHARES and min(sizes) * len(sizes) < _SMALL_DISK * sum(sizes))
+
+
 def free_spot(servers: Iterable["ServerEntry"]) -> int:
     """The spot for the next server to be admitted: the lowest that is not in use, which keeps the ring even."""
     used = {server.spot for server in servers if not server.retired}
@@ -101,8 +118,9 @@ def spread(ranked: Sequence["ServerEntry"], count: int, per_zone: int) -> list["
 
 
 class Placement:
-    def __init__(self, servers: Sequence["ServerEntry"], bits: int) -> None:
+    def __init__(self, servers: Sequence["ServerEntry"], bits: int, rings: int = 1) -> None:
         self.bits = bits
+        self.rings = rings
         self.servers = servers
         self._councils: dict[Group, tuple[ServerEntry, ...]] = {}
 
@@ -110,11 +128,12 @@ class Placement:
         """The group's ten preferred servers, and then up to eleven stand-ins, best first."""
         council = self._councils.get(group)
         if not council:
-            ranked = sorted(self.servers, key=lambda server: _remoteness(server, group))
-            preferred = spread(ranked, TOTAL_SHARES, ZONE_SHARES)
-            keys = {server.key for server in preferred}
-            rest = [server for server in ranked if server.key not in keys]
-            council = self._councils[group] = tuple(spread(preferred + rest, COUNCIL_SIZE, ZONE_COUNCILLORS))
+            ring, point = self._point(group)
+            ranked = sorted(self.servers, key=lambda server: _remoteness(server, ring, point))
+            nearest = _preferred_first(ranked)
+            members = spread(nearest, COUNCIL_SIZE, ZONE_COUNCILLORS)
+            members.sort(key=lambda server: _covers(server.sheds, group) - _covers(server.gains, group))
+            council = self._councils[group] = tuple(_preferred_first(members))
         return council
 
     def councillors(self, group: Group) -> tuple[bytes, ...]:
@@ -131,20 +150,38 @@ class Placement:
             return
         rivals: Sequence[ServerEntry] = ()
         for group in Group(0, 0).at(self.bits):
-            # Ten others that fit the zones and are all nearer rule it out, which saves ranking the whole grid.
-            own = _remoteness(server, group)
-            if rivals and all(_remoteness(rival, group) < own for rival in rivals):
+            # A whole council of others that are all nearer rules it out, which saves ranking the whole grid.
+            ring, point = self._point(group)
+            own = _remoteness(server, ring, point)
+            if rivals and all(_remoteness(rival, ring, point) < own for rival in rivals):
                 continue
-            rivals = self.preferred(group)
-            if server in rivals:
+            rivals = self.council(group)
+            if server in rivals[:TOTAL_SHARES]:
                 yield group
 
+    def buckets_away(self, server: "ServerEntry", group: Group) -> int:
+        """How far round the group's ring it is from a server to the start of the group."""
+        return _distance(server, *self._point(group)) // (self.rings * (_RING >> BUCKET_BITS))
 
-def buckets_away(server: "ServerEntry", group: Group) -> int:
-    """How far round the ring it is from a server to the start of a group."""
-    return int(_remoteness(server, group) * max(server.capacity_bytes, 1)) // (_RING >> BUCKET_BITS)
+    def _point(self, group: Group) -> tuple[int, int]:
+        """The group's ring, and where on that it starts."""
+        return divmod(group.lo * self.rings * (_RING >> BUCKET_BITS), _RING)
 
 
-def _remoteness(server: "ServerEntry", group: Group) -> float:
-    distance = (server.spot * _GOLDEN - group.lo * (_RING >> BUCKET_BITS)) % _RING
-    return min(distance, _RING - distance) / max(server.capacity_bytes, 1)
+def _preferred_first(ranked: list["ServerEntry"]) -> list["ServerEntry"]:
+    preferred = spread(ranked, TOTAL_SHARES, ZONE_SHARES)
+    keys = {server.key for server in preferred}
+    return preferred + [server for server in ranked if server.key not in keys]
+
+
+def _covers(groups: Iterable[Group], group: Group) -> bool:
+    return any(group.bits >= one.bits and group.prefix >> group.bits - one.bits == one.prefix for one in groups)
+
+
+def _distance(server: "ServerEntry", ring: int, point: int) -> int:
+    distance = (server.spot * _STEPS[ring] - point) % _RING
+    return min(distance, _RING - distance)
+
+
+def _remoteness(server: "ServerEntry", ring: int, point: int) -> float:
+    return _distance(server, ring, point) / max(server.capacity_bytes, 1)

@@ -1,5 +1,6 @@
 """The cooperative's signed list of servers, and the identity with which a member or a server connects."""
 
+from collections.abc import Sequence
 from functools import cached_property
 from typing import Annotated, Any, Self
 
@@ -10,7 +11,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.membership.placement import Group, Placement, bits_for, buckets_away
+from tenfold.protocol.membership.placement import BUCKET_BITS, RINGS, Group, Placement, bits_for, extra_bits
 
 FORMAT = 1
 
@@ -37,6 +38,10 @@ class ServerEntry(msgspec.Struct, frozen=True):
     """Its place on the ring, from `placement.free_spot`."""
     retired: bool = False
     """It hands its shares over and gets no more. It stays listed, because certificates may carry its signature."""
+    gains: tuple[Group, ...] = ()
+    """Groups that prefer it although the rings make it only a stand-in. See `balance.py`."""
+    sheds: tuple[Group, ...] = ()
+    """Groups in which it makes way for such a server."""
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):
@@ -58,6 +63,8 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """For each server that is retired or revoked, the serial of the first roster that said so."""
     device_keys: dict[Key, Key] = {}
     """Members who have lost a device, and the key that their others must show as well. Files and quota stay put."""
+    rings: Annotated[int, msgspec.Meta(ge=1, le=RINGS)] = 1
+    """It is fixed when the grid is founded."""
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
@@ -73,11 +80,15 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         servers = [server for server in self.servers if server.key not in self.barred]
         active = [server for server in servers if not server.retired]
         servers = active if len(active) >= TOTAL_SHARES else servers
-        return Placement(servers, max(self.least_bits, bits_for(len(servers))))
+        return self._placed(servers, self.least_bits)
 
     @cached_property
     def founding(self) -> Placement:
-        return Placement(self.founders, bits_for(len(self.founders))) if self.founders else self.placement
+        return self._placed(self.founders, 0) if self.founders else self.placement
+
+    def _placed(self, servers: Sequence[ServerEntry], least_bits: int) -> Placement:
+        bits = min(BUCKET_BITS, bits_for(len(servers)) + extra_bits(servers, self.rings))
+        return Placement(servers, max(least_bits, bits), self.rings)
 
     @property
     def founded(self) -> bool:
@@ -116,21 +127,26 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         """Whether a server is, or may once have been, on a group's council. Old certificates must stay valid."""
         server = self.by_key.get(key)
         return server is not None and (
-            buckets_away(server, group) <= self.reaches.get(key, -1) or server in self.placement.council(group)
+            self.placement.buckets_away(server, group) <= self.reaches.get(key, -1)
+            or server in self.placement.council(group)
         )
 
     def _reaches_so_far(self) -> dict[bytes, int]:
         reaches = dict(self.reaches)
         for group in Group(0, 0).at(self.placement.bits):
             for server in self.placement.council(group):
-                reach = buckets_away(server, group) + group.hi - group.lo
+                reach = self.placement.buckets_away(server, group) + group.hi - group.lo
                 reaches[server.key] = max(reach, reaches.get(server.key, 0))
         return reaches
 
     def continues(self, earlier: "Roster") -> bool:
         return earlier.by_key.keys() <= self.by_key.keys() and (
             not earlier.founded
-            or (self.founders == tuple(earlier.founding.servers) and self.placement.bits >= earlier.placement.bits)
+            or (
+                self.rings == earlier.rings
+                and self.founders == tuple(earlier.founding.servers)
+                and self.placement.bits >= earlier.placement.bits
+            )
         )
 
     def sign(self, cooperative: Signer) -> bytes:

@@ -7,7 +7,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.placement import ZONE_SHARES, spread
 from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.membership.view import NO_SLOT, View
-from tenfold.protocol.wire.group_messages import Seen
+from tenfold.protocol.wire.group_messages import AMPLE_ROOM, Seen
 
 GRACE_S = (900.0, 900.0)
 """How long a holder may stay away, by the number that are away.
@@ -28,13 +28,18 @@ def grace_s(away: int) -> float:
     return GRACE_S[away] if away < len(GRACE_S) else 0.0
 
 
+def room(groups: float) -> int:
+    """Where all have ample room, the council's order decides, as it will when the absent holder is revoked."""
+    return max(0, int(min(groups, AMPLE_ROOM)))
+
+
 def in_turn(view: View, prefix: int) -> tuple[bytes, ...]:
     """The holders, from one that differs from group to group, so that chores are spread."""
     turn = prefix % TOTAL_SHARES
     return view.servers[turn:] + view.servers[:turn]
 
 
-def steward(view: View, prefix: int, answers: Mapping[bytes, Seen]) -> bytes | None:
+def first_replacer(view: View, prefix: int, answers: Mapping[bytes, Seen]) -> bytes | None:
     """The witness that sends the invitations. Two that both think so send the same ones."""
     return next((key for key in in_turn(view, prefix) if key in answers and answers[key].witness), None)
 
@@ -50,11 +55,15 @@ def plan(
         if (server.key in staying or (server.key in answers and server.key not in view.servers))
         and not (server.key in answers and answers[server.key].leaving)
     ]
-    cramped = {key for key, seen in answers.items() if seen.full and seen.aim == seen.kept == NO_SLOT} - staying
+    cramped = {key for key, seen in answers.items() if seen.room <= 0 and seen.aim == seen.kept == NO_SLOT} - staying
     willing = [server for server in willing if vacant or server.key not in cramped]
     # A stand-in keeps its slot against all but the roster's first ten, since a move would copy every share.
     preferred = [server.key for server in council[:TOTAL_SHARES]]
-    willing.sort(key=lambda server: (server.key in cramped, server.key not in preferred, server.key not in staying))
+    # Others go by their room, unless they are already on their way in.
+    rooms = {key: seen.room if seen.aim == NO_SLOT else AMPLE_ROOM + 1 for key, seen in answers.items()}
+    stand_ins = [server for server in willing if server.key not in preferred or server.key in cramped]
+    stand_ins.sort(key=lambda server: (server.key not in staying, -rooms.get(server.key, 0)))
+    willing = [server for server in willing if server not in stand_ins] + stand_ins
     wanted = [server.key for server in spread(willing, TOTAL_SHARES, ZONE_SHARES)]
     newcomers = {key: answers[key] for key in wanted if key not in staying}
     if urgent := _pair(view, sorted(vacant), newcomers):

@@ -13,6 +13,7 @@ from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import NO_SLOT, Era, Number, Record, Signature, Slot, SlotOrNone, View
 from tenfold.protocol.wire.message import Message
 
+AMPLE_ROOM = 4
 MAX_MARKS = 4096
 MAX_TAKEOVERS = 32
 
@@ -45,8 +46,8 @@ class Seen(Message):
     aim: SlotOrNone = NO_SLOT
     """The slot that it is copying or joining for."""
     leaving: bool = False
-    full: bool = False
-    """It has no room for another group."""
+    room: int = AMPLE_ROOM
+    """How many more groups would fit on its disk, once it has all the shares of its present ones."""
     memory: Memory = Memory.UNPROVEN
     since: Era = 0
     """As in `Standing`."""
@@ -72,6 +73,8 @@ class Invite(Message):
     group: Group
     slot: Slot
     urgent: bool
+    room: int = 0
+    """The server was chosen for having this much. If others have filled it since, it should not come."""
 
 
 class Reopen(Message):

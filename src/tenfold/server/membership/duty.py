@@ -13,8 +13,8 @@ from tenfold.server.membership import doubts, joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.renewal import Renewal
+from tenfold.server.membership.replacing import HOLDER_S, REPLACER_S, Replacer
 from tenfold.server.membership.seat import Invitation, Seat
-from tenfold.server.membership.steward import HOLDER_S, STEWARD_S, Steward
 from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
@@ -37,7 +37,7 @@ class Duty:
     def __init__(self, seat: Seat, heartbeat: Heartbeat, copy: Copier, changed: Callable[[Group], None]) -> None:
         self.seat = seat
         self._local = seat.local
-        self._steward = Steward(seat, heartbeat)
+        self._replacer = Replacer(seat, heartbeat)
         self._renewal = Renewal(seat)
         self._copy = copy
         self._changed = changed
@@ -116,8 +116,8 @@ class Duty:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:
             await self._rejoin()
-            if seat.witness and self._steward.is_calm() and not (seat.since or doubts.has_cases(seat)):
-                return STEWARD_S
+            if seat.witness and self._replacer.is_calm() and not (seat.since or doubts.has_cases(seat)):
+                return REPLACER_S
         answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0)
         if seat.slot == NO_SLOT:
             return None
@@ -128,12 +128,12 @@ class Duty:
             return 0.0
         examine_s = await self._examine()
         seat.awaited = self._unheard
-        rest_s, awaiting = await self._steward.supervise(answers)
+        rest_s, awaiting = await self._replacer.supervise(answers)
         turn_s, renewing = await self._renewal.attend(answers)
         rest_s = min(rest_s, turn_s, examine_s)
         self._onlooker = not (renewing or awaiting)
         if renewing or awaiting or doubts.has_cases(seat) or seat.awaits_disks:
-            return min(rest_s, self._backoff_s(STEWARD_S))
+            return min(rest_s, self._backoff_s(REPLACER_S))
         self._stuck = None
         return rest_s
 

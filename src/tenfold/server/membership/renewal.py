@@ -28,7 +28,7 @@ class Renewal:
         view, generation = seat.view, seat.generation
         witnesses = sorted(seen.kept for seen in quorum.holders_among(view, answers).values() if seen.witness)
         due = [slot for slot in witnesses if view.holders[slot].generation < generation]
-        # The council is the steward's to renew, but the steward may be a liar too.
+        # The council is the first witness's to renew, but that may be a liar too.
         queue = due if seat.slot in due or view.councils[0].serial >= generation else witnesses
         sound = len(witnesses) >= WRITE_QUORUM and quorum.is_recorded(view, answers, seat.local.book.roster.barred)
         if not (sound and seat.witness and seat.slot in queue):

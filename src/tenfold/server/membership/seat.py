@@ -25,8 +25,6 @@ from tenfold.store.store import DiskFullError, Store, StoreError
 
 _ORIGINAL = b"original"
 _PREFIX = b"view/"
-_LEAST_GROUPS = 10
-"""An average server holds at least this many, so a group is at most that part of what it stores."""
 MAX_FORMER = 2 * TOTAL_SHARES
 
 
@@ -243,7 +241,7 @@ class Seat(Known):
         self.standing = Standing(self.slot, witness, view.stamp, book.roster.serial, book.digest, None, self.since)
         self.standing_with_view = replace(self.standing, view=view)
 
-    def seen(self, mark: int) -> Seen:
+    def seen(self, mark: int, room: int) -> Seen:
         local, view = self.local, self.view
         return Seen(
             local.book.roster.serial,
@@ -257,7 +255,7 @@ class Seat(Known):
             witness=self.term is not None,
             aim=self.invitation.slot if self.invitation else NO_SLOT,
             leaving=local.leaving,
-            full=local.store.free_bytes < local.store.used_bytes // _LEAST_GROUPS,
+            room=room,
             memory=self.memory,
             since=self.since,
         )

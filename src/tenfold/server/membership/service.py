@@ -12,11 +12,13 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import REDIAL_S
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.peers import Peers
+from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.membership.view import NO_SLOT, Standing, View
 from tenfold.protocol.wire import group_messages as asked
 from tenfold.protocol.wire import sync_messages as compared
+from tenfold.protocol.wire.group_messages import AMPLE_ROOM
 from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.membership import doubts, endorsing
 from tenfold.server.membership.duty import Copier, Duty
@@ -161,6 +163,15 @@ class Membership:
         """The groups in which this server holds a slot."""
         return [seat for seat in self._seats.values() if seat.slot != NO_SLOT]
 
+    def _room(self) -> int:
+        """A stand-in copies late, so this counts the space that its slots will take, judged by the shares here."""
+        store, seats = self._local.store, self.seats()
+        if store.free_bytes > store.used_bytes * (len(seats) + AMPLE_ROOM):
+            return AMPLE_ROOM
+        totals = [store.totals(seat.group.lo, seat.group.hi) for seat in seats if seat.slot != NO_SLOT]
+        here = sum(one.current / one.files if one.files else 1 for one in totals)
+        return succession.room(store.free_bytes * max(here, 1) / max(store.used_bytes, 1) - (len(seats) - here))
+
     def _neighbours(self) -> list[bytes]:
         return list(dict.fromkeys(key for duty in self._duties.values() for key in duty.seat.view.everyone))
 
@@ -303,7 +314,8 @@ class Membership:
                 return await endorsing.endorse(self._seat(request.group), server, request)
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:
                 self._staff(self._seat(request.group), always=True)
-                self._duties[request.group.prefix].invite(request)
+                if self._room() >= min(request.room, AMPLE_ROOM):
+                    self._duties[request.group.prefix].invite(request)
                 return Done()
         raise Refusal(Reason.STALE, "this server has another roster or view")
 
@@ -321,7 +333,7 @@ class Membership:
         if request.view and request.group == seat.group:
             with suppress(Refusal):
                 seat.believe(request.view)
-        seen = seat.seen(request.mark)
+        seen = seat.seen(request.mark, self._room())
         if server in seat.missed:
             seat.missed.remove(server)
             seat.wake.set()

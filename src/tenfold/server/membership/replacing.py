@@ -9,19 +9,19 @@ from tenfold.server.membership import joining
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.seat import Seat
 
-STEWARD_S = 60.0
+REPLACER_S = 60.0
 HOLDER_S = 300.0
 """The gaps between polls of a group in which nothing happens."""
 MOVING_S = 5.0
 DEPUTY_S = 6.0
-"""How long the other witnesses leave a vacancy to the steward, which may be a liar or may not see it."""
+"""How long the other witnesses leave a vacancy to the first, which may be a liar or may not see it."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one. Each costs about 45 polls."""
 AGAIN_S = 3.0
-"""How soon a slot may be moved again. Stewards that reach different servers would pass it to and fro without rest."""
+"""How soon a slot may be moved again. Witnesses that reach different servers would pass it to and fro without rest."""
 
 
-class Steward:
+class Replacer:
     def __init__(self, seat: Seat, heartbeat: Heartbeat) -> None:
         self._seat = seat
         self._local = seat.local
@@ -58,33 +58,36 @@ class Steward:
             seat.hurried_until = 0.0
         overdue = self._vacant_since is not None and now - self._vacant_since >= DEPUTY_S
         if not (
-            hurried or overdue or local.leaving or succession.steward(view, seat.group.prefix, answers) == local.key
+            hurried
+            or overdue
+            or local.leaving
+            or succession.first_replacer(view, seat.group.prefix, answers) == local.key
         ):
-            return DEPUTY_S if urgent else HOLDER_S if self.is_calm() else STEWARD_S, False
+            return DEPUTY_S if urgent else HOLDER_S if self.is_calm() else REPLACER_S, False
         if not urgent:
             await joining.hand_over(seat)
             if changes and (early_s := seat.moved_at + PLANNED_S - now) > 0:
                 return early_s, False
         for change in changes:
-            self._invite(change, view.holders[change.slot])
+            self._invite(change, view.holders[change.slot], answers[change.server].room)
         if changes or any(seen.aim != NO_SLOT for seen in answers.values()):
             return MOVING_S, True
         # Someone who did not answer in time may be the one who should take a slot.
         return rest_s, any(server.key not in (*answers, *view.servers) for server in council[:TOTAL_SHARES])
 
-    def _invite(self, change: succession.Change, incumbent: Tenure) -> None:
+    def _invite(self, change: succession.Change, incumbent: Tenure, room: int) -> None:
         now = self._local.host.now()
         displaced, at = self._invited.get(change.slot, (incumbent, now))
         if displaced.rank == incumbent.rank or now - at >= AGAIN_S:
             self._invited[change.slot] = incumbent, now
-            self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent), lambda _: None)
+            self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent, room), lambda _: None)
 
     def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""
         servers, heartbeat = self._seat.holders, self._heartbeat
         silent = [slot for slot, key in enumerate(servers) if key not in answers]
         grace_s = succession.grace_s(len(silent))
-        vacant, rest_s = [], STEWARD_S
+        vacant, rest_s = [], REPLACER_S
         for slot, key in enumerate(servers):
             if slot not in silent:
                 if servers.count(key) > 1 and answers[key].witness and answers[key].kept != slot:
