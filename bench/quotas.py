@@ -7,7 +7,8 @@ every audit is current. A greedy member tries new keys until 200 in a row fail. 
 import random
 from statistics import median
 
-from tenfold.server.limits.audit import ALLOWANCE_FOR_CHANCE, SAMPLE, estimate
+from tenfold.protocol.file.accounting import grid_total
+from tenfold.server.limits.audit import ALLOWANCE_FOR_CHANCE, SAMPLE
 
 SERVERS = 900
 QUOTA_GB = 15
@@ -28,7 +29,7 @@ class Model:
         if self.rule == "whole quota":
             return True
         scale = (SERVERS - 1) / SAMPLE / (ALLOWANCE_FOR_CHANCE if self.rule == "audit" else 1)
-        return (own + estimate([self.used[other] for other in self.samples[server]], scale)) / 10 + size <= QUOTA_GB
+        return own / 10 + grid_total([self.used[other] for other in self.samples[server]], scale) + size <= QUOTA_GB
 
     def save(self, size):
         first = self.rng.randrange(SERVERS)

@@ -11,7 +11,9 @@ import tenfold
 from tenfold.client.api import blocking
 
 
-@pytest.mark.parametrize(("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", set())])
+@pytest.mark.parametrize(
+    ("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", {"holder", "known_trail"})]
+)
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {
         method

@@ -241,3 +241,67 @@ def test_check_and_repair_cover_a_tree_and_report_bad_news(make_grid):
     report = json.loads(live.cli("check", verify, "--json", code=3).stdout)
     assert {holder["id"] for holder in report["servers"]} == {server.id for server in live.servers[8:]}
     assert json.loads(live.cli("check", f"{top}/d/kept", "--json", code=3).stdout)["shares"] == 0
+
+
+def test_cp_copies_the_rest_of_its_arguments_too(fails, root, tmp_path):
+    for name in ("good", os.fsdecode(b"latin\xe9")):
+        (tmp_path / name).write_bytes(b"x")
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "dangling").symlink_to("nowhere")
+    assert "but 3" in fails(2, "cp", "-r", *sorted(tmp_path.iterdir()), f"{root.cap()}/")
+    assert names(root) == ["good"]
+
+
+def test_a_repeated_copy_saves_only_what_differs(cli, root, tmp_path):
+    (tree := tmp_path / "tree").joinpath("sub").mkdir(parents=True)
+    for name in ("same", "sub/same", "disguised", "changed there"):
+        (tree / name).write_bytes(b"old")
+    (tree / "link").symlink_to("same")
+
+    def versions():
+        return {path.twin.names[1:]: path.info(entry).version for path, entry in (root / "tree").walk()}
+
+    cli("cp", "-r", tree, root.cap())
+    before = versions()
+    cli("cp", "-r", tree, root.cap())
+    assert versions() == before
+    cli("cp", "-r", f"{root.cap()}/tree", back := tmp_path / "back")
+    inodes = {path: path.stat().st_ino for path in back.rglob("same")}
+    for top in (tree, back):
+        times = (top / "disguised").stat()
+        (top / "disguised").write_bytes(top.name[:3].encode())
+        os.utime(top / "disguised", ns=(times.st_atime_ns, times.st_mtime_ns))
+    (root / "tree/changed there").put(b"new")
+    cli("cp", "-r", tree, root.cap())
+    assert {names for names, version in versions().items() if version != before[names]} == {
+        (),
+        ("disguised",),
+        ("changed there",),
+    }
+    cli("cp", "-r", f"{root.cap()}/tree/.", back)
+    assert describe(back) == describe(tree)
+    assert inodes == {path: path.stat().st_ino for path in inodes}
+
+
+def test_mv_reports_sources_whose_names_collide(fails, root):
+    for name in ("a", "b", "into"):
+        (root / name).mkdir()
+    (root / "a" / COMPOSED).create(b"a")
+    (root / "b" / DECOMPOSED).create(b"b")
+    top = root.cap()
+    assert "same name" in fails(2, "mv", "-f", f"{top}/a/{COMPOSED}", f"{top}/b/{DECOMPOSED}", f"{top}/into")
+    assert names(root / "into") == []
+
+
+def test_a_rename_can_change_the_form_of_a_name_or_keep_the_targets_cap(root):
+    shared = (root / COMPOSED).create(b"old")
+    (root / COMPOSED).rename(root / DECOMPOSED)
+    (root / "temporary").create(b"new", mode=0o600)
+    (root / "temporary").rename(root / COMPOSED, keep_cap=True)
+    assert (names(root), shared.read(), (root / COMPOSED).entry().mode) == ([DECOMPOSED], b"new", 0o600)
+
+
+def test_a_directory_cannot_be_moved_under_itself_by_another_cap(grid, root):
+    inner = (root / "a/b").mkdir(parents=True)
+    with pytest.raises(OSError, match="into itself"):
+        (root / "a").rename(grid.path(inner) / "a")

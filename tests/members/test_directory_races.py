@@ -276,3 +276,13 @@ async def test_a_name_whose_maker_died_is_an_empty_file():
     assert isinstance((await tree.run("touch lock"))[0], FileExistsError)
     assert (await tree.names())["lock"] == b""
     assert (await Directory(MemoryGrid(tree.world), tree.top.read_cap()).get("lock")).state is State.NAMED
+
+
+async def test_a_very_deep_tree_takes_steps_in_proportion_to_its_depth():
+    tree, depth = await Tree.make(0), 1200
+    stored = tree.world.stored
+    grid = MemoryGrid(tree.world, steps=10 * depth)
+    await (grid.path(tree.top) / "/".join("x" * depth)).mkdir(parents=True)
+    await grid.chores.close()
+    assert await tree.run("rm-r x", steps=10 * depth) == (None, True)
+    assert tree.world.stored == stored

@@ -16,7 +16,7 @@ import pytest
 from tenfold.cli import progress
 from tenfold.cli.main import main
 from tenfold.format.caps import WriteCap
-from tests.live_grid import TENFOLD, tenfold
+from tests.live_grid import TENFOLD, tenfold, wait_for
 
 DATA = random.Random(0).randbytes(3_000_000)
 
@@ -190,6 +190,26 @@ def test_follow_prints_appends_until_interrupted(start, grid):
         assert process.stdout.readline() == line
     process.send_signal(signal.SIGINT)
     assert (process.stderr.read(), process.wait()) == (b"tenfold: interrupted\n", 130)
+
+
+def test_follow_ends_when_nobody_reads_its_output(start, grid):
+    process = start("get", grid.create(b"one\n").cap, "--follow")
+    assert process.stdout.readline() == b"one\n"
+    process.stdout.close()
+    assert process.wait(60) == 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGHUP])
+def test_a_download_that_is_stopped_leaves_no_part_behind(make_grid, tmp_path, number):
+    live = make_grid()
+    cap = live.cli("put", "-", stdin=b"x").text
+    live.pause(*range(10))
+    (folder := tmp_path / "out").mkdir()
+    with subprocess.Popen(["env", "--default-signal", *TENFOLD, "get", cap, folder / "x", "--home", live.home]) as get:
+        wait_for(lambda: os.listdir(folder))
+        get.send_signal(number)
+    live.resume(*range(10))
+    assert (get.returncode, os.listdir(folder)) == (128 + number, [])
 
 
 @pytest.mark.parametrize("paste", [str, str.upper, lambda cap: f"'{cap[:20]}\n  {cap[20:]}'"])

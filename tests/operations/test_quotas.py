@@ -58,7 +58,7 @@ async def test_three_servers_that_overstate_cannot_lock_a_member_out(world):
     await set_quota(world, 8 * CHARGED_BYTES)
 
     async def overstate(peer, request):
-        return Usage(1 << 60)
+        return Usage([1 << 60])
 
     for liar in world.servers[:3]:
         liar.server.handle(GetUsage, overstate)
@@ -100,7 +100,7 @@ async def test_a_member_cannot_dismiss_a_server_or_see_what_others_store(world):
     hand = Hand(world, file)
     server = hand.holders[0]
     assert (await hand.ask(server, Leave())).reason == Reason.NOT_ADMITTED
-    assert (await hand.ask(server, GetUsage(bytes(32)))).reason == Reason.NOT_ADMITTED
+    assert (await hand.ask(server, GetUsage([bytes(32)]))).reason == Reason.NOT_ADMITTED
     assert not server.server.membership.leaving
 
 
@@ -121,7 +121,7 @@ async def test_a_server_never_refuses_on_a_finding_that_is_more_than_a_second_ol
     server = world.servers[0]
     audits, limit = server.server.quota._audits, 1000
     audits._usage = lambda member: limit - 200
-    audits._findings[MEMBER] = Finding(server.host.now() - 2, 10 * (limit + 1000), 1700)
+    audits._findings[MEMBER] = Finding(server.host.now() - 2, limit + 1000, 1700)
 
     async def check():
         audits.check(MEMBER, 100, limit)

@@ -1,10 +1,12 @@
 """`tenfold cp`: copies files and trees to, from and within the grid, many at once.
 
-Modes, modification times and symlinks are kept. A file that is already on the grid gets only what changed.
+Modes, modification times and symlinks are kept. A file that is already on the grid gets only what changed, and one that
+is still as the last copy left it is not sent or fetched at all.
 """
 
 import argparse
 import asyncio
+import errno
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
@@ -18,19 +20,13 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
 from tenfold.client.local.source import WINDOW_BYTES, Progress
-from tenfold.errors import BadInputError, NotFoundError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 
+FILES_AT_ONCE = 64
 LARGE_AT_ONCE = 1
 """A file longer than a window takes several windows of memory, and fills the link by itself."""
 SKIPPED_SHOWN = 10
-PROBLEMS_OF_ONE_FILE = (
-    BadInputError,
-    NotFoundError,
-    PermissionError,
-    FileNotFoundError,
-    FileExistsError,
-    IsADirectoryError,
-)
+PROBLEMS_OF_ALL_FILES = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EMFILE, errno.ENOMEM)
 
 
 def add_cp(parser: argparse.ArgumentParser) -> None:
@@ -48,28 +44,21 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
         raise BadInputError("either the source or the target must be on the grid: a cap, or an alias with its colon")
     target = await end(arguments.target)
     sources = await each(arguments.sources, end)
-    items = await each(sources, lambda source: source.item())
+    for source, text in zip(sources, arguments.sources, strict=True):
+        if isinstance(source, GridEnd) and text.rstrip("/").endswith("/."):
+            source.name = ""  # It stands for the directory's content.
     inside = await target.is_directory()
-    if not inside and (len(sources) > 1 or (arguments.target.endswith("/") and items[0].kind is not Kind.DIRECTORY)):
+    if not inside and (len(sources) > 1 or (arguments.target.endswith("/") and not await sources[0].is_directory())):
         raise NotDirectoryError(f"{target.label} is not a directory")
     if inside and isinstance(target, GridEnd):
-        await target.load({source.name for source in sources})
-    jobs = []
-    for source, item in zip(sources, items, strict=True):
-        if item.kind is Kind.DIRECTORY and not arguments.recursive:
-            raise BadInputError(f"{source.label} is a directory; -r copies all that is in it")
-        if inside and not source.name and item.kind is not Kind.DIRECTORY:
-            raise BadInputError("a bare cap or alias has no name of its own, so end the target with a name")
-        merge = inside and not source.name
-        jobs.append(Job(source, target.child(source.name) if inside and not merge else target, item, merge=merge))
+        await target.load([source.name for source in sources])
     with progress_bar() as progress:
-        await Copy(progress).run(jobs)
+        await Copy(progress, recursive=arguments.recursive).run(sources, target, inside=inside)
 
 
 class Job(NamedTuple):
     source: End
     target: End
-    item: Item | None = None
     above: tuple[object, ...] = ()
     """The directories that led here, on both sides. Meeting one again would never end."""
     merge: bool = False
@@ -77,42 +66,59 @@ class Job(NamedTuple):
 
 
 class Copy:
-    """Works level by level. What is wrong with one file under a directory does not stop the others."""
+    """Works level by level. What is wrong with one file does not stop the others."""
 
-    def __init__(self, progress: Progress) -> None:
+    def __init__(self, progress: Progress, *, recursive: bool) -> None:
         self._progress = progress
+        self._recursive = recursive
         self._done_bytes = self._total_bytes = 0
         self._large = asyncio.Semaphore(LARGE_AT_ONCE)
         self._symlinks: list[tuple[Job, Item]] = []
         self._levels: list[list[tuple[Job, Item]]] = []
-        self._skipped: list[str] = []
+        self._copied = 0
+        self._skipped: list[tuple[End, Exception]] = []
 
-    async def run(self, jobs: list[Job]) -> None:
+    async def run(self, sources: list[End], target: End, *, inside: bool) -> None:
+        jobs = []
+        for source in sources:
+            with self._skipping(source):
+                if inside and not source.name and not await source.is_directory():
+                    await source.item()
+                    raise BadInputError("a bare cap or alias has no name of its own, so end the target with a name")
+                merge = inside and not source.name
+                jobs.append(Job(source, target.child(source.name) if inside and not merge else target, merge=merge))
         while jobs:
             self._levels.append([])
-            jobs = [job for found in await each(jobs, self._copy) for job in found]
+            jobs = [job for found in await each(jobs, self._copy, FILES_AT_ONCE) for job in found]
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):
-            await each(late, self._finish)
+            await each(late, self._finish, FILES_AT_ONCE)
+        if [end for end, _ in self._skipped] == sources[:1] == sources:
+            raise self._skipped[0][1]
         if self._skipped:
-            listed = "; ".join(self._skipped[:SKIPPED_SHOWN])
+            first = self._skipped[:SKIPPED_SHOWN]
+            listed = "; ".join(f"{shown(end.label)} ({getattr(why, 'strerror', None) or why})" for end, why in first)
             raise BadInputError(f"all was copied but {len(self._skipped)}: {listed}")
 
     async def _copy(self, job: Job) -> list[Job]:
-        with self._skipping(job.source, nested=bool(job.above)):
-            item = job.item or await job.source.item()
+        with self._skipping(job.source):
+            item = await job.source.item()
             if item.kind is Kind.DIRECTORY:
                 return await self._enter(job, item)
             if item.kind is Kind.SYMLINK:
                 self._symlinks.append((job, item))
-            else:
-                progress = self._count(item.size)
+                return []
+            progress = self._count(item.size)
+            if not await job.target.is_copy_of(job.source, item):
                 async with self._large if item.size > WINDOW_BYTES else nullcontext():
                     await job.target.make_file(job.source, item, progress)
-                progress(item.size, item.size)
+            progress(item.size, item.size)
+            self._copied += 1
         return []
 
     async def _enter(self, job: Job, item: Item) -> list[Job]:
+        if not self._recursive:
+            raise BadInputError(f"{job.source.label} is a directory; -r copies all that is in it")
         if item.identity in job.above:
             raise PathError("a directory cannot be copied into itself")
         children = await job.source.children()
@@ -127,7 +133,7 @@ class Copy:
 
     async def _finish(self, late: tuple[Job, Item]) -> None:
         job, item = late
-        with self._skipping(job.source, nested=bool(job.above)):
+        with self._skipping(job.source):
             await (job.target.make_symlink(item) if item.kind is Kind.SYMLINK else job.target.finish(item))
 
     def _count(self, size: int) -> Progress:
@@ -144,10 +150,14 @@ class Copy:
         return progress
 
     @contextmanager
-    def _skipping(self, source: End, *, nested: bool = True) -> Iterator[None]:
+    def _skipping(self, source: End) -> Iterator[None]:
         try:
             yield
-        except PROBLEMS_OF_ONE_FILE as error:
-            if not nested:
+        except (BadInputError, NotFoundError, OSError) as error:
+            if isinstance(error, OSError) and error.errno in PROBLEMS_OF_ALL_FILES:
                 raise
-            self._skipped.append(f"{shown(source.label)} ({getattr(error, 'strerror', None) or error})")
+            self._skipped.append((source, error))
+        except TenfoldError as error:
+            if self._copied or len(self._levels) > 1:
+                error.args = (f"{shown(source.label)}: {error}; some others were copied, and repeating skips those",)
+            raise

@@ -4,13 +4,17 @@ import argparse
 import json
 import stat
 import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.unprinted import create_and_print
 from tenfold.client.api.grid import Grid
-from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.concurrency import AT_ONCE, each
 from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
 from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 
@@ -23,7 +27,7 @@ def add_mkdir(parser: argparse.ArgumentParser) -> None:
 
 async def _mkdir(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.path is None:
-        print((await grid.create(directory=True)).cap, flush=True)
+        await create_and_print(grid, b"", None, directory=True)
         return
     path = grid.path(arguments.path)
     cap = await path.mkdir(parents=arguments.parents, exist_ok=arguments.parents)
@@ -96,8 +100,10 @@ def add_mv(parser: argparse.ArgumentParser) -> None:
 
 async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
     sources = [grid.path(text) for text in arguments.sources]
-    for source, target in await _pairs(grid, sources, arguments.target):
-        await source.rename(target, replace=arguments.force)
+    targets = dict(await _pairs(grid, sources, arguments.target))
+    if len({fold(target.name) for target in targets.values()}) < len(targets):
+        raise BadInputError("two of the sources have the same name, perhaps in different Unicode forms")
+    await _for_each(list(targets), lambda source: source.rename(targets[source], replace=arguments.force))
 
 
 def add_ln(parser: argparse.ArgumentParser) -> None:
@@ -138,8 +144,36 @@ async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
         # `rm -r "$CAP/$UNSET"` must not mean all of CAP.
         if text.rstrip("/").endswith(("/.", "/..")) or ("/" in text and not path.names):
             raise BadInputError("the path must end in the name of what is to be removed")
-    for path in paths:
+
+    async def remove(path: GridPath) -> None:
         try:
             await path.remove(recursive=arguments.recursive)
         except NotEmptyError as error:
             raise NotEmptyError(f"{error}{'' if arguments.recursive else '; -r removes all that is in it'}") from None
+
+    await _for_each(list(dict.fromkeys(paths)), remove)
+
+
+async def _for_each(paths: list[GridPath], change: Callable[[GridPath], Awaitable[object]]) -> None:
+    """Side by side, unless one could lie under another. An error is about one path, and says how the rest did."""
+    failures: dict[GridPath, TenfoldError] = {}
+    done = 0
+
+    async def attempt(path: GridPath) -> None:
+        nonlocal done
+        try:
+            await change(path)
+            done += 1
+        except TenfoldError as error:
+            failures[path] = error
+            if not isinstance(error, BadInputError):
+                raise  # The others would most likely wait as long, and fail too.
+
+    side_by_side = len({(path.root, len(path.names)) for path in paths}) == 1
+    with suppress(TenfoldError):
+        await each(paths, attempt, AT_ONCE if side_by_side else 1)
+    if failures:
+        path, error = max(failures.items(), key=lambda failure: failure[1].exit_code)
+        if len(paths) > 1:
+            error.args = (f"{shown(str(path))}: {error}; {done} of the {len(paths)} were done",)
+        raise error

@@ -1,21 +1,27 @@
 """The two ends of a copy, a local path or a place on the grid, with the same methods."""
 
+import asyncio
+import hashlib
 import os
 import stat
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 from typing import IO, NamedTuple
 
 from tenfold.client.api.file import File
-from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
-from tenfold.client.directory.errors import IsDirectoryError, PathError
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
+from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
-from tenfold.client.local.source import Progress
+from tenfold.client.local.source import WINDOW_BYTES, Progress
+from tenfold.client.read.snapshot import Stat
+from tenfold.format.caps import Cap
 from tenfold.frontends.local import open_output, pour
+
+DIGEST_BYTES = 16
 
 _KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}
 
@@ -27,9 +33,11 @@ class Item(NamedTuple):
     size: int
     target: str
     identity: object
+    digest: bytes = b""
+    """What stands for the content, where that is known without reading it."""
 
 
-@dataclass
+@dataclass(eq=False)
 class LocalEnd:
     label: str
     named: bool = False
@@ -64,6 +72,20 @@ class LocalEnd:
         with open(self.label, "rb") as file:
             yield file
 
+    async def digest(self, item: Item) -> bytes:
+        def digest() -> bytes:
+            with open(self.label, "rb") as file:
+                return hashlib.file_digest(file, "sha256").digest()[:DIGEST_BYTES]
+
+        return await asyncio.to_thread(digest) if item.size > WINDOW_BYTES else digest()
+
+    async def is_copy_of(self, source: "End", item: Item) -> bool:
+        with suppress(OSError, PathError):
+            own = await self.item()
+            alike = (own.kind, own.size, own.mtime_ns) == (Kind.FILE, item.size, item.mtime_ns)
+            return alike and bool(item.digest) and item.digest == await self.digest(own)
+        return False
+
     async def make_directory(self, item: Item) -> object:
         self._prepare()
         if not os.path.isdir(self.label):
@@ -74,7 +96,7 @@ class LocalEnd:
         assert isinstance(source, GridEnd)
         self._prepare()
         with open_output(self.label, mode=item.mode & 0o777) as out:
-            await pour((await source.file()).stream(progress=progress), out)
+            await pour(source.file.stream(progress=progress), out)
         if os.path.isfile(self.label):
             await self.finish(item)
 
@@ -99,11 +121,13 @@ class LocalEnd:
 class GridEnd:
     """Remembers what a listing has shown, so that nothing under it is looked up again."""
 
-    def __init__(self, path: GridPath, label: str, entry: Entry | None) -> None:
+    def __init__(self, path: GridPath, label: str, entry: Entry | None, holder: Directory | None = None) -> None:
         self.label = label
-        self.name = path.name
+        self.name = entry.name if entry and entry.name else path.name
         self._path = path
         self._entry = entry
+        self._holder = holder
+        """The directory that has this name, if it is known."""
         self._listing: dict[str, Entry] = {}
         self._taken: set[str] = set()
 
@@ -111,21 +135,30 @@ class GridEnd:
     async def at(cls, path: GridPath) -> "GridEnd":
         return cls(path, str(path), await (path.find() if path.names else path.entry()))
 
+    @property
+    def file(self) -> File:
+        return self._path.grid.file(self._cap)
+
     async def is_directory(self) -> bool:
         return self._entry is not None and self._entry.kind is Kind.DIRECTORY
 
     async def item(self) -> Item:
-        info = await self._path.info(self._entry)
-        entry = info.entry
-        return Item(entry.kind, entry.mode, info.mtime_ns, info.size, entry.target, entry.cap and entry.cap.index)
+        if not self._entry:
+            raise NoSuchEntryError(f"{self.label} does not exist")
+        entry, info = self._entry, await self._path.info(self._entry)
+        digest = entry.digest if info.sequence == entry.sequence else b""
+        item = Item(entry.kind, entry.mode, info.mtime_ns, info.size, entry.target, entry.cap and entry.cap.index)
+        return item._replace(digest=digest or bytes.fromhex(info.version)[:DIGEST_BYTES])
+
+    async def digest(self, item: Item) -> bytes:
+        return item.digest
 
     async def children(self) -> list["GridEnd"]:
-        inside = self._resolved()
-        return [GridEnd(inside / entry.name, self._under(entry.name), entry) for entry in await inside.entries()]
+        return [self._child(entry.name, entry) for entry in await self._directory.entries()]
 
-    async def load(self, names: Iterable[str]) -> None:
+    async def load(self, names: list[str]) -> None:
         """Looks up the children that are about to be asked for, without listing a directory that may be huge."""
-        found = await each(filter(None, names), lambda name: (self._resolved() / name).find())
+        found = await self._directory.get_each([name for name in names if name])
         self._listing |= {fold(entry.name): entry for entry in found if entry}
 
     def child(self, name: str) -> "GridEnd":
@@ -133,45 +166,85 @@ class GridEnd:
         if key in self._taken:
             raise PathError("another file of this copy has the same name, perhaps in another Unicode form")
         self._taken.add(key)
-        return GridEnd(self._resolved() / name, self._under(name), self._listing.get(key))
-
-    async def file(self) -> File:
-        return await self._resolved().open()
+        return self._child(name, self._listing.pop(key, None))
 
     @asynccontextmanager
     async def opened(self) -> AsyncIterator[IO[bytes]]:
-        async with self._resolved().downloaded() as copy:
+        async with self._path.grid.path(self._cap).downloaded() as copy:
             yield copy
 
+    async def is_copy_of(self, source: "End", item: Item) -> bool:
+        """Whether an earlier copy left this very content here, with this mode and time, and nothing has changed it."""
+        entry = self._entry
+        if not (entry and entry.digest and (entry.mode, entry.mtime_ns) == (item.mode & MODE_BITS, item.mtime_ns)):
+            return False
+        return entry.digest == await source.digest(item) and (await self.file.stat()).sequence == entry.sequence
+
     async def make_directory(self, item: Item) -> object:
-        if await self.is_directory():
-            self._listing = {fold(entry.name): entry for entry in await self._resolved().entries()}
+        if not await self.is_directory():
+            self._entry = Entry.for_cap(self.name, await self._make_directory(item.mode), item.mode)
         else:
-            self._entry = Entry.for_cap(self.name, await self._path.mkdir(mode=item.mode, exist_ok=True))
-        return (await self._resolved().cap()).index
+            self._listing = {fold(entry.name): entry for entry in await self._directory.entries()}
+        return self._cap.index
 
     async def make_file(self, source: "End", item: Item, progress: Progress) -> None:
         if await self.is_directory():
             raise IsDirectoryError(f"{self.label} is a directory")
+        # A source that changes after this has a later time than `item`, so the digest will not be believed.
+        digest = await source.digest(item)
         async with source.opened() as data:
             if self._entry and self._entry.cap:
-                await (await self.file()).replace(data, progress=progress)
-                await self.finish(item)
+                stat = await self.file.replace(data, progress=progress)
+                with finishing(f"{self.label} has the new content, but may have its old mode and time"):
+                    await self._set_attributes(item, stat, digest)
             else:
-                await self._path.create(data, mode=item.mode, mtime_ns=item.mtime_ns, replace=True, progress=progress)
+                await (await self._above()).create(
+                    self.name,
+                    data,
+                    mode=item.mode,
+                    mtime_ns=item.mtime_ns,
+                    replace=True,
+                    progress=progress,
+                    digest=digest,
+                )
 
     async def make_symlink(self, item: Item) -> None:
-        await self._path.symlink(item.target, mtime_ns=item.mtime_ns, replace=True)
+        if not (self._entry and (self._entry.target, self._entry.mtime_ns) == (item.target, item.mtime_ns)):
+            await (await self._above()).symlink(self.name, item.target, mtime_ns=item.mtime_ns, replace=True)
 
     async def finish(self, item: Item) -> None:
-        if self.name:
-            await self._path.set_attributes(mode=item.mode, mtime_ns=item.mtime_ns)
+        """A directory's version is the one that this copy last saw or made."""
+        stat = self._directory.file.last_seen or await self._directory.file.stat()
+        entry = self._entry
+        if not (entry and (entry.mode, entry.modified_ns(stat)) == (item.mode & MODE_BITS, item.mtime_ns)):
+            await self._set_attributes(item, stat)
 
-    def _resolved(self) -> GridPath:
-        return self._path.grid.path(self._entry.cap) if self._entry and self._entry.cap else self._path
+    @property
+    def _cap(self) -> Cap:
+        assert self._entry and self._entry.cap
+        return self._entry.cap
 
-    def _under(self, name: str) -> str:
-        return f"{self.label}{'' if self.label.endswith(':') else '/'}{name}"
+    @cached_property
+    def _directory(self) -> Directory:
+        return Directory(self._path.grid, self._cap)
+
+    async def _above(self) -> Directory:
+        return self._holder or await self._path.holder()
+
+    async def _make_directory(self, mode: int) -> Cap:
+        with suppress(EntryExistsError):
+            return (await (await self._above()).add_empty(self.name, Kind.DIRECTORY, mode)).write_cap
+        return await self._path.mkdir(exist_ok=True)
+
+    async def _set_attributes(self, item: Item, stat: Stat, digest: bytes = b"") -> None:
+        if self._path.names:
+            await (await self._above()).set_attributes(
+                self.name, mode=item.mode, mtime_ns=item.mtime_ns, stat=stat, digest=digest, same_as=self._entry
+            )
+
+    def _child(self, name: str, entry: Entry | None) -> "GridEnd":
+        label = f"{self.label}{'' if self.label.endswith(':') else '/'}{name}"
+        return GridEnd(GridPath(self._path.grid, self._cap, (name,)), label, entry, self._directory)
 
 
 End = LocalEnd | GridEnd

@@ -1,16 +1,22 @@
 """The commands that read and change one file."""
 
 import argparse
+import asyncio
+import sys
+from collections.abc import Coroutine
 from contextlib import suppress
+from typing import BinaryIO
 
+from tenfold.base.tasks import stop
 from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, on_grid
 from tenfold.cli.progress import progress_bar
+from tenfold.cli.unprinted import create_and_print
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.names import parse_location
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
-from tenfold.frontends.local import STANDARD, open_input, open_output, pour
+from tenfold.frontends.local import POLL_S, STANDARD, open_input, open_output, pour
 
 INPUT = "a local file, or - for standard input"
 
@@ -34,9 +40,7 @@ async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
         elif arguments.cap is not None:
             await grid.path(arguments.cap).put(data, progress=progress)
         else:
-            file = await grid.create(data, progress=progress)
-    if arguments.cap is None:
-        print(file.cap, flush=True)
+            await create_and_print(grid, data, progress)
 
 
 def add_get(parser: argparse.ArgumentParser) -> None:
@@ -63,7 +67,30 @@ async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
             parts = (await salvage(grid.peers, file.cap.read_cap())).stream(arguments.offset)
         else:
             parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
-        await pour(parts, out)
+        await (_while_read(out, pour(parts, out)) if arguments.follow else pour(parts, out))
+
+
+async def _while_read(out: BinaryIO, pouring: Coroutine[object, object, None]) -> None:
+    """A write would show that a pipe's reader has gone, but a file that is followed may never grow again."""
+    task = asyncio.create_task(pouring)
+    try:
+        while not (await asyncio.wait([task], timeout=POLL_S))[0]:
+            if _reader_has_gone(out):
+                raise BrokenPipeError
+        await task
+    finally:
+        await stop([task])
+
+
+def _reader_has_gone(out: BinaryIO) -> bool:
+    """Windows shows that only by a write."""
+    if sys.platform == "win32":
+        return False
+    import select
+
+    poll = select.poll()
+    poll.register(out, 0)
+    return bool(poll.poll(0))
 
 
 def add_write(parser: argparse.ArgumentParser) -> None:

@@ -39,6 +39,8 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "mv": ("dirs", "rename or move entries"),
     "ln": ("dirs", "give a file or directory a further name"),
     "rm": ("dirs", "remove files or directories and free their space"),
+    "usage": ("space", "show how much of your quota is used"),
+    "tidy": ("space", "free at once what interrupted commands have left behind"),
     "alias": ("alias", "keep short names for caps, the same on all your devices"),
     "mount": ("serving", "show a directory as a local folder, for any program to use"),
     "webdav": ("serving", "serve a directory to file managers"),

@@ -1,10 +1,13 @@
 """What the members' commands share: naming a place on the grid, and connecting to it."""
 
 import argparse
-from collections.abc import Awaitable, Callable
+import signal
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from tenfold.cli.options import add_home
+from tenfold.errors import TenfoldError
 
 if TYPE_CHECKING:
     from tenfold.client.api.grid import Grid
@@ -20,11 +23,42 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
     async def run(arguments: argparse.Namespace) -> int | None:
         from tenfold.client.api.grid import connect
 
-        async with connect(arguments.home) as grid:
-            return await command(grid, arguments)
+        with _stopping_cleanly():
+            async with connect(arguments.home) as grid:
+                return await command(grid, arguments)
 
     add_home(parser)
     parser.set_defaults(run=run, leaves_nothing=True)
+
+
+@contextmanager
+def _stopping_cleanly() -> Iterator[None]:
+    """Has SIGTERM and SIGHUP cancel the running task, as Ctrl-C does, so that it can clean up. A second one kills."""
+    import asyncio
+
+    task, received = asyncio.current_task(), []
+
+    def stop(number: int, frame: object) -> None:
+        assert task
+        signal.signal(number, signal.SIG_DFL)
+        received.append(number)
+        task.get_loop().call_soon_threadsafe(task.cancel)
+
+    numbers = [number for number in signal.Signals if number.name in ("SIGTERM", "SIGHUP")]
+    numbers = [number for number in numbers if signal.getsignal(number) == signal.SIG_DFL]  # `nohup` ignores one.
+    for number in numbers:
+        signal.signal(number, stop)
+    try:
+        yield
+    except asyncio.CancelledError:
+        if not received:
+            raise
+        stopped = TenfoldError("interrupted")
+        stopped.exit_code = 128 + received[0]
+        raise stopped from None
+    finally:
+        for number in numbers:
+            signal.signal(number, signal.SIG_DFL)
 
 
 def shown(name: str) -> str:

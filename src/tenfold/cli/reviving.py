@@ -4,6 +4,7 @@ import argparse
 
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.progress import progress_bar
+from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, TenfoldError
@@ -27,11 +28,16 @@ async def _revive(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.cap is None:
         revived = await grid.aliases.revive()
     elif arguments.file is None:
-        revived = await (await grid.open(arguments.cap)).revive()
+        revived = await _with_bar(await grid.open(arguments.cap))
     else:
         with open_input(arguments.file) as data, progress_bar() as progress:
             revived = await (await grid.open(arguments.cap)).revive(data, progress=progress)
     print("saved anew" if revived else "it can be read, and was left as it is")
+
+
+async def _with_bar(file: File) -> bool:
+    with progress_bar() as progress:
+        return await file.revive(progress=progress)
 
 
 async def _tree(grid: Grid, top: GridPath) -> None:
@@ -41,7 +47,7 @@ async def _tree(grid: Grid, top: GridPath) -> None:
     async for path, entry in top.walk(on_error=errors.__setitem__):
         name = shown("/".join(path.names[len(top.names) :]) or ".")
         try:
-            if isinstance(entry.cap, WriteCap) and await grid.file(entry.cap).revive():
+            if isinstance(entry.cap, WriteCap) and await _with_bar(grid.file(entry.cap)):
                 print(f"{name}: saved anew")
         except TenfoldError as error:
             errors[path] = error

@@ -73,6 +73,11 @@ class Aliases:
 
         return await self._changing(lambda: self._directory.edit(remove))
 
+    async def make(self) -> None:
+        """Makes the list, empty, unless it exists."""
+        with preparing():
+            await self._directory.file.create(b"", None, new_key=False)
+
     async def revive(self) -> bool:
         """As `File.revive`, for the list itself."""
         return await self._directory.file.revive()
@@ -82,8 +87,7 @@ class Aliases:
         try:
             return await change()
         except NotFoundError:
-            with preparing():
-                await self._directory.file.create(b"", None, new_key=False)
+            await self.make()
             return await change()
 
 

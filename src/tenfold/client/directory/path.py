@@ -51,6 +51,7 @@ class Info:
     size: int
     mtime_ns: int
     version: str
+    sequence: int = 0
 
 
 @dataclass(frozen=True, repr=False)
@@ -87,10 +88,48 @@ class GridPath:
 
     async def trail(self) -> list[Entry]:
         """The entries from the root to here."""
-        trail = await self._known_trail()
+        trail = await self.known_trail()
         if len(trail) <= len(self.names):
             raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
         return trail
+
+    async def known_trail(self) -> list[Entry]:
+        """The entries from the root, as far as they exist.
+
+        The directories that the path led through last time are all asked at once. Their answers count only where
+        the path still leads through them.
+        """
+        grid, known = self.grid, self.grid.guesses
+        start = self.root if isinstance(self.root, Cap) else known.get((None, self.root))
+        asked: dict[tuple[Cap, str], asyncio.Task[Entry | None]] = {}
+        for name in self.names:
+            if not (start and start.directory) or (start, name) in asked:
+                break
+            asked[start, name] = asyncio.ensure_future(Directory(grid, start).get(name))
+            start = known.get((start, name))
+        try:
+            root = self.root if isinstance(self.root, Cap) else await grid.aliases.get(self.root)
+            trail = [Entry.for_cap("", root)]
+            if isinstance(self.root, str):
+                known.put((None, self.root), root)
+            for depth, name in enumerate(self.names):
+                holder = self._directory_of(trail[-1], depth)
+                if not (entry := await (asked.pop((holder.cap, name), None) or holder.get(name))):
+                    break
+                if entry.cap and entry.cap.directory:
+                    known.put((holder.cap, name), entry.cap)
+                trail.append(entry)
+        finally:
+            abandon(asked.values())
+        return trail
+
+    async def holder(self) -> Directory:
+        """The directory that has this name in it, ready to be changed."""
+        if not self.names:
+            raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
+        holder = await self.parent._directory()
+        holder.cap.write_cap()
+        return holder
 
     async def find(self) -> Entry | None:
         """The entry, or None if there is none."""
@@ -127,7 +166,7 @@ class GridPath:
             if entry.state is State.NEW:
                 return Info(entry, 0, entry.mtime_ns, "")
             raise
-        return Info(entry, stat.size, entry.modified_ns(stat), stat.version)
+        return Info(entry, stat.size, entry.modified_ns(stat), stat.version, stat.sequence)
 
     async def walk(
         self, on_error: Callable[["GridPath", TenfoldError], None] | None = None
@@ -173,7 +212,7 @@ class GridPath:
         progress: Progress | None = None,
     ) -> File:
         """A new file, which appears under the name once it is whole."""
-        holder = await self._holder()
+        holder = await self.holder()
         entry = await holder.create(
             self.name, data, mode=mode, mtime_ns=mtime_ns, replace=replace, progress=progress, wait=True
         )
@@ -192,8 +231,8 @@ class GridPath:
 
     async def mkdir(self, *, mode: int | None = None, parents: bool = False, exist_ok: bool = False) -> Cap:
         if not (parents or exist_ok) and self.names:
-            return (await (await self._holder()).add_empty(self.name, Kind.DIRECTORY, mode)).write_cap
-        trail = await self._known_trail()
+            return (await (await self.holder()).add_empty(self.name, Kind.DIRECTORY, mode)).write_cap
+        trail = await self.known_trail()
         if len(trail) < len(self.names) and not parents:
             raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
         entry, made = trail[-1], False
@@ -205,11 +244,11 @@ class GridPath:
         return entry.cap
 
     async def symlink(self, target: str, *, mtime_ns: int | None = None, replace: bool = False) -> Entry:
-        return await (await self._holder()).symlink(self.name, target, mtime_ns=mtime_ns, replace=replace, wait=True)
+        return await (await self.holder()).symlink(self.name, target, mtime_ns=mtime_ns, replace=replace, wait=True)
 
     async def link(self, source: "GridPath") -> Entry:
         """Gives what is at `source` this name too. A file lasts until its last name goes; a bare cap's, for ever."""
-        holder = await self._holder()
+        holder = await self.holder()
         if source.names:
             return await holder.link(self.name, await source.parent._directory(), source.name)
         await holder.add(entry := Entry.for_cap(self.name, await source.cap()))
@@ -219,15 +258,15 @@ class GridPath:
 
     async def set_attributes(self, *, mode: int | None = None, mtime_ns: int | None = None) -> Entry:
         """A modification time holds until the file next changes."""
-        return await (await self._holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
+        return await (await self.holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
 
     async def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = False) -> Entry | None:
         """As POSIX `rename`. Returns the entry that lost the target's name.
 
         With `keep_cap`, a file that has the target's name takes the content instead, so its cap goes on working.
         """
-        source = await self._holder()
-        destination = source if target.names and target.parent == self.parent else await target._holder()
+        source = await self.holder()
+        destination = source if target.names and target.parent == self.parent else await target.holder()
         if keep_cap and replace and await self._save_over(source, target, destination):
             return None
         if self.root != target.root and source.cap != destination.cap:
@@ -243,7 +282,7 @@ class GridPath:
         """Removes the entry, and deletes its file if that has no other name. A bare cap's file is always deleted."""
         if self.names:
             try:
-                return await (await self._holder()).remove(self.name, recursive=recursive, wait=True)
+                return await (await self.holder()).remove(self.name, recursive=recursive, wait=True)
             except NoSuchEntryError:
                 raise NoSuchEntryError(f"{self} does not exist") from None
         if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
@@ -261,36 +300,6 @@ class GridPath:
     def _first(self, count: int | None) -> "GridPath":
         return replace(self, names=self.names[:count])
 
-    async def _known_trail(self) -> list[Entry]:
-        """The entries from the root, as far as they exist.
-
-        The directories that the path led through last time are all asked at once. Their answers count only where
-        the path still leads through them.
-        """
-        grid, known = self.grid, self.grid.guesses
-        start = self.root if isinstance(self.root, Cap) else known.get((None, self.root))
-        asked: dict[tuple[Cap, str], asyncio.Task[Entry | None]] = {}
-        for name in self.names:
-            if not (start and start.directory) or (start, name) in asked:
-                break
-            asked[start, name] = asyncio.ensure_future(Directory(grid, start).get(name))
-            start = known.get((start, name))
-        try:
-            root = self.root if isinstance(self.root, Cap) else await grid.aliases.get(self.root)
-            trail = [Entry.for_cap("", root)]
-            if isinstance(self.root, str):
-                known.put((None, self.root), root)
-            for depth, name in enumerate(self.names):
-                holder = self._directory_of(trail[-1], depth)
-                if not (entry := await (asked.pop((holder.cap, name), None) or holder.get(name))):
-                    break
-                if entry.cap and entry.cap.directory:
-                    known.put((holder.cap, name), entry.cap)
-                trail.append(entry)
-        finally:
-            abandon(asked.values())
-        return trail
-
     async def _directory(self) -> Directory:
         return self._directory_of(await self.entry())
 
@@ -298,14 +307,6 @@ class GridPath:
         if not (entry.cap and entry.cap.directory):
             raise NotDirectoryError(f"{self._first(depth)} is not a directory")
         return Directory(self.grid, entry.cap)
-
-    async def _holder(self) -> Directory:
-        """The directory that has this name in it, ready to be changed."""
-        if not self.names:
-            raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
-        holder = await self.parent._directory()
-        holder.cap.write_cap()
-        return holder
 
     async def _save_over(self, source: Directory, target: "GridPath", destination: Directory) -> bool:
         """Returns False, having changed nothing, unless both names lead to files and the target's can be written."""

@@ -15,7 +15,7 @@ from tenfold.format.caps import WriteCap
 
 Change = Callable[[Entry | None], Entry | None]
 
-HOLD_S = {State.EXPECTED: 30, State.HELD: 900, State.DISCARDED: 5}
+HOLD_S = {State.EXPECTED: 15, State.HELD: 900, State.DISCARDED: 5}
 """How long other sessions leave a hidden row alone. The session that needs it renews it three times as often."""
 
 

@@ -17,7 +17,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
-from tenfold.client.directory.chores import Chore, Hold, Rider
+from tenfold.client.directory.chores import FREEING_AT_ONCE, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import preparing
@@ -61,9 +61,7 @@ class Upkeep:
         """As of one version, in order of their names."""
         _, entries, hidden = await self._table.listing()
         self._watch_each(hidden)
-        unsure = [entry for entry in entries if entry.state is not State.NAMED]
-        settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
-        return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
+        return await self._settled_each(entries)
 
     # ---- Changing ----
 
@@ -142,19 +140,25 @@ class Upkeep:
         self._chores.start(self.cap, key, ride)
         self._chores.add_rider(self.cap, rider)
 
-    async def tidy(self) -> int:
-        """Frees what has been left here, and waits out uploads that may be dead. Returns how many rows went."""
+    async def tidy(self) -> list[Entry]:
+        """Frees what dead sessions have left, after waiting to see if an upload is renewed. Returns the entries."""
 
-        async def tidy(row: Entry) -> bool:
+        async def tidy(row: Entry) -> None:
             if row.state is State.EXPECTED:
                 await asyncio.sleep(min(self._left_s(row), HOLD_S[row.state]))
-            elif row.state is State.HELD and 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
-                return False
-            return await self._take_over(row)
+            if row.state is not State.HELD or not 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
+                await self._discard(row, partial(_given_up_if, row))
 
-        return sum(await each((await self._table.listing()).hidden, tidy, 256))
+        _, entries, hidden = await self._table.listing()
+        await each(hidden, tidy, FREEING_AT_ONCE)
+        return await self._settled_each(entries)
 
     # ---- Chores ----
+
+    async def _settled_each(self, entries: list[Entry]) -> list[Entry]:
+        unsure = [entry for entry in entries if entry.state is not State.NAMED]
+        settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
+        return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
 
     async def _settled(self, entry: Entry) -> Entry | None:
         """The entry, unless it is one whose file has to be asked, and that turns out not to be there."""
@@ -214,25 +218,21 @@ class Upkeep:
         if await self._chores.pause(self.cap, delay_s) or row.state is State.DISCARDED:
             await self._take_over(row)
 
-    async def _take_over(self, row: Entry) -> bool:
+    async def _take_over(self, row: Entry) -> None:
         """Frees the file of another session's row, unless that has changed since it was seen."""
         (now,), _ = await self._table.get_each([row.name])
-        if now != row:
-            if now:
-                self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))
-            return False
-        stalled = row.state is State.EXPECTED and self._now_s() < row.until_s + STALLED_UPLOAD_S
-        if stalled and await presence(self.session.file(row.write_cap)) is Presence.ABSENT:
-            return False
-        return await self._discard(row, lambda old: given_up(old) if old == row else old)
+        if now == row:
+            stalled = row.state is State.EXPECTED and self._now_s() < row.until_s + STALLED_UPLOAD_S
+            if not (stalled and await presence(self.session.file(row.write_cap)) is Presence.ABSENT):
+                await self._discard(row, partial(_given_up_if, row))
+        elif now:
+            self._chores.start(self.cap, now.name, partial(self._watch, now, self._left_s(now)))
 
-    async def _discard(self, row: Entry, change: Change) -> bool:
+    async def _discard(self, row: Entry, change: Change) -> None:
         with suppress(NotFoundError):  # Whoever deleted the directory has freed its rows.
             now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change))
             if now and now.state is State.DISCARDED:
                 await self._free(now)
-                return True
-        return False
 
     async def _free(self, row: Entry) -> None:
         try:
@@ -251,3 +251,7 @@ class Upkeep:
 
     def _now_s(self) -> int:
         return max(0, self.session.peers.host.wall_us() // 10**6)
+
+
+def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:
+    return given_up(row) if row == seen else row

@@ -30,7 +30,7 @@ class Lookup:
     async def trail(self, names: Names) -> list[Entry]:
         """The entries from the root on, as far as they exist."""
         try:
-            trail = await GridPath(self._grid, self._root, names)._known_trail()
+            trail = await GridPath(self._grid, self._root, names).known_trail()
         except NotDirectoryError:
             return await self.trail(names[:-1])
         if len(trail) > len(names) and trail[-1].cap:

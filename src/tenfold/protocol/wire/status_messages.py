@@ -10,6 +10,8 @@ from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import Number, Record
 from tenfold.protocol.wire.message import Message
 
+MAX_USAGE_MEMBERS = 8192
+
 Count = Number
 ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_length=TOTAL_SHARES + 1)]
 
@@ -23,9 +25,9 @@ class GetGroups(Message):
 
 
 class GetUsage(Message):
-    """From a server that checks this member's quota."""
+    """From a member about themselves, a server that checks a quota, or the cooperative."""
 
-    member: Key
+    members: Annotated[list[Key], msgspec.Meta(max_length=MAX_USAGE_MEMBERS)]
 
 
 class Leave(Message):
@@ -80,7 +82,8 @@ class GroupStatuses(Message):
 
 
 class Usage(Message):
-    used_bytes: Count
+    used_bytes: list[Count]
+    """For each member that was asked about."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | Leave | Reach

@@ -6,14 +6,14 @@ Saves do not wait for an audit unless the last one found the member over quota.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.file.accounting import grid_total, over_quota_detail
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
 
@@ -28,7 +28,8 @@ MAX_FINDINGS = 4096
 
 class Finding(NamedTuple):
     at: float
-    grid_bytes: float
+    used_bytes: float
+    """Of one share of each of the member's files."""
     own_bytes: int
 
 
@@ -39,11 +40,6 @@ class Sample(NamedTuple):
     """What the sample's total is multiplied by to judge the whole grid."""
     fair_part: float
     """The part of all files that this server has a share of."""
-
-
-def estimate(reports: Sequence[int], scale: float) -> float:
-    ceiling = sorted(reports)[-LIARS - 1]
-    return scale * sum(min(report, ceiling) for report in reports)
 
 
 class Audits:
@@ -68,8 +64,8 @@ class Audits:
         if not finding:
             self._start(member)
             return
-        room = limit - finding.grid_bytes / TOTAL_SHARES
-        growth += own - finding.own_bytes
+        room = limit - finding.used_bytes
+        asked, growth = growth, growth + own - finding.own_bytes
         # If the member has grown as fast everywhere as here, the finding may be out of date sooner.
         trusted_s = TRUST_FAR_S if growth <= min(room, room * fair_part) else TRUST_NEAR_S
         if stale := self._peers.host.now() - finding.at > trusted_s:
@@ -77,7 +73,7 @@ class Audits:
         if growth > room:
             if stale:
                 raise Refusal(Reason.BUSY, "this server is checking the owner's quota again")
-            raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
+            raise Refusal(Reason.OVER_QUOTA, over_quota_detail(finding.used_bytes + growth - asked, limit, asked))
 
     async def close(self) -> None:
         await self._running.close()
@@ -88,10 +84,11 @@ class Audits:
 
     async def _audit(self, member: bytes) -> None:
         sample, own = self._current_sample(), self._usage(member)
-        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage(member), ASK_S) for key in sample.keys))
-        reports = [reply.used_bytes if isinstance(reply, Usage) else 0 for reply in replies]
+        replies = await asyncio.gather(*(self._peers.ask(key, GetUsage([member]), ASK_S) for key in sample.keys))
+        reports = [sum(reply.used_bytes[:1]) if isinstance(reply, Usage) else 0 for reply in replies]
         self._findings.pop(member, None)
-        self._findings[member] = Finding(self._peers.host.now(), own + estimate(reports, sample.scale), own)
+        used = own / TOTAL_SHARES + grid_total(reports, sample.scale)
+        self._findings[member] = Finding(self._peers.host.now(), used, own)
         if len(self._findings) > MAX_FINDINGS:
             del self._findings[next(iter(self._findings))]
 

@@ -14,11 +14,12 @@
 
 from collections.abc import Callable
 
-from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.accounting import over_quota_detail, share_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
@@ -47,7 +48,7 @@ class Quota:
         roster, owner, head = self._roster(), owner_of(header.deed), state.head
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
-        limit = roster.quotas.get(owner.key, owner.quota_bytes) * RECORD_BYTES // CHUNK_BYTES
+        limit = share_bytes(roster.quotas.get(owner.key, owner.quota_bytes))
         if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
             raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if not head:
@@ -63,8 +64,8 @@ class Quota:
             growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
-        if self._store.usage(owner.key) + growth > limit:
-            raise Refusal(Reason.OVER_QUOTA, "the file's owner has used up their quota")
+        if (used := self._store.usage(owner.key)) + growth > limit:
+            raise Refusal(Reason.OVER_QUOTA, over_quota_detail(used, limit, growth))
         self._audits.check(owner.key, growth, limit)
         # Parts of an upload that are already on disk count as used, so only the latest is still to come.
         free = self._store.free_bytes
@@ -72,9 +73,10 @@ class Quota:
             raise Refusal(Reason.DISK_FULL, "what is left of this disk is kept for repair")
 
     async def usage(self, peer: Connection, request: GetUsage) -> Usage:
-        if peer.admission.key != request.member and peer.admission.key not in self._roster().by_key:
-            raise Refusal(Reason.NOT_ADMITTED, "only servers may ask what another member stores")
-        return Usage(self._store.usage(request.member))
+        caller, roster = peer.admission.key, self._roster()
+        if request.members != [caller] and caller != roster.cooperative and caller not in roster.by_key:
+            raise Refusal(Reason.NOT_ADMITTED, "only servers and the cooperative may ask what another member stores")
+        return Usage(list(map(self._store.usage, request.members)))
 
     async def close(self) -> None:
         await self._audits.close()

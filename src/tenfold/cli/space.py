@@ -1,0 +1,61 @@
+"""The commands about a member's space: how much is used, and getting back what interrupted commands left."""
+
+import argparse
+import json
+
+from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.unprinted import unprinted_caps
+from tenfold.client.api.grid import Grid
+from tenfold.client.api.usage import own_usage
+from tenfold.client.directory.concurrency import each
+from tenfold.config.units import show_size
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+
+
+def add_usage(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--json", action="store_true", help="print one JSON object, in bytes")
+    on_grid(parser, _usage)
+
+
+async def _usage(grid: Grid, arguments: argparse.Namespace) -> None:
+    usage = await own_usage(grid.peers)
+    if arguments.json:
+        print(json.dumps({**usage._asdict(), "free_bytes": usage.free_bytes}))
+    else:
+        used, quota, free = map(show_size, (*usage, usage.free_bytes))
+        print(f"{used} of {quota} used, {free} free")
+
+
+def add_tidy(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("paths", metavar="CAP", nargs="*", help=f"{PLACE} (default: all your aliases)")
+    on_grid(parser, _tidy)
+
+
+async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
+    level: dict[Cap | None, str]
+    if arguments.paths:
+        level = {(await path.cap()).write_cap(): str(path) for path in map(grid.path, arguments.paths)}
+    else:
+        level = {cap: f"{name}:" for name, cap in (await grid.aliases.all()).items()}
+    seen: set[Cap] = set()
+    errors: list[TenfoldError] = []
+
+    async def visit(cap: Cap) -> dict[Cap | None, str]:
+        try:
+            entries = await grid.directory(cap).tidy()
+        except NotFoundError:
+            return {}
+        except TenfoldError as error:
+            print(f"{shown(level[cap])}: {error}")
+            errors.append(error)
+            return {}
+        return {entry.cap: f"{level[cap]}/{entry.name}" for entry in entries}
+
+    while new := [cap for cap in level if isinstance(cap, WriteCap) and cap.directory and cap not in seen]:
+        seen.update(new)
+        level = {cap: name for found in await each(new, visit) for cap, name in found.items()}
+    async for cap in unprinted_caps(grid):
+        print(f"{cap} was made here by a command that did not live to print it; 'tenfold rm' frees it", flush=True)
+    if errors:
+        raise errors[0]

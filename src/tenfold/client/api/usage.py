@@ -1,0 +1,63 @@
+"""How much a member stores. No server sees more than its own part, so they are all asked."""
+
+import asyncio
+from contextlib import closing
+from typing import NamedTuple
+
+from tenfold.errors import UnavailableError
+from tenfold.net.link import Links
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.accounting import file_bytes, grid_total
+from tenfold.protocol.file.reading import READ_QUORUM
+from tenfold.protocol.wire import status_messages
+from tenfold.protocol.wire.status_messages import MAX_USAGE_MEMBERS, GetUsage
+
+SERVERS_AT_ONCE = 128
+"""Their connections are closed before the next are opened."""
+ASK_S = 3.0
+
+
+class Usage(NamedTuple):
+    used_bytes: int
+    """The files' sizes, each rounded up to 4 KiB and with 6 kB more for its header."""
+    quota_bytes: int
+
+    @property
+    def free_bytes(self) -> int:
+        return max(0, self.quota_bytes - self.used_bytes)
+
+
+async def own_usage(peers: Peers) -> Usage:
+    """What the member of this device stores, and may store."""
+    admission = peers.identity.admission
+    await peers.groups.refresh(admission.key)  # Any group's servers have the newest roster, and so the newest quota.
+    used = await usage_of(peers, [admission.key])
+    return Usage(used[admission.key], peers.groups.roster.quotas.get(admission.key, admission.quota_bytes))
+
+
+async def usage_of(peers: Peers, members: list[bytes]) -> dict[bytes, int]:
+    """Bytes used, by member. Only the cooperative's key may ask about others. Silent servers are taken for average."""
+    roster = peers.groups.roster
+    servers = [server for key in roster.by_key if (server := peers.groups.book.find(key))]
+    parts = [members[at : at + MAX_USAGE_MEMBERS] for at in range(0, len(members), MAX_USAGE_MEMBERS)]
+    reports: dict[bytes, list[int]] = {}
+
+    async def ask(links: Links, at: int) -> None:
+        used = []
+        for part in parts:
+            reply = await links.to(servers[at]).ask(GetUsage(part), ASK_S)
+            if not (isinstance(reply, status_messages.Usage) and len(reply.used_bytes) == len(part)):
+                return
+            used += reply.used_bytes
+        reports[servers[at].key] = used
+
+    for start in range(0, len(servers), SERVERS_AT_ONCE):
+        with closing(Links(peers.host, peers.identity)) as links:
+            await asyncio.gather(*(ask(links, at) for at in range(start, min(start + SERVERS_AT_ONCE, len(servers)))))
+    active = roster.placement.servers
+    heard = [server for server in active if server.key in reports]
+    if len(heard) < READ_QUORUM:
+        raise UnavailableError(f"only {len(heard)} of the {len(active)} servers said how much is stored")
+    scale = len(active) / len(heard)
+    columns = zip(*reports.values(), strict=True)
+    return {member: file_bytes(grid_total(column, scale)) for member, column in zip(members, columns, strict=True)}

@@ -1,0 +1,79 @@
+"""Usage, and that no command leaves space behind however it ends. On real servers, through the commands."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+
+import tenfold
+from tests.live_grid import TENFOLD, wait_for
+from tests.operations.test_cooperative import Member
+
+HEADER_BYTES = 5700
+
+
+def used(member):
+    return json.loads(member("usage", "--json").stdout)["used_bytes"]
+
+
+def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
+    member = Member(shared_grid, "counted", quota="5 MB")
+    assert member("usage").text == "0 B of 5 MB used, 5 MB free"
+    cap = member("put", "-", stdin=os.urandom(4_000_000)).text
+    wait_for(lambda: 4_000_000 < used(member) < 4_010_000)
+    assert member("usage").text.startswith("4.01 MB of 5 MB used, 99")
+    assert "quota" in member("put", "-", stdin=os.urandom(1_020_000), code=4).stderr.decode()
+    member("rm", cap)
+    wait_for(lambda: used(member) == 0)
+
+
+async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
+    member = Member(shared_grid, "churning", quota="1 MB")
+    async with tenfold.connect(member.home) as grid:
+        journal = grid.path((await grid.create(directory=True)).cap) / "journal"
+        for _ in range(1_000_000 // HEADER_BYTES + 20):
+            await journal.create(b"rollback")
+            await journal.remove()
+    wait_for(lambda: used(member) <= HEADER_BYTES)
+
+
+def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid, tmp_path):
+    rng, member = random.Random(0), Member(shared_grid, "killed")
+    for number in range(60):
+        (path := tmp_path / "tree" / f"d{number % 4}" / f"f{number}").parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(rng.randbytes(rng.randrange(20_000)))
+    member("alias", "create", "work")
+    before = wait_for(lambda: used(member))
+
+    started = time.monotonic()
+    member("usage")
+    printed, starting_s = [], time.monotonic() - started
+    for command in [
+        ["cp", "-r", tmp_path / "tree", "work:"],
+        ["put", tmp_path / "tree/d0/f0", "work:new"],
+        ["ln", "work:new", "work:tree/d1/link"],
+        ["mv", "-f", "work:tree/d2/f2", "work:tree/d3/f3"],
+        ["mv", "work:tree/d0", "work:moved"],
+        ["mkdir", "-p", "work:a/b/c"],
+        ["put", tmp_path / "tree/d0/f0"],
+        ["rm", "work:new", "work:a/b/c"],
+        ["rm", "-r", "work:tree"],
+    ]:
+        delay_s = starting_s / 2
+        while True:  # Each try lives a little longer, until one gets to its end.
+            process = subprocess.Popen([*TENFOLD, *command, "--home", member.home], stdout=subprocess.PIPE)
+            time.sleep(delay_s)
+            process.send_signal(rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM, signal.SIGINT]))
+            printed += process.communicate()[0].decode().split()
+            if process.returncode in (0, 2):  # An earlier try may have done it already.
+                break
+            delay_s *= rng.uniform(1.02, 1.12)
+        member("ls", "-r", "-l", "work:")
+
+    member("rm", "-r", *(f"work:{name}" for name in member("ls", "work:").text.split()))
+    printed += [line.split()[0] for line in member("tidy").text.splitlines()]
+    member("rm", *set(printed))
+    wait_for(lambda: used(member) == before)
+    assert member("tidy").text == ""
