@@ -2,11 +2,12 @@
 
 from tenfold.net.host import Host, Listener
 from tenfold.peers.peers import Peers
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire import messages, status_messages
 from tenfold.protocol.wire.messages import Message
 from tenfold.server.limits.quota import Quota
-from tenfold.server.membership import Membership
+from tenfold.server.membership import Files, Membership
 from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connections, Handler
 from tenfold.server.serving.reads import Reads
@@ -39,7 +40,8 @@ class Server:
         self.store = store
         self.peers = Peers(host, identity, roster, roster_raw)
         self.shares = Shares(self.peers, store, self._mark_share)
-        self.membership = Membership(self.peers, store, keys, address, self.shares.update)
+        files = Files(self.shares.learn, self._copy_group, self._is_rotten)
+        self.membership = Membership(self.peers, store, keys, address, files)
         relay = Relay(host, identity, self.peers.groups.book.find)
         self.connections = Connections(host, identity.signer.key, lambda: self.membership.roster, relay)
         self.reads = reads = Reads(self.shares, self.membership.standing)
@@ -50,16 +52,17 @@ class Server:
         self._address = address
         self._listener: Listener | None = None
         self.membership.on_roster(lambda _: self.connections.drop_revoked())
-        self.handle(messages.Look, reads.look)
+        gated = self.membership.gate.before
+        self.handle(messages.Look, gated(reads.look))
         self.handle(messages.Fetch, reads.fetch)
         self.handle(messages.GetHashes, reads.get_hashes)
         self.handle(messages.Pin, reads.pin)
         self.handle(messages.Watch, reads.watch)
-        self.handle(messages.Propose, writes.propose)
+        self.handle(messages.Propose, gated(writes.propose))
         self.handle(messages.Withdraw, writes.withdraw)
-        self.handle(messages.Write, writes.write)
+        self.handle(messages.Write, gated(writes.write))
         self.handle(messages.Part, writes.part)
-        self.handle(messages.Commit, writes.commit)
+        self.handle(messages.Commit, gated(writes.commit))
         self.handle(messages.Announce, writes.announce)
         self.handle(status_messages.GetUsage, self.quota.usage)
         self.handle(status_messages.GetStatus, self.reporter.get_status)
@@ -69,6 +72,14 @@ class Server:
 
     def handle(self, kind: type[Message], handler: Handler) -> None:
         self.connections.handlers[kind] = handler
+
+    # Repair is built on shares and membership, so these are their only calls to it.
+
+    async def _copy_group(self, group: Group, share: int, holders: tuple[bytes, ...]) -> None:
+        await self.repair.reviews.copy(group, share, holders)
+
+    def _is_rotten(self, index: bytes) -> bool:
+        return self.repair.is_rotten(index)
 
     def _mark_share(self, index: bytes, share: int) -> None:
         self.repair.surplus.mark(self.membership.seat(index).group, share)

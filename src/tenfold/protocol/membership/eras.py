@@ -2,7 +2,7 @@
 
 The three that are left may have missed any save, so nobody can catch up from them. The group begins a new *era*.
 
-1. A joiner finds the group *bereft*: every holder knows of its bid or is revoked, and fewer than four have their disks.
+1. A joiner finds the disks lost: every holder knows of its bid or is revoked, and fewer than four have theirs.
    Whatever its slot acknowledged, it did so in the era of that moment or before.
 2. It takes a tenure of a later era, for which four endorsers poll and see the same. Then it may adopt from those left.
 3. Every new tenure carries the era on. Any four witnesses include one that joined since, so every quorum shows it.
@@ -26,7 +26,7 @@ ERA_SEQUENCES = 1 << 53
 """Numbers follow the clock in microseconds, of which this is 285 years."""
 
 
-def is_bereft(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
+def has_lost_disks(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes]) -> bool:
     """A founder that has yet to bid has no disk to show either, but it has lost nothing."""
     own_views = (answers[key].view if key in answers else None for key in view.servers)
     if any(own and not own.bids[slot].run for slot, own in enumerate(own_views)):

@@ -78,7 +78,7 @@ class Invite(Message):
 
 
 class Reopen(Message):
-    """A member needs this file's group: if it is bereft, begin a new era. Answered by Done, at once."""
+    """A member needs this file's group: if it has lost its disks, begin a new era. Answered by Done, at once."""
 
     index: Key
 

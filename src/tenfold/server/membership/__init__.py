@@ -1,6 +1,7 @@
 """A server's part in deciding who holds what. `protocol/membership/quorum.py` has the rules; this carries them out."""
 
+from tenfold.server.membership.local import Files
 from tenfold.server.membership.seat import Seat, found
 from tenfold.server.membership.service import Membership
 
-__all__ = ["Membership", "Seat", "found"]
+__all__ = ["Files", "Membership", "Seat", "found"]

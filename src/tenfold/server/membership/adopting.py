@@ -11,6 +11,7 @@ from tenfold.peers.polls import Answers
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import GIST_BYTES, LOST, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
+from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import JOINING_RANGES, Setback
@@ -24,7 +25,7 @@ _FILES_BETWEEN_PAUSES = 16
 
 class Adoption:
     def __init__(self, seat: Seat, told: Answers, *, afresh: bool) -> None:
-        """`afresh` says that a new era has begun, so that the few sources of a bereft group will do."""
+        """`afresh` says that a new era has begun, so that the few sources that are left will do."""
         self._afresh = afresh
         self._seat = seat
         self._local = local = seat.local
@@ -33,8 +34,12 @@ class Adoption:
         self._holders = quorum.holders_among(seat.view, told)
         others = {key: seen.boot for key, seen in self._holders.items() if key != local.key}
         self._sources = Sources(local, others, self._suffice)
+        self._has_own_record = local.key in self._holders and seat.memory is Memory.FILES
+        self._lost_on: dict[bytes, list[bytes]] = {}
+        """For each file whose record this server has lost, the holders that have lost it, including this one."""
 
-    async def run(self) -> None:
+    async def run(self) -> list[bytes]:
+        """Returns the files whose lost records it has made good."""
         self._check_sources()
         local, seat = self._local, self._seat
         seat.adopting = True
@@ -43,13 +48,19 @@ class Adoption:
         finally:
             seat.adopting = False
         self._check_sources()
+        return [index for index, keys in self._lost_on.items() if self._can_spare(keys)]
 
     def _suffice(self, sources: Collection[bytes]) -> bool:
-        kept = {*sources, self._local.key}
-        told = {key: seen for key, seen in self._told.items() if key in kept or key not in self._holders}
+        return self._are_enough({*sources, self._local.key})
+
+    def _can_spare(self, keys: Collection[bytes]) -> bool:
+        return self._are_enough({*self._sources.remaining, self._local.key}.difference(keys))
+
+    def _are_enough(self, holders: Collection[bytes]) -> bool:
+        told = {key: seen for key, seen in self._told.items() if key in holders or key not in self._holders}
         barred = self._local.book.roster.barred
         return quorum.may_adopt_from(self._view, told, barred) or (
-            self._afresh and eras.is_bereft(self._view, told, barred)
+            self._afresh and eras.has_lost_disks(self._view, told, barred)
         )
 
     def _check_sources(self) -> None:
@@ -58,9 +69,10 @@ class Adoption:
 
     async def _take(self, differences: list[Difference]) -> None:
         for one in differences:
-            if LOST in one.theirs.values() and not self._sources.can_spare(
-                [key for key, theirs in one.theirs.items() if theirs == LOST]
-            ):
+            lost_on = [key for key, theirs in one.theirs.items() if theirs == LOST]
+            if one.own == LOST:
+                self._lost_on[one.file] = [*lost_on, self._local.key]
+            elif lost_on and not (self._has_own_record or self._can_spare(lost_on)):
                 raise Setback("too many holders have lost their record of a file")
         news = [
             one
@@ -80,15 +92,17 @@ class Adoption:
                 await self._adopt(difference, states[difference.file])
 
     async def _adopt(self, difference: Difference, states: dict[bytes, FileState]) -> None:
-        local, index = self._local, difference.file
-        before = await local.store.load(index)
         told = [states.get(key, _UNKNOWN) for key in self._sources.remaining if difference.theirs[key] != LOST]
-        told += [before] * (local.key in self._holders and difference.own != LOST)
-        after = adoption.adopt(before, index, told)
-        if after is not before:
-            for header in adoption.unsettled(before, after, told):
+        counts = self._local.key in self._holders and difference.own != LOST
+
+        def adopt(before: FileState) -> FileState:
+            sources = told + [before] * counts
+            after = adoption.adopt(before, difference.file, sources)
+            for header in adoption.unsettled(before, after, sources):
                 doubts.open_case(self._seat, header)
-            local.update(index, before, after)
+            return after
+
+        await self._local.files.learn(difference.file, adopt)
 
     async def _fetch(self, key: bytes, indexes: list[bytes]) -> dict[bytes, tuple[FileState, bytes | None]]:
         fetched: dict[bytes, tuple[FileState, bytes | None]] = {}

@@ -1,6 +1,7 @@
 """Versions that were adopted for want of answers, and that more answers may show never to have been saved."""
 
 import asyncio
+from functools import partial
 
 import msgspec
 
@@ -8,6 +9,7 @@ from tenfold.base.waiting import together
 from tenfold.format.statements import Header, Version
 from tenfold.peers.polls import POLL_TIMEOUT_S
 from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import refutation
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.view import NO_SLOT, Tenure, View
@@ -70,13 +72,12 @@ def has_cases(seat: Seat) -> bool:
     return bool(_cases(seat))
 
 
-async def history(seat: Seat, request: AskHistory, *, rotten: bool) -> History:
-    """`rotten` says that this server's share of the file has damage that it has failed to mend."""
+async def history(seat: Seat, request: AskHistory) -> History:
     store = seat.local.store
     state = await store.load(request.index)
     version, stamp = Version(request.sequence, request.version), seat.view.stamp
     listed = any(copy.header.version == version for copy in state.copies)
-    if state.floor() >= version or (listed and not rotten):
+    if state.floor() >= version or (listed and not seat.local.files.is_rotten(request.index)):
         return History(stamp, Past.MAYBE)
     if all(header.version != version for header in state.headers()):
         return History(stamp, Past.LOST if _has_lost(seat, request.index, request.sequence) else Past.NEVER)
@@ -114,11 +115,13 @@ async def _examine(seat: Seat, case: _Case) -> set[bytes]:
         silent: set[bytes] = set()
         if not await _is_refuted(seat, header, silent, overdue=case.hours >= GONE_HOURS):
             return silent
-        state = await store.load(case.index)
-        if header in state.doubts and header.version > state.floor():
-            local.update(case.index, state, accept.without_doubt(state, header))
+        await local.files.learn(case.index, partial(_dropped, header))
     store.put_meta(_PREFIX + case.index + case.version, None)
     return set()
+
+
+def _dropped(header: Header, state: FileState) -> FileState:
+    return accept.without_doubt(state, header) if header in state.doubts and header.version > state.floor() else state
 
 
 async def _is_refuted(seat: Seat, header: Header, silent: set[bytes], *, overdue: bool) -> bool:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from tenfold.base.waiting import wait
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
@@ -19,8 +19,6 @@ from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
 
-Copier = Callable[[Group, int, tuple[bytes, ...]], Awaitable[None]]
-
 RETRY_S = (0.1, 5.0)
 COUNCILLOR_S = (0.5, 2.0)
 _LEAST_REST_S = 0.02
@@ -33,13 +31,17 @@ CONTEST_S = 120.0
 """How long a holder gives way to a live server that has bid for its slot."""
 
 
+def has_loose_ends(seat: Seat) -> bool:
+    """Whether a witness may yet learn something of its files from the other holders."""
+    return seat.since > 0 or doubts.has_cases(seat) or seat.has_lost_states
+
+
 class Duty:
-    def __init__(self, seat: Seat, heartbeat: Heartbeat, copy: Copier, changed: Callable[[Group], None]) -> None:
+    def __init__(self, seat: Seat, heartbeat: Heartbeat, changed: Callable[[Group], None]) -> None:
         self.seat = seat
         self._local = seat.local
         self._replacer = Replacer(seat, heartbeat)
         self._renewal = Renewal(seat)
-        self._copy = copy
         self._changed = changed
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
@@ -77,7 +79,7 @@ class Duty:
                 rest_s = await self._step()
             except (Setback, DiskFullError) as setback:
                 log.debug("group %s: %s", seat.group, setback)
-                rest_s = self._backoff_s(HOLDER_S if seat.awaits_disks and not seat.is_needed else RETRY_S[1])
+                rest_s = self._backoff_s(HOLDER_S if seat.awaits_disks and not seat.loss.is_wanted else RETRY_S[1])
             except StoreError:
                 return
             except Exception:
@@ -116,7 +118,7 @@ class Duty:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:
             await self._rejoin()
-            if seat.witness and self._replacer.is_calm() and not (seat.since or doubts.has_cases(seat)):
+            if seat.witness and self._replacer.is_calm() and not has_loose_ends(seat):
                 return REPLACER_S
         answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0)
         if seat.slot == NO_SLOT:
@@ -126,13 +128,15 @@ class Duty:
         if seat.vouched_since(answers) < seat.since:  # Lost disks have been put back.
             await self._join(seat.slot)
             return 0.0
+        if seat.has_lost_states:
+            await joining.regain(seat, answers)
         examine_s = await self._examine()
         seat.awaited = self._unheard
         rest_s, awaiting = await self._replacer.supervise(answers)
         turn_s, renewing = await self._renewal.attend(answers)
         rest_s = min(rest_s, turn_s, examine_s)
         self._onlooker = not (renewing or awaiting)
-        if renewing or awaiting or doubts.has_cases(seat) or seat.awaits_disks:
+        if renewing or awaiting or doubts.has_cases(seat) or seat.has_lost_states or seat.awaits_disks:
             return min(rest_s, self._backoff_s(REPLACER_S))
         self._stuck = None
         return rest_s
@@ -197,7 +201,9 @@ class Duty:
                     self._changed(seat.group)
 
     async def _copy_shares(self, slot: int) -> None:
-        copying = self._copying = asyncio.ensure_future(self._copy(self.seat.group, slot, self.seat.holders))
+        copying = self._copying = asyncio.ensure_future(
+            self._local.files.copy(self.seat.group, slot, self.seat.holders)
+        )
         try:
             await asyncio.wait([copying])
         finally:

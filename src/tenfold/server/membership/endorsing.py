@@ -36,16 +36,18 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
 
 
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
-    """A new era puts every file of the group out of reach, so it is only for a group that is seen to be bereft.
+    """A new era is only for a group that this server sees to have lost its disks.
 
     A new era or generation outranks tenures that this server may not have heard of, so it polls first.
     """
     opens = tenure.era > seat.view.era
     if opens or tenure.generation > seat.view.bids[slot].tenure.generation:
-        answers = await seat.poll(lambda answers: seat.is_polled(answers) and (not opens or seat.is_bereft(answers)))
+        answers = await seat.poll(
+            lambda answers: seat.is_polled(answers) and (not opens or seat.has_lost_disks(answers))
+        )
         if not seat.is_polled(answers):
             return False
-        opens = tenure.era > seat.view.era and seat.is_bereft(answers)
+        opens = tenure.era > seat.view.era and seat.has_lost_disks(answers)
     era = seat.view.era + opens
     return tenure.era == era and tenure.number == seat.view.bids[slot].tenure.next_number(seat.generation, era)
 

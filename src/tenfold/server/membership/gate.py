@@ -1,28 +1,30 @@
 """Just after a start, members' requests wait a moment for the joins, because an answer before then would not count."""
 
 import asyncio
+from collections.abc import Awaitable
 from typing import Any
 
 from tenfold.base.waiting import wait
-from tenfold.protocol.wire.messages import Commit, Look, Message, Propose, Write
+from tenfold.protocol.wire.messages import Message
 from tenfold.server.serving.connection import Connection, Handler
 
 LONGEST_S = 1.0
-_COUNTED: tuple[type[Message], ...] = Look, Propose, Write, Commit
 
 
 class Gate:
-    def __init__(self, handlers: dict[type[Message], Handler]) -> None:
+    def __init__(self) -> None:
         self.opened = asyncio.Event()
-        self._handlers = handlers
-        self._plain = {kind: handlers[kind] for kind in _COUNTED}
-        handlers.update(dict.fromkeys(_COUNTED, self._hold))
 
     async def run(self) -> None:
         await wait(self.opened, LONGEST_S)
-        self._handlers.update(self._plain)
 
-    async def _hold(self, peer: Connection, request: Any) -> Message:
-        await self.opened.wait()
-        peer.waited()
-        return await self._plain[type(request)](peer, request)
+    def before(self, handler: Handler) -> Handler:
+        async def hold(peer: Connection, request: Any) -> Message:
+            await self.opened.wait()
+            peer.waited()
+            return await handler(peer, request)
+
+        def handle(peer: Connection, request: Any) -> Awaitable[Message]:
+            return (handler if self.opened.is_set() else hold)(peer, request)
+
+        return handle

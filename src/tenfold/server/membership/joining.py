@@ -1,6 +1,7 @@
 """Changing a view. A restart, a stand-in's arrival and a planned move are all the one `join`."""
 
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -93,7 +94,7 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
     if _is_outdated(seat, slot, term.tenure):
         raise Setback("the generation has changed")
     seat.count_disks(told)
-    afresh = seat.is_bereft(told)
+    afresh = seat.has_lost_disks(told)
     if afresh:
         needed_era = seat.loss.next_era(seat.view, slot, invited=seat.invitation is not None)
     else:
@@ -123,6 +124,17 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         await _hold(seat, slot, term.tenure, told)
     seat.enter(term)
     seat.awaited = ()
+
+
+async def regain(seat: Seat, answers: Answers) -> None:
+    """Adopt the files whose records this witness has lost, as an empty disk would, from those that know of its bid."""
+    store, bid = seat.local.store, seat.view.bids[seat.slot].rank
+    told = {key: seen for key, seen in answers.items() if seen.view and seen.view.bids[seat.slot].rank == bid}
+    with suppress(Setback):
+        regained = await Adoption(seat, _reaching_back(seat, told, seat.vouched_since(told)), afresh=False).run()
+        await store.sync()
+        for index in regained:
+            store.regain(index)
 
 
 def _reaching_back(seat: Seat, told: Answers, since: int) -> Answers:

@@ -2,18 +2,29 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from tenfold.net.link import OnReply
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.state import FileState
+from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.message import Message
 from tenfold.server.membership.rollback_guard import RollbackGuard
 from tenfold.store.disk import Disk
 from tenfold.store.store import Store
 
-Update = Callable[[bytes, FileState, FileState], None]
-"""Replaces a file's state, just loaded, by the next."""
+
+class Files(NamedTuple):
+    """What membership needs of the rest of the server."""
+
+    learn: Callable[[bytes, Callable[[FileState], FileState]], Awaitable[FileState]]
+    """Applies a rule to a file's state."""
+    copy: Callable[[Group, int, tuple[bytes, ...]], Awaitable[None]]
+    """Brings one share of every file in a group here from these holders, ahead of a planned move."""
+    is_rotten: Callable[[bytes], bool]
+    """Whether this server's share of a file has damage that it has failed to mend."""
+
 
 STALLED_S = 10.0
 """A server whose disk has hung for this long acts as if it were away, so that it gets replaced.
@@ -38,14 +49,14 @@ class Local(Contacts):
         on_news: Callable[[], None],
         store: Store,
         keys: Disk,
-        update: Update,
+        files: Files,
         answer: Callable[[Message], Awaitable[Message | None]],
     ) -> None:
         super().__init__(peers.host, peers.links, peers.groups.book, on_news)
         self.signer = peers.identity.signer
         self.key = self.signer.key
         self.store = store
-        self.update = update
+        self.files = files
         self.boot = self.host.random.getrandbits(62)
         self.guard = RollbackGuard(self.host, self.signer, self.boot, store, keys)
         self.checked = asyncio.Event()

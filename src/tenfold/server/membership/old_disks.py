@@ -4,7 +4,9 @@ import asyncio
 import logging
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from functools import partial
 
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership import adoption
 from tenfold.protocol.membership.rollback import Age, SignedPoint
 from tenfold.protocol.membership.view import NO_SLOT
@@ -90,8 +92,10 @@ class DiskCheck:
         for seat in self._seats():
             doubts.forget(seat)
         for index, logged in local.guard.substituted().items():
-            before = await local.store.load(index)
-            after = adoption.adopt(before, index, [logged])
-            for header in adoption.unsettled(before, after, [logged]):
-                doubts.open_lost_case(local.store, header)
-            local.update(index, before, after)
+            await local.files.learn(index, partial(self._with_logged, index, logged))
+
+    def _with_logged(self, index: bytes, logged: FileState, before: FileState) -> FileState:
+        after = adoption.adopt(before, index, [logged])
+        for header in adoption.unsettled(before, after, [logged]):
+            doubts.open_lost_case(self._local.store, header)
+        return after

@@ -50,7 +50,7 @@ class Replacer:
         view, council = seat.view, local.book.roster.placement.council(seat.group)
         hurried = now < seat.hurried_until
         vacant, rest_s = self._vacancies(answers, hurried)
-        joinable = seat.may_adopt_from(answers) or (seat.is_needed and seat.is_bereft(answers))
+        joinable = seat.may_adopt_from(answers) or (seat.loss.is_wanted and seat.has_lost_disks(answers))
         changes = succession.plan(view, council, answers, vacant) if joinable else []
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None

@@ -150,8 +150,9 @@ class Seat(Known):
         return [set(council.members) for council in councils] == [wanted] and councils[0].serial >= self.generation
 
     @property
-    def is_needed(self) -> bool:
-        return self.loss.is_wanted
+    def has_lost_states(self) -> bool:
+        """Whether damage has destroyed the record of some file. This server is no witness for that file alone."""
+        return any(map(self.group.holds, self.local.store.lost))
 
     @property
     def awaits_disks(self) -> bool:
@@ -159,7 +160,7 @@ class Seat(Known):
 
     def count_disks(self, answers: Answers) -> None:
         """Holders that are merely away settle nothing, either way."""
-        if self.is_bereft(answers):
+        if self.has_lost_disks(answers):
             self.loss.note_lost(self.view)
         elif len(quorum.holders_among(self.view, answers)) >= READ_QUORUM:
             self.loss.note_sound()
@@ -174,8 +175,8 @@ class Seat(Known):
     def may_adopt_from(self, answers: Answers) -> bool:
         return quorum.may_adopt_from(self.view, answers, self.local.book.roster.barred)
 
-    def is_bereft(self, answers: Answers) -> bool:
-        return eras.is_bereft(self.view, answers, self.local.book.roster.barred)
+    def has_lost_disks(self, answers: Answers) -> bool:
+        return eras.has_lost_disks(self.view, answers, self.local.book.roster.barred)
 
     def rise(self, view: View) -> None:
         before = self.view

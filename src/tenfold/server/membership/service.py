@@ -21,10 +21,10 @@ from tenfold.protocol.wire import sync_messages as compared
 from tenfold.protocol.wire.group_messages import AMPLE_ROOM
 from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.membership import doubts, endorsing
-from tenfold.server.membership.duty import Copier, Duty
+from tenfold.server.membership.duty import Duty, has_loose_ends
 from tenfold.server.membership.gate import Gate
 from tenfold.server.membership.heartbeat import Heartbeat
-from tenfold.server.membership.local import Local, Update
+from tenfold.server.membership.local import Files, Local
 from tenfold.server.membership.news import Newsroom
 from tenfold.server.membership.old_disks import DiskCheck
 from tenfold.server.membership.seat import Seat, stored_groups
@@ -43,18 +43,15 @@ class Peer(Protocol):
 
 def _is_waiting(seat: Seat) -> bool:
     """Whether another holder's arrival may settle something here."""
-    return not seat.witness or seat.awaits_disks or seat.since > 0 or doubts.has_cases(seat)
+    return not seat.witness or seat.awaits_disks or has_loose_ends(seat)
 
 
 class Membership:
-    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, update: Update) -> None:
+    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, files: Files) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
         self.book = peers.groups.book
-        self.is_rotten: Callable[[bytes], bool] = lambda index: False
-        """Whether this server's share of a file has damage that it has failed to mend."""
-        self.copier: Copier | None = None
-        """Brings one share of every file in a group here from its holders, ahead of a planned move."""
-        self._local = Local(peers, self._on_news, store, keys, update, self._answer_self)
+        self.gate = Gate()
+        self._local = Local(peers, self._on_news, store, keys, files, self._answer_self)
         peers.groups.share(self._local, self.seat)
         self._heartbeat = Heartbeat(self._local, self.held, self._on_beat)
         self._newsroom = Newsroom(self._local, self._heartbeat, address)
@@ -97,10 +94,8 @@ class Membership:
 
         handlers.update(dict.fromkeys(get_args(asked.GroupRequest | compared.Question), answer))
         self._take_seats()
-        if not self.ready:
-            gate = Gate(handlers)
-            self._local.spawn(gate.run())
-            self.on_change(lambda _: gate.opened.set() if not gate.opened.is_set() and self.ready else None)
+        self._open_gate()
+        self._local.spawn(self.gate.run())
         self._local.spawn(self._disk_check.run())
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
@@ -137,7 +132,7 @@ class Membership:
         return {at: key for at, key in enumerate(holders) if key != self._local.key and not self.is_absent(key)}
 
     def on_change(self, callback: Callable[[Group], None]) -> None:
-        """Called when this server joins a group, loses its slot or finds it bereft, or a holder changes or returns."""
+        """Called when this server joins a group or loses its slot, a holder changes or returns, or disks are lost."""
         self._on_change.append(callback)
 
     def on_roster(self, callback: Callable[[Roster], None]) -> None:
@@ -186,7 +181,7 @@ class Membership:
 
     def _staff(self, seat: Seat, *, always: bool = False) -> None:
         if seat.group.prefix not in self._duties and (always or self._local.key in seat.view.everyone):
-            self._duties[seat.group.prefix] = Duty(seat, self._heartbeat, self._copy, self._changed)
+            self._duties[seat.group.prefix] = Duty(seat, self._heartbeat, self._changed)
             self._heartbeat.reconsider()
 
     def _restaff(self) -> None:
@@ -208,11 +203,12 @@ class Membership:
             self._staff(seat, always=True)
             seat.wake.set()
 
-    async def _copy(self, group: Group, share: int, sources: tuple[bytes, ...]) -> None:
-        if self.copier:
-            await self.copier(group, share, sources)
+    def _open_gate(self) -> None:
+        if not self.gate.opened.is_set() and self.ready:
+            self.gate.opened.set()
 
     def _changed(self, group: Group) -> None:
+        self._open_gate()
         for callback in self._on_change:
             callback(group)
 
@@ -308,8 +304,7 @@ class Membership:
             case compared.GetDigests() | compared.GetHeads() | compared.GetStates():
                 return table.answer(local.store, local.boot, request)
             case asked.AskHistory():
-                seat = self.seat(request.index)
-                return await doubts.history(seat, request, rotten=self.is_rotten(request.index))
+                return await doubts.history(self.seat(request.index), request)
             case asked.Endorse() if request.group.bits == self._bits:
                 return await endorsing.endorse(self._seat(request.group), server, request)
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:

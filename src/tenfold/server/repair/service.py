@@ -73,8 +73,6 @@ class Repair:
         self.surplus = Surplus(shares, membership, self.jobs, self.reviews)
         self.spares = Spares(membership, self.reviews)
         self.scrubber = Scrubber(shares)
-        membership.copier = self.reviews.copy
-        membership.is_rotten = self._is_rotten
         membership.on_change(self._on_change)
         connections.handlers |= dict.fromkeys((*asked.RepairRequest.__args__, Changed), self._answer)
 
@@ -145,7 +143,7 @@ class Repair:
             elif own is not None:
                 self.jobs.want(need.index, own, LAST_SHARE, after_s=_AFTER_NOTICE_S)
 
-    def _is_rotten(self, index: bytes) -> bool:
+    def is_rotten(self, index: bytes) -> bool:
         share = self._membership.seat(index).share
         job = None if share is None else self.jobs.jobs.get((index, share))
         return bool(job and job.rotten)
