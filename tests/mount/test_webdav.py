@@ -13,9 +13,11 @@ import subprocess
 import unicodedata
 from concurrent.futures import ThreadPoolExecutor
 from email.utils import formatdate
+from pathlib import Path
 from urllib.parse import quote, unquote
 from xml.etree import ElementTree
 
+import fsspec
 import pytest
 
 from tenfold.errors import NotFoundError
@@ -109,6 +111,24 @@ def test_rclone(dav, root, tmp_path):
     assert [entry.name for entry in root.entries()] == ["piped", "third"]
     assert (root / "piped").open().read() == b"streamed\n"
     assert (root / "third/sub/a b").info().mtime_ns == 10**15
+
+
+def test_the_guides_settings_for_rclone(start_dav, make_grid, tmp_path):
+    """With them, an edit that keeps the size is copied, and the member's usage is shown."""
+    servers = make_grid()
+    servers.cli("alias", "create", "home")
+    dav = start_dav(servers.home, "home:")
+    (script,) = re.findall("```sh\n(.*?)```", (Path(__file__).parents[2] / "docs/webdav.md").read_text(), re.DOTALL)
+    script = script.replace("http://127.0.0.1:7381/", dav.url).replace("~/.tenfold", str(servers.home))
+    said = sh(
+        f"""export RCLONE_CONFIG=$PWD/config; mkdir notes; head -c 3000000 /dev/urandom > notes/big
+        echo one > notes/a; touch -d 2020-01-01 notes/a; {script}
+        echo two > notes/a; rclone sync notes tenfold:notes""",
+        tmp_path,
+    )
+    assert servers.cli("get", "home:notes/a").text == "two"
+    assert re.search(r"Used: +2\.\d+ MiB", said) and "Free:" in said, said
+    assert 3_000_000 < fsspec.filesystem("tenfold", home=str(servers.home)).usage().used_bytes < 3_200_000
 
 
 def test_nothing_is_served_without_the_password(dav, root, shared_grid):

@@ -40,8 +40,14 @@ def test_a_recovery_code_brings_aliases_back_and_an_invitation_does_not(shared_g
     pasted = "Hi,\r\n\r\n" + "".join(f">  {code[at : at + 70]} \r\n" for at in range(0, len(code), 70)) + "\r\nBye"
     tenfold("join", "-", "--home", tmp_path / "phone", stdin=pasted.encode())
     assert tenfold("get", "notes:diary", "--home", tmp_path / "phone").text == "dear diary"
-    tenfold("join", ada.code, "--home", tmp_path / "treasurer")
+    tenfold("join", ada.code, "--anew", "--home", tmp_path / "treasurer")
     assert tenfold("get", "notes:diary", "--home", tmp_path / "treasurer", code=None).returncode
+
+
+def test_an_invitation_that_has_been_used_points_to_the_recovery_code(shared_grid, tmp_path):
+    code = Member(shared_grid, "mo").code  # Mo has stored nothing yet.
+    assert b"recovery-code" in tenfold("join", code, "--home", tmp_path / "second", code=4).stderr
+    assert not list(tmp_path.iterdir())
 
 
 async def test_a_lost_device_is_shut_out_and_its_member_keeps_files_aliases_and_quota(make_grid, tmp_path):
@@ -233,5 +239,5 @@ def test_the_name_of_every_new_folder_is_synced(shared_grid, tmp_path, role):
     tracing = ["strace", "-fy", "-e", "trace=/^mkdir,fsync", "-o", tmp_path / "calls"]
     subprocess.run([*tracing, *TENFOLD, *command], check=True, capture_output=True)
     calls = (tmp_path / "calls").read_text()
-    made = list(re.finditer(rf'mkdir.*"({top}.*)/[^/]*".* = 0', calls))
+    made = list(re.finditer(rf'mkdir.*"({top}.*)/[a-f]".* = 0', calls))
     assert len(made) >= 3 and all(f"<{folder[1]}>" in calls[folder.end() :] for folder in made), calls

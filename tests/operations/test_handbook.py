@@ -35,6 +35,7 @@ def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
     assert "other servers reach it" in said
     assert "tenfold_ready 1.0" in said
     assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad +30 GB.*\nJun Ito +15 GB.*\nSam +15 GB.* revoked", said)
+    assert len(re.findall(r"Zoë Okafor +80 GB +1\d\.?\d* kB", said)) == 2
     assert "devices without it are shut out" in said
     assert "Every share is handed over" in said
     assert said.endswith("Minutes of the first meeting\n")

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from tenfold.admin.census import Census
+from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, add_home, checked
 from tenfold.cli.table import print_table
 from tenfold.config.cooperative import Applicant, Cooperative, Offer
@@ -32,7 +33,8 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     verbs = Verbs(parser, "the cooperative's folder, which holds its key", default="cooperative")
     found = verbs.add("found", _found, "make the cooperative's key, and an invitation for each of its first servers")
     found.add_argument("servers", type=Path, metavar="SERVERS.csv", help="ten or more rows of name,address,disk,zone")
-    verbs.add("list", _list, "show the servers and the members")
+    listing = verbs.add("list", _list, "show the servers and the members")
+    listing.add_argument("--usage", action="store_true", help="ask the servers what each member stores")
 
     def named(verb: str, run: Callable[[argparse.Namespace], None], summary: str) -> argparse.ArgumentParser:
         command = verbs.add(verb, run, summary)
@@ -171,9 +173,12 @@ def _say_signed(cooperative: Cooperative) -> None:
     print("to any member's device and run 'tenfold publish' on it.")
 
 
-def _list(arguments: argparse.Namespace) -> None:
+async def _list(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        roster = cooperative.roster
+        roster, members = cooperative.roster, list(cooperative.members.values())
+    used = None
+    if arguments.usage:
+        used = await ask_usage(cooperative.identity(), roster, cooperative.roster_raw, members)
     print(f"Roster {roster.serial}\n")
     servers = [("SERVER", "ADDRESS", "DISK", "ZONE", "")]
     for server in roster.servers:
@@ -181,11 +186,7 @@ def _list(arguments: argparse.Namespace) -> None:
         servers.append((server.name, server.address, show_size(server.capacity_bytes), server.zone, state))
     print_table(servers)
     print()
-    members = [("MEMBER", "QUOTA", "")]
-    for member in cooperative.members.values():
-        quota = show_size(cooperative.quota_bytes(member))
-        members.append((member.name, quota, "revoked" if member.key in roster.barred else ""))
-    print_table(members)
+    print_members(members, roster, used)
 
 
 def add_publish(parser: argparse.ArgumentParser) -> None:

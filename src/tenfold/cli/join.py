@@ -2,23 +2,31 @@
 
 import argparse
 import sys
-from contextlib import closing
+from contextlib import closing, nullcontext, suppress
 from pathlib import Path
 
 from tenfold.admin.census import Census
 from tenfold.cli.options import add_home
 from tenfold.cli.pasted import add_code, read_invitation
+from tenfold.client.api.grid import connect
+from tenfold.client.api.usage import usage_of
 from tenfold.config.device import create_device, load_device
 from tenfold.config.invitations import Invitation
-from tenfold.config.keys import KEYS_FILE, check_unused, keep_roster, read_roster
+from tenfold.config.keys import KEYS_FILE, Keys, check_unused, keep_roster, read_roster
 from tenfold.config.records import write_record
+from tenfold.errors import RefusedError, TenfoldError, UnavailableError
 from tenfold.format.deed import Role
+from tenfold.net.host import Host
+from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.roster import Roster, ServerEntry
+
+FIRST_SAVE_S = 5
 
 
 def add_join(parser: argparse.ArgumentParser) -> None:
     add_code(parser)
     parser.add_argument("--roster", type=Path, metavar="FILE", help="use this roster, and ask no server for one")
+    parser.add_argument("--anew", action="store_true", help="use an invitation again, without the files made before")
     parser.add_argument("--rekey", metavar="CODE", help="the new key, if it is newer than the recovery code")
     add_home(parser)
     parser.set_defaults(run=_join)
@@ -32,12 +40,30 @@ async def _join(arguments: argparse.Namespace) -> None:
     keys = invitation.keys
     check_unused(arguments.home)
     raw = read_roster(arguments.roster, keys.cooperative)[1] if arguments.roster else await _fetch_roster(invitation)
+    if not (keys.secret or arguments.anew):
+        with suppress(UnavailableError) if arguments.roster else nullcontext():  # That option works offline too.
+            await _check_first_use(keys, raw)
     create_device(arguments.home, keys, raw)
     print(f"This device has joined. Its folder is {arguments.home}.")
     if not keys.secret:
         print("Now run 'tenfold recovery-code' and keep what it prints: the invitation will not bring your files back.")
+        with suppress(TenfoldError):  # The list is also made when it is first needed.
+            async with connect(arguments.home, timeout_s=FIRST_SAVE_S) as grid:
+                await grid.aliases.make()
     if arguments.rekey:
         _say_rekeyed(arguments.home)
+
+
+async def _check_first_use(keys: Keys, roster_raw: bytes) -> None:
+    """Joining saves an empty list of aliases, so a member who has joined is never without usage."""
+    identity, roster = keys.identity(), Roster.verify(roster_raw, keys.cooperative)
+    with closing(Peers(Host(), identity, roster, roster_raw)) as peers:
+        (used_bytes,) = (await usage_of(peers, [identity.admission.key])).values()
+    if used_bytes:
+        raise RefusedError(
+            "this invitation has been used, and would not bring that device's files here; run 'tenfold recovery-code'"
+            " there and join with what it prints, or add --anew if that device and its recovery code are lost"
+        )
 
 
 async def _fetch_roster(invitation: Invitation) -> bytes:

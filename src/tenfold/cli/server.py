@@ -18,6 +18,7 @@ from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
+from tenfold.config.cooperative import read_members
 from tenfold.config.running import running_pid
 from tenfold.config.server import ServerFolder, create_server, load_server, mount_point_of
 from tenfold.config.settings import SETTINGS, SETTINGS_FILE, default_listen
@@ -47,6 +48,8 @@ def add_server(parser: argparse.ArgumentParser) -> None:
     status.add_argument("--json", action="store_true", help="print JSON")
     status.add_argument("--wait", action="store_true", help="first wait until it runs and has caught up")
     verbs.add("leave", _leave, "hand every share over, and return when the server can be switched off for good")
+    usage = verbs.add("usage", _usage, "show what each member stores on the whole grid")
+    usage.add_argument("members", type=folder, metavar="FILE", help="members.json from the cooperative's folder")
     verbs.add("unit", _unit, "print a systemd unit that runs this server")
 
 
@@ -130,6 +133,13 @@ async def _leave(arguments: argparse.Namespace) -> None:
             print(f"Groups still to hand over: {(shown := groups)}", flush=True)
         await asyncio.sleep(POLL_S)
     print("Every share is handed over. Stop the server, and ask the cooperative to retire it.")
+
+
+async def _usage(arguments: argparse.Namespace) -> None:
+    from tenfold.cli.members import ask_usage, print_members
+
+    server, members = load_server(arguments.dir), read_members(arguments.members)
+    print_members(members, server.roster, await ask_usage(server.identity, server.roster, server.roster_raw, members))
 
 
 def _unit(arguments: argparse.Namespace) -> None:

@@ -19,7 +19,7 @@ from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, free_spot
-from tenfold.protocol.membership.roster import Key, Roster, ServerEntry
+from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
 
 KEY_FILE = "cooperative-key.json"
 MEMBERS_FILE = "members.json"
@@ -53,6 +53,10 @@ class _Secret(msgspec.Struct):
 
 class _Members(msgspec.Struct):
     members: list[Member]
+
+
+def read_members(path: Path) -> list[Member]:
+    return read_record(path, _Members).members
 
 
 class Cooperative:
@@ -89,7 +93,7 @@ class Cooperative:
         with locked(path):
             signer = Signer(read_record(path / KEY_FILE, _Secret).seed)
             roster, raw = read_roster(path / ROSTER_FILE, signer.key)
-            yield cls(path, signer, roster, raw, read_record(path / MEMBERS_FILE, _Members).members)
+            yield cls(path, signer, roster, raw, read_members(path / MEMBERS_FILE))
 
     def admit(self, offers: Sequence[Offer]) -> None:
         self._issue(servers=self._with_offers(offers))
@@ -139,8 +143,9 @@ class Cooperative:
             return member
         raise BadInputError(f"there is no member named {name!r}")
 
-    def quota_bytes(self, member: Member) -> int:
-        return self.roster.quotas.get(member.key, member.quota_bytes)
+    def identity(self) -> Identity:
+        """For asking servers what members store. Its pass has no quota, so it can store nothing itself."""
+        return Identity(self._signer, Pass.issue(self._signer, Role.MEMBER, self._signer.key))
 
     def member_invitation(self, name: str) -> Invitation:
         member = self.member(name)

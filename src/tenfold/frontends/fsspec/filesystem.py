@@ -20,6 +20,7 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
+from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError
@@ -141,6 +142,10 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     async def _expand_path(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> Any:
         return await patterns.expand(self, path, recursive, maxdepth)
+
+    def usage(self) -> Usage:
+        """What the member stores on the whole grid, and may store."""
+        return self.grid.thread.run(lambda: own_usage(self.grid.twin.peers))
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)

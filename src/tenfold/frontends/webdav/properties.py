@@ -6,11 +6,13 @@ from xml.etree.ElementTree import Element
 
 from wsgidav.xml_tools import etree, string_to_xml
 
+from tenfold.client.api.usage import Usage
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.times import parse_date, parse_seconds
 
 Custom = dict[str, bytes]
 
+_QUOTA = {"{DAV:}quota-used-bytes": "used_bytes", "{DAV:}quota-available-bytes": "free_bytes"}
 _TIMES = {"{urn:schemas-microsoft-com:}Win32LastModifiedTime": parse_date, "{DAV:}lastmodified": parse_seconds}
 
 
@@ -22,6 +24,10 @@ class Properties:
         raise NotImplementedError
 
     def keep_custom(self, custom: Custom) -> None:
+        raise NotImplementedError
+
+    def usage(self) -> Usage | None:
+        """None for the members of a listing."""
         raise NotImplementedError
 
     def set_time(self, mtime_ns: int) -> None:
@@ -37,6 +43,8 @@ class Properties:
     def get_property_value(self, name: str) -> Any:
         if name in self.custom:
             return string_to_xml(self.custom[name])
+        if name in _QUOTA and (usage := self.usage()):  # Only on request: they are not among "all" properties.
+            return str(getattr(usage, _QUOTA[name]))
         return super().get_property_value(name)  # type: ignore[misc]
 
     @translated()

@@ -1,6 +1,7 @@
 """What files and directories have in common. One object serves one request."""
 
 import re
+import time
 from collections.abc import Callable
 from functools import cached_property
 from urllib.parse import quote
@@ -9,6 +10,7 @@ from wsgiref.types import WSGIEnvironment
 from wsgidav.dav_provider import DAVProvider
 
 from tenfold.client.api.blocking import Grid, GridPath
+from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.path import Info
@@ -35,6 +37,15 @@ class Served(DAVProvider):  # type: ignore[misc]
         self.lookup = Lookup(grid.twin, cap)
         self.custom: dict[bytes, Custom] = {}
         """By storage index, so that they follow a file when it moves, and never pass to another of the same name."""
+        self._usage: tuple[float, Usage] | None = None
+
+    def usage(self) -> Usage:
+        """Finder asks all the time, and it takes every server. So an answer lasts ten times as long as it took."""
+        started_at = time.monotonic()
+        if not self._usage or started_at > self._usage[0]:
+            usage = self.grid.thread.run(lambda: own_usage(self.grid.twin.peers))
+            self._usage = started_at + 10 * (time.monotonic() - started_at), usage
+        return self._usage[1]
 
     def note_made(self, path: str, cap: Cap) -> None:
         self.history.note_made(cap)
@@ -93,6 +104,10 @@ class Resource(Properties):
 
     def keep_custom(self, custom: Custom) -> None:
         self.provider.custom[self.cap.index] = custom
+
+    def usage(self) -> Usage | None:
+        asked_for = split_path(self.path) == split_path(self.environ["PATH_INFO"])
+        return self.provider.usage() if asked_for else None
 
     def set_time(self, mtime_ns: int) -> None:
         self.place.set_attributes(mtime_ns=mtime_ns)
