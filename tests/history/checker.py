@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from tests.history.chunks import check_chunks
 from tests.history.lineage import check_lineage
 from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
 
@@ -27,7 +28,9 @@ def check(history):
     for held in holdings.values():
         found += _servers_only_advance(held)
         if history.complete:
-            found += _nothing_dropped_early(holding for holding in held if holding.whole)
+            states = [holding for holding in held if holding.whole]
+            found += _nothing_dropped_early(states)
+            found += check_chunks(states, history.changes, SAVED_ON - history.liars)
         if not history.siblings:
             found += _one_version_per_number(held)
     return found

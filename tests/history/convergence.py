@@ -5,6 +5,7 @@ from collections import defaultdict
 
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tests.history.chunks import chunks_in
 from tests.history.record import Violation, short
 from tests.history.recorder import version_of
 
@@ -13,24 +14,28 @@ CALM_S = 40.0
 
 
 def places_of_newest(states, rotten=None):
-    """The newest version of which every chunk is recoverable, and each (server, share number) that has it.
+    """The newest version of which every chunk is recoverable, and each (server, share number) that has all of it.
 
-    `rotten` has the chunks that are no help, by (server, version, share number). Such a share still counts as held,
-    because scrubbing takes days.
+    `rotten` has the chunks that are no help, by (server, version, share number). Until its server knows of them, such
+    a share still counts as held, because scrubbing takes days.
     """
-    places = defaultdict(list)
+    places = defaultdict(dict)
     for server, state in states.items():
         for copy in state.copies:
-            places[copy.header.version].append((server, copy.share))
+            places[copy.header.version][server, copy.share] = chunks_in(copy.missing)
 
     def is_recoverable(version):
-        lost = {(at, share): (rotten or {}).get((at, version, share), ()) for at, share in places[version]}
+        lost = {
+            (at, share): missing.union((rotten or {}).get((at, version, share), ()))
+            for (at, share), missing in places[version].items()
+        }
         return all(
             len({share for (_, share), chunks in lost.items() if chunk not in chunks}) >= NEEDED_SHARES
             for chunk in {0}.union(*lost.values())
         )
 
-    return max(((version, places[version]) for version in filter(is_recoverable, places)), default=(None, []))
+    version = max(filter(is_recoverable, places), default=None)
+    return version, [place for place, missing in places.get(version, {}).items() if not missing]
 
 
 async def eventually(attempt, limit_s=CALM_S):
@@ -66,7 +71,7 @@ async def converge(file, look, rotten=None):
             if len({share for _, share in places}) == TOTAL_SHARES and len({at for at, _ in places}) >= on_servers:
                 return None
             held = {
-                at: [(short(version_of(copy.header.version)), copy.share) for copy in state.copies]
+                at: [(short(version_of(copy.header.version)), copy.share, *copy.missing) for copy in state.copies]
                 for at, state in states.items()
             }
             return f"{len(places)} shares of {version and short(version_of(version))} in {held}"

@@ -9,6 +9,9 @@ import msgspec
 Version = tuple[int, str]
 """A sequence number and an id. Tuple order is the order of versions."""
 
+Span = tuple[int, int]
+"""Consecutive chunks, as (first, count)."""
+
 NO_VERSION = (0, "")
 EDITS = ("write", "append", "truncate", "replace", "update", "delete")
 READS = ("read", "stat", "watch")
@@ -73,6 +76,10 @@ class Holding(msgspec.Struct):
     """The newest version that it has been told is saved."""
     lost: list[Version] = []
     """Versions that it knows of without holding a share."""
+    missing: dict[tuple[Version, int], list[Span]] = {}
+    """The chunks that each incomplete one of its `shares` lacks."""
+    slot: int | None = None
+    """The share number that it has to keep, if that is known."""
     disk: int = 0
     """Goes up whenever the server's disk is replaced, rolled back or damaged."""
     run: int = 0
@@ -81,6 +88,15 @@ class Holding(msgspec.Struct):
     """The server has said so to someone, so it must be on the disk. Otherwise it may only be in memory."""
     whole: bool = True
     """Otherwise this is an acknowledgement of one share, and says nothing of the rest."""
+
+
+class Change(msgspec.Struct):
+    """A version as its writer sent it."""
+
+    base: str | None
+    chunks: int
+    written: list[Span]
+    holes: list[Span]
 
 
 class History(msgspec.Struct):
@@ -93,6 +109,8 @@ class History(msgspec.Struct):
     """Somebody signed two versions under one number on purpose."""
     sizes: dict[str, set[int]] = {}
     """Of each file's stored versions. They only guide the search, and cannot change its verdict."""
+    changes: dict[str, Change] = {}
+    """By version id."""
 
     def bury(self, process, at_s):
         """A device's process has died, so the edits that it was not waiting for can make no more progress."""

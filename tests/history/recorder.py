@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, UnavailableError
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.statements import Header, parse_statement
 from tenfold.protocol.file.state import Copy, FileState
-from tests.history.record import Call, Holding, Outcome, digest_of, updated
+from tests.history.record import Call, Change, Holding, Outcome, digest_of, updated
 
 _OUTCOMES = (
     (ConflictError, Outcome.CONFLICT),
@@ -143,7 +144,14 @@ def holding_of(state, at_s, server, index, **circumstances):
     lost = [version_of(header.version) for header in state.doubts]
     floor = version_of(state.floor())
     known = max([floor, *lost, *(version for version, _ in shares)])
-    return Holding(at_s, server, index.hex(), shares, known, floor, lost, **circumstances)
+    missing = {share: list(copy.missing) for share, copy in zip(shares, state.copies, strict=True) if copy.missing}
+    return Holding(at_s, server, index.hex(), shares, known, floor, lost, missing, **circumstances)
+
+
+def change_of(delta):
+    written = [(run.first, len(run.records) // RECORD_BYTES) for run in delta.runs]
+    written += [(extent.first, extent.count) for extent in delta.extents]
+    return Change(delta.base and delta.base.hex(), delta.chunks, written, list(delta.holes))
 
 
 def state_in(report):

@@ -10,9 +10,10 @@ from tenfold.format.refusal import Refusal
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S, Peers
 from tenfold.server.membership import found
 from tenfold.server.server import Server
+from tenfold.server.serving import rot
 from tenfold.store.errors import DamagedError, ForgottenError, StoreError
 from tenfold.store.store import Store
-from tests.history.recorder import RecordedFile, Recorder, holding_of
+from tests.history.recorder import RecordedFile, Recorder, change_of, holding_of
 from tests.simulation.disk import CAPACITY_BYTES, Drive, SimDisk
 from tests.simulation.network import Machine
 
@@ -97,13 +98,14 @@ class SimServer(Machine):
         return await self.run(self.server.store.load(index))
 
     async def is_intact(self, copy):
-        """Whether a share validates as the store has it. One that has just been dropped is not held against it."""
+        """Whether all that a share claims to have validates. One that has just been dropped is not held against it."""
         header = copy.header
         try:
             header.verify(header.index)
-            if header.chunks and self.server:
-                records = await self.run(self.server.store.read(header.index, header.id, copy.share, 0, header.chunks))
-                validate.check_records(header, copy.share, 0, records, b"")
+            for first, count in copy.present():
+                if self.server:
+                    records, proof = await self.run(rot.read(self.server.store, copy, first, count))
+                    validate.check_records(header, copy.share, first, records, proof)
         except KeyError:
             pass
         except (Refusal, DamagedError, StoreError):
@@ -159,12 +161,13 @@ class SimServer(Machine):
         """Put each file's first state in this run, and every later one, into the history."""
         load, save, loaded = store.load, store.save, set()
 
-        def note(index, state):
+        def note(index, state, saved=False):
             loaded.add(index)
             self.world.headers.update((copy.header.id, copy.header) for copy in state.copies)
             self.world.history.sizes.setdefault(index.hex(), set()).update(copy.header.size for copy in state.copies)
+            slot = self.server.membership.seat(index).share if saved and self.server else None
             holding = holding_of(
-                state, self.world.clock(), self.name, index, disk=self.disks, run=self.runs, told=False
+                state, self.world.clock(), self.name, index, slot=slot, disk=self.disks, run=self.runs, told=False
             )
             self.world.history.holdings.append(holding)
 
@@ -176,7 +179,9 @@ class SimServer(Machine):
 
         def recording_save(index, state, delta=None, **options):
             save(index, state, delta, **options)
-            note(index, state)
+            if delta:  # The first server to store a version has it from the writer.
+                self.world.history.changes.setdefault(delta.version.hex(), change_of(delta))
+            note(index, state, saved=True)
 
         store.load, store.save = recording_load, recording_save
 

@@ -1,0 +1,86 @@
+"""The promises about incomplete shares, checked chunk by chunk.
+
+A chunk's content is named by the version that wrote it, so versions that have it in common have the same name for it.
+"""
+
+from collections import defaultdict
+
+from tests.history.record import Violation, short
+
+
+def chunks_in(spans):
+    return {at for first, count in spans for at in range(first, first + count)}
+
+
+class _Contents:
+    def __init__(self, changes):
+        self._changes = changes
+        self._known = {None: frozenset()}
+
+    def of(self, version_id):
+        """A version's (chunk, writer's version id) pairs. Holes need no shares, and have none."""
+        line = [version_id]
+        while line[-1] not in self._known:
+            line.append(self._changes[line[-1]].base)
+        for name in reversed(line[:-1]):
+            change = self._changes[name]
+            written = chunks_in(change.written)
+            kept = (
+                (at, writer)
+                for at, writer in self._known[change.base]
+                if at < change.chunks and at not in written
+                if not any(first <= at < first + count for first, count in change.holes)
+            )
+            self._known[name] = frozenset([*kept, *((at, name) for at in written)])
+        return self._known[version_id]
+
+    def held(self, holding, copy):
+        spans = holding.missing.get(copy)
+        content = self.of(copy[0][1])
+        return {pair for pair in content if not any(a <= pair[0] < a + n for a, n in spans)} if spans else content
+
+
+def check_chunks(holdings, changes, needed):
+    """`holdings` are every state of one file, in order."""
+    if any(version[1] not in changes for holding in holdings for version, _ in holding.shares):
+        return
+    contents = _Contents(changes)
+    if any(holding.missing for holding in holdings):
+        yield from _every_chunk_has_had_its_shares(holdings, contents, changes, needed)
+    yield from _no_saved_chunk_is_given_up(holdings, contents, changes)
+
+
+def _every_chunk_has_had_its_shares(holdings, contents, changes, needed):
+    """By the time that a server is told of a save, each chunk of that version has been on enough servers."""
+    places, counted, checked = defaultdict(set), {}, set()
+    for holding in holdings:
+        for copy in holding.shares:
+            if counted.get((holding.server, copy)) != (missing := holding.missing.get(copy, [])):
+                counted[holding.server, copy] = missing
+                for pair in contents.held(holding, copy):
+                    places[pair].add((holding.server, copy[1]))
+        if holding.floor not in checked and holding.floor[1] in changes:
+            checked.add(holding.floor)
+            for pair in contents.of(holding.floor[1]):
+                if (count := min(len({place[side] for place in places[pair]}) for side in (0, 1))) < needed:
+                    yield Violation(
+                        "a chunk saved on too few", f"{count} had chunk {pair[0]} of {short(holding.floor)}"
+                    )
+                    return
+
+
+def _no_saved_chunk_is_given_up(holdings, contents, changes):
+    """When a server frees a copy of its own share, it keeps each chunk that the saved version has in common with it."""
+    before = {}
+    for holding in holdings:
+        run = holding.server, holding.disk, holding.run
+        earlier, before[run] = before.get(run), holding
+        if not earlier or holding.floor[1] not in changes:
+            continue
+        for copy in set(earlier.shares).difference(holding.shares):
+            if copy[1] == holding.slot and (holding.missing or (holding.floor, holding.slot) not in holding.shares):
+                left = (contents.held(holding, other) for other in holding.shares if other[1] == holding.slot)
+                if lost := (contents.held(earlier, copy) & contents.of(holding.floor[1])).difference(*left):
+                    where = f"{holding.server} at {holding.at_s:.4f}"
+                    yield Violation("a saved chunk given up", f"{where}: chunk {min(lost)[0]} of {short(copy[0])}")
+                    return
