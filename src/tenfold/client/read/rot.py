@@ -9,10 +9,25 @@ import asyncio
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
+from tenfold.peers.diff import unsaved_chunks
+from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import LATE_S
+from tenfold.protocol.file import recovery
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
+
+
+async def check_changes(fetcher: Fetcher) -> None:
+    """Raise FetchError unless all that an unsaved version has changed can be fetched. Servers need that to take it."""
+    inquiry = Inquiry(fetcher.peers, fetcher.header.index)
+    await inquiry.take(inquiry.holders.servers, lambda: len(inquiry.answers) >= WRITE_QUORUM)
+    saved = recovery.saved_header(inquiry.heard)
+    for first, count in await unsaved_chunks(fetcher, inquiry.fetcher(saved) if saved else None):
+        for at in range(first, first + count, MAX_RUN_CHUNKS):
+            fetcher.keep_pinned()
+            await fetcher.records(at, min(MAX_RUN_CHUNKS, first + count - at))
 
 
 async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:
