@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.field.rows import webdav
 from bench.field.site import field
 
 ROWS = {}
@@ -54,15 +55,8 @@ class Desk:
     def __init__(self, made, stack, options):
         self.made, self.scale, self.rng = made, options.scale, random.Random(options.seed)
         self.household = made.households[0]
-        self.cap = self.tenfold(self.household, "mkdir").strip()
+        self.cap = self.made.as_member(self.household, "mkdir").strip()
         self.here, self.there = (stack.enter_context(self._mounted(host)) for host in made.households)
-
-    def tenfold(self, host, *arguments):
-        command = self.made.tenfold, *arguments, "--home", self.made.home(host)
-        process = self.made.start(host, *command, stdout=subprocess.PIPE, text=True)
-        said, _ = process.communicate()
-        assert not process.returncode, arguments[0]
-        return said
 
     def new_folder(self, name):
         (self.here / name).mkdir()
@@ -73,7 +67,7 @@ class Desk:
 
     def copy_in(self, source, path):
         """From the other household, so that this one has nothing of it in a cache."""
-        self.tenfold(self.made.households[1], "cp", "-r", source, f"{self.cap}/{path.relative_to(self.here)}")
+        self.made.as_member(self.made.households[1], "cp", "-r", source, f"{self.cap}/{path.relative_to(self.here)}")
 
     def timed(self, work, *arguments):
         """Seconds, and the megabytes that the household moved until a moment later."""
@@ -313,3 +307,9 @@ def outage(desk, folder):
     figures = desk.timed(copy)
     desk.made.slow(False)
     return figures | {"copied": codes == [0] and desk.elsewhere(folder / "large").read_bytes() == data}
+
+
+@row
+def rclone(desk, folder):
+    """Over WebDAV, without the mount."""
+    return webdav.tree(desk.made, desk.rng, desk.scale)

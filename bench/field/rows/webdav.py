@@ -47,7 +47,7 @@ def large(made, rng, scale):
 
 def upload(made, source, *options):
     here, there = made.households
-    cap = tenfold(made, here, "mkdir")
+    cap = made.as_member(here, "mkdir").strip()
     with serving(made, here, cap) as settings:
         made.slow(True)
         before, started_at = made.traffic()[here][0], time.perf_counter()
@@ -55,16 +55,9 @@ def upload(made, source, *options):
         seconds, sent = time.perf_counter() - started_at, made.traffic()[here][0] - before
         made.slow(False)
     assert code == 0, "rclone failed"
-    tenfold(made, there, "cp", "-r", cap, back := source.with_suffix(".back"))
+    made.as_member(there, "cp", "-r", cap, back := source.with_suffix(".back"))
     run("diff", "-r", source, back)
     return {"s": round(seconds, 1), "sent_mb": round(sent / 1e6, 1)}
-
-
-def tenfold(made, host, *arguments):
-    process = made.start(host, made.tenfold, *arguments, "--home", made.home(host), stdout=subprocess.PIPE, text=True)
-    said, _ = process.communicate()
-    assert not process.returncode, arguments[0]
-    return said.strip()
 
 
 @contextlib.contextmanager
