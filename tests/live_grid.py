@@ -99,6 +99,11 @@ class LiveGrid:
     def command(self, verb, *arguments, **options):
         return tenfold("grid", verb, "--dir", self.folder, *arguments, **options)
 
+    def forget(self):
+        """The device's next process remembers no file."""
+        for path in self.home.glob("device.db*"):
+            path.unlink()
+
     def holders(self, cap):
         """The numbers of the reachable servers that hold a share."""
         report = json.loads(self.cli("check", cap, "--json", code=None).stdout)

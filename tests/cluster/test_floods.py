@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 
 import tenfold
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, MAX_RUN_CHUNKS, Fetch
 from tests.cluster.raw import raw_member
 from tests.cluster.wire import frame, greeted, next_frame

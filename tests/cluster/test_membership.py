@@ -29,9 +29,9 @@ def others(grid, indexes):
     return [server.index for server in grid.servers if server.index not in indexes]
 
 
-def assert_unavailable(grid, cap, tmp_path):
+def assert_unavailable(grid, cap):
     """To a device that remembers no version of the file."""
-    (grid.home / "floors").rename(tmp_path / "floors")
+    grid.forget()
     assert grid.cli("get", cap, code=UNAVAILABLE).stdout == b""
 
 
@@ -47,7 +47,7 @@ def test_four_lost_holders_are_replaced_and_never_serve_the_old_version(make_gri
     assert grid.cli("get", cap).stdout == new
     grid.kill(*others(grid, four))
     getattr(grid, bring_back)(*four)
-    assert_unavailable(grid, cap, tmp_path)
+    assert_unavailable(grid, cap)
     grid.start(*others(grid, four))
     assert wait_for(lambda: grid.cli("get", cap, code=None).stdout) == new
 
@@ -70,7 +70,7 @@ def test_three_laggards_and_a_spoilt_disk_never_serve_the_old_version(make_grid,
         for path in filter(Path.is_file, grid.servers[3].dir.rglob("*")):
             os.truncate(path, path.stat().st_size // 2)
     grid.start(0, 1, 2, 3)
-    assert_unavailable(grid, cap, tmp_path)
+    assert_unavailable(grid, cap)
     grid.start(*range(4, 10))
     assert wait_for(lambda: grid.cli("get", cap, code=None).stdout) == b"new"
 

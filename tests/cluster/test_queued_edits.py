@@ -7,7 +7,6 @@ import random
 import pytest
 
 import tenfold
-from tenfold.net.link import FAR_S
 
 
 async def edit_in_bursts(home, rng, *, bursts, edits, spread, longest, turns):
@@ -27,19 +26,14 @@ async def edit_in_bursts(home, rng, *, bursts, edits, spread, longest, turns):
         assert await file.read() == plain
 
 
-@pytest.mark.parametrize("far_s", [0, FAR_S])
 @pytest.mark.parametrize("seed", range(4))
-async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid, seed, far_s, monkeypatch):
-    monkeypatch.setattr("tenfold.net.link.FAR_S", far_s)
+async def test_queued_edits_near_one_another_agree_with_a_plain_file(shared_grid, seed):
     rng = random.Random(seed)
     await edit_in_bursts(shared_grid.home, rng, bursts=100, edits=3, spread=6000, longest=3000, turns=lambda: 1)
 
 
 @pytest.mark.parametrize("seed", range(2))
-async def test_staggered_edits_whose_fetches_are_several_versions_old_agree_with_a_plain_file(
-    shared_grid, seed, monkeypatch
-):
-    monkeypatch.setattr("tenfold.net.link.FAR_S", 0)
+async def test_staggered_edits_whose_fetches_are_several_versions_old_agree_with_a_plain_file(shared_grid, seed):
     rng = random.Random(seed)
     await edit_in_bursts(
         shared_grid.home, rng, bursts=40, edits=12, spread=40_000, longest=6000, turns=lambda: rng.randrange(8)

@@ -15,8 +15,7 @@ SHORT_S = 1.0
 
 async def read_as_a_new_device(grid, cap, **options):
     """A device that remembers nothing, so that only the servers' answers keep it from old data."""
-    for floor in grid.home.glob("floors/*"):
-        floor.unlink()
+    grid.forget()
     async with tenfold.connect(grid.home, **options) as client:
         return await (await client.open(cap)).read()
 

@@ -96,7 +96,7 @@ async def test_round_trips(world):
 @simulated(converges=False)
 async def test_a_listing_outlasts_a_restart_of_every_server_in_the_middle_of_it(world):
     maker, device = world.device(), world.device()
-    names = [f"{number:02}" + "x" * 200 for number in range(30)]
+    names = [f"{number:03}" + "x" * 200 for number in range(150)]
 
     async def make(grid):
         root = grid.path((await grid.create(directory=True)).cap)

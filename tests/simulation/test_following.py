@@ -6,22 +6,17 @@ from unittest import mock
 
 import pytest
 
-from tenfold.client.write.edits import MAX_IN_FLIGHT
+from tenfold.client.write.line import MAX_IN_FLIGHT
 from tenfold.errors import OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.wire.messages import Fetch, Stored, Write
 from tests.simulation.machines import outcome
-from tests.simulation.planted import edit
+from tests.simulation.planted import nothing, swap
 from tests.simulation.world import simulated
 
 LETTERS = b"ABCD"
-
-
-@pytest.fixture(autouse=True)
-def every_server_is_far(monkeypatch):
-    monkeypatch.setattr("tenfold.net.link.FAR_S", 0)
 
 
 def sequences(rule):
@@ -62,17 +57,6 @@ async def test_a_few_go_out_at_once_and_the_rest_wait_to_go_together(world):
     assert await file.read() == b"_ABCDEFG"
 
 
-@simulated()
-async def test_on_a_near_link_they_wait_and_share_a_version(world, monkeypatch):
-    monkeypatch.undo()
-    file = await world.device().create(b"_")
-    await file.read()
-    writes = world.hold(Write)
-    saves = await appends(file)
-    writes.release()
-    assert [stat.sequence for stat in await asyncio.gather(*saves)] == [2, 3, 3, 3]
-
-
 @pytest.mark.parametrize("rival", [False, True])
 @pytest.mark.parametrize("reached", [0, 2, 3, 6])
 @pytest.mark.parametrize("whole", range(len(LETTERS)))
@@ -94,7 +78,7 @@ async def test_each_is_applied_once_however_far_they_got(world, whole, reached, 
 
 
 def test_a_retry_must_remember_which_followers_its_base_contains():
-    forgetful = edit("client.write.edits.EditQueue._note_attempt", "len(self._line) > 1", "False")
+    forgetful = swap("protocol.file.saving.Attempts.note_descendant", nothing)
     with forgetful(), pytest.raises(AssertionError, match="_ABCDABCD"):
         test_each_is_applied_once_however_far_they_got(whole=3, reached=6, rival=False)
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tenfold.errors import UnavailableError
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.membership import certificates
 from tenfold.protocol.membership.view import Certificate, Tenure, Term
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Invite, News, Poll

@@ -3,7 +3,7 @@
 import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES
-from tenfold.protocol.wire.messages import Fetch, Write
+from tenfold.protocol.wire.messages import Fetch
 from tests.simulation.world import simulated
 
 CHUNKS = 64
@@ -37,18 +37,3 @@ async def test_a_connection_that_was_slow_to_make_does_not_lengthen_the_wait_for
     async with asyncio.timeout(SLOW_S):
         await file.write(10 * CHUNK_BYTES + 1, b"second")
     assert len(asked) >= 3 + NEEDED_SHARES
-
-
-@simulated()
-async def test_edits_that_queue_together_fetch_together(world):
-    file = await after_one_save(world, 0.0005)
-    writes = world.hold(Write, sources=[file.device])
-    saves = [file.write(0, b"ahead")]
-    await asyncio.sleep(0.01)
-    spans = set()
-    world.hold(Fetch, sources=[file.device], where=lambda fetch: spans.add((fetch.first, fetch.count)))
-    saves += [file.write(chunk * CHUNK_BYTES + 1, b"queued") for chunk in range(10, 18)]
-    await asyncio.sleep(0.01)
-    writes.release()
-    await asyncio.gather(*saves)
-    assert spans == {(10, 8)}

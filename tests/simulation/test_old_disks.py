@@ -119,7 +119,7 @@ async def test_a_backup_that_lacks_no_change_to_any_file_is_not_old(world):
         for server, backup in zip(holders, backups, strict=True):
             server.restore(backup)
         world.calm()
-        assert await read_from(world, file, holders) == b"v1"
+        assert await (await world.device().open(file.cap.read_cap())).read() == b"v1"  # A writer's read may claim.
 
 
 @simulated(seeds=range(4))

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tests.simulation.world import simulated
 
 

@@ -41,6 +41,7 @@ async def test_two_devices_edit_one_version_and_neither_edit_is_lost(world, reac
 async def test_an_append_whose_acknowledgements_are_lost_is_applied_once(world, lost, rival):
     """magic-folder issue 713."""
     file = await world.device().create(b"_")
+    await asyncio.sleep(1)  # The creation's last three acknowledgements are not the ones to lose.
     acknowledgements = world.hold(Stored, sources=world.holders(file)[:lost], targets=[file.device])
     saving = file.append(b"A")
     await world.until(lambda: len(acknowledgements.caught) == lost)
@@ -95,6 +96,7 @@ async def test_a_cancelled_write_does_not_free_its_number(world):
 @simulated()
 async def test_an_edit_is_unknown_once_the_header_has_forgotten_its_session(world):
     file = await world.device().create()
+    await asyncio.sleep(1)  # The creation's last three acknowledgements are not the ones to lose.
     acknowledgements = world.hold(Stored, targets=[file.device])
     saving = file.append(b"A")
     await world.until(lambda: len(acknowledgements.caught) == 10)

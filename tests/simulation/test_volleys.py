@@ -10,10 +10,11 @@ from unittest import mock
 
 import pytest
 
+from tenfold.client.cache.contents import Contents
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.wire.messages import Fetch, Propose, Stored, Write
-from tests.simulation.planted import edit
+from tests.simulation.planted import nothing, swap
 from tests.simulation.world import simulated
 
 TRIP_S = 0.04
@@ -98,12 +99,19 @@ def test_every_edit_takes_effect_as_reported_and_in_order():
     simulated(seeds=range(12))(volleys)()
 
 
+def first_cached(contents, known, number, chunk=Contents.chunk):
+    """A cache that goes by a chunk's place, whatever has been written there since."""
+    by_place = vars(contents).setdefault("by_place", {})
+    by_place[number] = by_place.get(number) or chunk(contents, known, number)
+    return by_place[number]
+
+
 @pytest.mark.parametrize(
     "bug",
     [
-        edit("client.write.edits.EditQueue._note_attempt", "len(self._line) > 1", "False"),
-        edit("client.write.saver.Saver._raise_failure", "delivery.may_be_stored < NEEDED_SHARES", "True"),
-        edit("client.read.snapshot.Snapshot.inherit", " if (0, at) not in changes", ""),
+        swap("protocol.file.saving.Attempts.note_descendant", nothing),
+        swap("protocol.file.saving.Attempts.exposed", []),
+        swap("client.cache.contents.Contents.chunk", first_cached),
     ],
 )
 def test_a_planted_bug_is_found(bug):

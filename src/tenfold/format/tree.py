@@ -107,6 +107,10 @@ def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:
         raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length") from None
 
 
+def leaf_hashes(first: int, leaves: bytes) -> dict[Node, bytes]:
+    return unpack([(0, number) for number in range(first, first + len(leaves) // HASH_BYTES)], leaves)
+
+
 def fold(tiling: dict[Node, bytes], chunks: int) -> bytes:
     """The root above a tiling. Adds every node between them to `tiling`."""
     try:

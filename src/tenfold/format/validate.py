@@ -46,11 +46,15 @@ def check_tiling(header: Header, tiling: dict[Node, bytes]) -> None:
     _check_root(header, tree.fold(tiling, header.chunks))
 
 
-def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes) -> dict[Node, bytes]:
-    """Check consecutive leaves against the root, given the hashes around them. Returns every node now proved."""
+def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes, *, each: bool = False) -> dict[Node, bytes]:
+    """Check consecutive leaves against the root, given the hashes around them.
+
+    Returns the nodes now proved, down to those that cover the leaves, or with `each` to the leaves themselves.
+    """
     spans = [(first, len(leaves) // HASH_BYTES)]
     check_spans(spans, header.chunks)
-    tiling = tree.unpack(tree.around(spans, header.chunks), proof) | tree.cover_hashes(first, leaves)
+    below = tree.leaf_hashes(first, leaves) if each else tree.cover_hashes(first, leaves)
+    tiling = tree.unpack(tree.around(spans, header.chunks), proof) | below
     check_tiling(header, tiling)
     return tiling
 

@@ -22,7 +22,7 @@ QUIET_REQUESTS = 32
 DEAD_S = 30.0
 IDLE_S = 600.0
 REVIEW_S = 15.0
-FAR_S = 0.008
+
 REDIAL_S = (0.02, 1.0)
 _RELAY_CHOICES = 3
 
@@ -50,6 +50,8 @@ class Link:
         self._dial_at = 0.0
         self._redial_s = REDIAL_S[0]
         self._timer: asyncio.TimerHandle | None = None
+        self.observers: dict[Callable[[], None], None] = {}
+        """Each is called whenever a connection has been made or lost."""
         self._closed = False
 
     @property
@@ -70,10 +72,6 @@ class Link:
     def least_s(self) -> float:
         """The quickest round trip on the latest connection. Unlike the mean, it does not change with the load."""
         return self._round_trip.least_s
-
-    @property
-    def far(self) -> bool:
-        return self.least_s >= FAR_S
 
     def overdue_s(self) -> float:
         """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
@@ -141,10 +139,6 @@ class Link:
             self._dial_at, self._redial_s = 0.0, REDIAL_S[0]
         self.server = server
 
-    def unpace(self) -> bool:
-        """Nothing is left to undo. This goes with its last caller."""
-        return False
-
     def close(self) -> None:
         self._closed = True
         self.reset()
@@ -169,6 +163,8 @@ class Link:
         assert self._connector.current
         for number, body in held.items():
             self._connector.current.channel.send(number, body)
+        for observer in self.observers:
+            observer()
 
     def on_frame(self, number: int, body: bytes) -> None:
         try:
@@ -205,6 +201,8 @@ class Link:
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for on_reply, _ in waiting.values():
             asyncio.get_running_loop().call_soon(on_reply, None)
+        for observer in self.observers:
+            observer()
 
     def _congested(self) -> bool:
         current = self._connector.current

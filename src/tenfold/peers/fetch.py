@@ -7,12 +7,21 @@ from typing import TypeVar
 
 from tenfold.base.waiting import together
 from tenfold.format import chunks, tree, validate
-from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, SEGMENT_CHUNKS, decode_salts, open_records
+from tenfold.format.chunks import (
+    HASH_BYTES,
+    NEEDED_SHARES,
+    RECORD_BYTES,
+    SALT_BYTES,
+    SEGMENT_CHUNKS,
+    decode_salts,
+    open_records,
+)
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node, Span
+from tenfold.format.tree import Node
 from tenfold.net.host import Host
 from tenfold.peers.gathering import Gathering, PatchyError, RottenError
+from tenfold.peers.known_tree import KnownTree, root_of
 from tenfold.peers.peers import Peers
 from tenfold.peers.suppliers import Suppliers
 from tenfold.protocol.file.reading import Source, distinct_shares
@@ -48,20 +57,29 @@ def _rejoined(pieces: list[list[tuple[int, bytes]]]) -> list[tuple[int, bytes]]:
 class Fetcher(Suppliers):
     def __init__(self, peers: Peers, header: Header, sources: list[Source]) -> None:
         super().__init__(peers, header, sources)
-        self.nodes: dict[Node, bytes] = {}
+        self.known = KnownTree()
+        self.nodes = root_of(header)
         """Hashes that have been proved to belong to this version."""
         self._misled = False
-        self._ahead: dict[Span, Gathering[bytes]] = {}
+
+    def is_small(self, count: int) -> bool:
+        """Whether so many chunks are worth remembering one by one: they are few, or of a small file."""
+        return count <= INLINE_CHUNKS or self.header.chunks <= MAX_RUN_CHUNKS
+
+    def find(self, node: Node) -> bytes | None:
+        """A node's hash, if that needs no request."""
+        return self.known.find(self.nodes, node)
 
     def check_leaves(self, first: int, leaves: bytes, proof: bytes) -> bytes:
-        self.remember(validate.check_leaves(self.header, first, leaves, proof))
+        each = self.is_small(len(leaves) // HASH_BYTES)
+        self.remember(validate.check_leaves(self.header, first, leaves, proof, each=each))
         return leaves
 
     async def records(self, first: int, count: int) -> list[tuple[int, bytes]]:
         """Three shares' validated records of up to MAX_RUN_CHUNKS chunks, as arguments for `chunks.decode`."""
 
         async def gather(first: int, count: int) -> list[tuple[int, bytes]]:
-            return await (self._ahead.pop((first, count), None) or self._ask_records(first, count)).result()
+            return await self._ask_records(first, count).result()
 
         pieces = await self._piecewise(gather, first, count)
         return pieces[0] if len(pieces) == 1 else await compute(self.peers.host, count, partial(_rejoined, pieces))
@@ -87,10 +105,6 @@ class Fetcher(Suppliers):
             self._misled = True
             return None
         return plaintext
-
-    def ask_ahead(self, first: int, count: int) -> None:
-        """Send the requests for the next call of `records` now."""
-        self._ahead = {(first, count): self._ask_records(first, count)}
 
     def _ask_records(self, first: int, count: int) -> Gathering[bytes]:
         proved: list[bytes] = []
@@ -131,14 +145,14 @@ class Fetcher(Suppliers):
             return records_in(reply, count * SALT_BYTES).records
 
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count, salts=True)
-        gathering = Gathering(self, request, check, NEEDED_SHARES, MAX_RUN_CHUNKS, (first, count))
+        gathering = Gathering(self, request, check, NEEDED_SHARES, count, (first, count))
         return decode_salts(*await gathering.result())
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
-        with suppress(KeyError):
-            return dict(zip(nodes, map(self.nodes.__getitem__, nodes), strict=True))
-        found = {node: self.nodes[node] for node in nodes if node in self.nodes}
+        found = {node: own for node in nodes if (own := self.nodes.get(node) or self.find(node))}
+        if len(found) == len(nodes):
+            return found
         missing = sorted((node for node in nodes if node not in found), key=tree.span_of)
         batches = [missing[at : at + _NODES_PER_REQUEST] for at in range(0, len(missing), _NODES_PER_REQUEST)]
         if len(batches) == 1:
@@ -151,8 +165,9 @@ class Fetcher(Suppliers):
 
     def remember(self, nodes: dict[Node, bytes]) -> None:
         if len(self.nodes) > _MAX_CACHED_NODES:
-            self.nodes = {}
+            self.nodes = root_of(self.header)
         self.nodes |= nodes
+        self.known.add(nodes)
 
     async def _tiling(self, nodes: list[Node]) -> dict[Node, bytes]:
         wanted = nodes + tree.around(map(tree.span_of, nodes), self.header.chunks)

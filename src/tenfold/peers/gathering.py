@@ -7,18 +7,18 @@ from typing import Generic, TypeVar
 
 from tenfold.base.waiting import Signal
 from tenfold.errors import OverloadedError, UnavailableError
-from tenfold.format.chunks import SEGMENT_CHUNKS
+from tenfold.format.chunks import RECORD_BYTES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
-from tenfold.net.link import Link
-from tenfold.peers.round import LATE_S, TOO_MANY_SHED, is_shed
+from tenfold.peers import timing
+from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.suppliers import Suppliers
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.reading import LIARS, Source
 from tenfold.protocol.wire.messages import Message, Refused
 
 T = TypeVar("T")
 
-_FEW_CHUNKS = 10
 _ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
 
 
@@ -45,15 +45,13 @@ class ShedFetchError(FetchError, OverloadedError):
     pass
 
 
-def spares(link: Link, count: int) -> int:
+def spares(count: int) -> int:
     """How many more servers than needed to ask for this many chunks.
 
-    Any server may be busy for a moment. On a long link one lost packet costs several round trips as well, and a small
-    reply next to nothing.
+    One in a hundred loses a packet or waits for its disk, so a small fetch has one to spare. A second would cost its
+    server a seek, and is seldom needed.
     """
-    if count > SEGMENT_CHUNKS:
-        return 0
-    return 3 if link.far and count <= _FEW_CHUNKS else 1
+    return int(count <= SEGMENT_CHUNKS)
 
 
 class Gathering(Generic[T]):
@@ -74,7 +72,7 @@ class Gathering(Generic[T]):
     ) -> None:
         self._span = span
         self._suppliers = suppliers
-        self._peers = peers = suppliers.peers
+        self._peers = suppliers.peers
         self._request = request
         self._check = check
         self._needed = needed
@@ -84,12 +82,11 @@ class Gathering(Generic[T]):
         self._awaited: list[Source] = []
         self._inbox: deque[tuple[Source, Message | None]] = deque()
         self._signal = Signal()
-        self._shed = self._disowned = self._spare = 0
+        self._shed = self._disowned = 0
         self._lacking: list[bytes] = []
-        if suppliers.sources and not suppliers.thrifty:
-            self._spare = min(needed, spares(peers.link(suppliers.sources[0][0]), count))
-        ranked = suppliers.is_ranked() and not self._bulk
-        self._ask(suppliers.sources if ranked else suppliers.by_cost(suppliers.sources, span))
+        self._spare = 0 if suppliers.thrifty else spares(count)
+        self._reply_bytes = count * RECORD_BYTES
+        self._ask(suppliers.by_cost(suppliers.sources, span))
 
     async def result(self) -> list[tuple[int, T]]:
         suppliers, peers, good = self._suppliers, self._peers, self._good
@@ -116,10 +113,8 @@ class Gathering(Generic[T]):
                         suppliers.let_down |= dict.fromkeys(self._lacking)
                         raise RottenError
                     raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
-            usual_s = min([LATE_S, *(peers.link(key).round_trip_s for key, _ in self._awaited)])
-            if not await self._signal.until(
-                self._worth_waking, (LATE_S if self._bulk else suppliers.hedge_s) + 3 * usual_s
-            ):
+            hedge_s = timing.hedge_s((peers.link(key) for key, _ in self._awaited), self._reply_bytes)
+            if not await self._signal.until(self._worth_waking, max(hedge_s, suppliers.thrifty * LATE_S / 4)):
                 if self._unasked():
                     self._spare += 1
                     continue

@@ -1,10 +1,10 @@
 """What a device knows of who holds each file."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Refusal
@@ -99,6 +99,10 @@ class Groups:
             return True
         known = await self._poll(index)
         return known is not None and quorum.none_replaced(known.view, view, slots.values())
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run something until it ends or this device or server does."""
+        return self._contacts.spawn(work)
 
     def close(self) -> None:
         self._contacts.close()

@@ -7,8 +7,9 @@ from tenfold.format.deed import Role
 from tenfold.format.statements import Claim, Header, Notice
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.patience import Patience
-from tenfold.peers.round import LATE_S, TOO_MANY_SHED, is_shed
+from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Answer
 from tenfold.protocol.wire import messages

@@ -17,7 +17,7 @@ from tenfold.peers.fetch import compute, records_in
 from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import is_shed
-from tenfold.peers.suppliers import PIN_EVERY_S
+from tenfold.peers.timing import PIN_EVERY_S
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Message, Pin, Pinned, Refused
 
 WHOLE_CHUNKS = 2048

@@ -8,15 +8,11 @@ from tenfold.base.waiting import Signal
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.peers.peers import Peers
+from tenfold.peers.timing import LATE_S, MOMENT_S
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import eras, quorum
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import Message, Refused
-
-LATE_S = 3.0
-"""A server that has not answered by now is treated like one that cannot be reached."""
-MOMENT_S = 0.005
-"""Added to waits that follow from a round trip, which on loopback is less than a timer's error."""
 
 _LASTING_REFUSALS = {
     Reason.OVER_QUOTA: "the file's owner is over quota",

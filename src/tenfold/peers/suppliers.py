@@ -7,20 +7,11 @@ from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
-from tenfold.net.link import Link
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import LATE_S, Round
-from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.peers.round import Round
+from tenfold.peers.timing import LATE_S, PIN_EVERY_S, cost_s
+from tenfold.protocol.file.reading import Source, distinct_shares
 from tenfold.protocol.wire.messages import Message, Pin, Pinned
-
-PIN_EVERY_S = 10.0
-_RANK_HOLDS_S = 0.25
-_QUICK_SOURCES = 5
-
-
-def cost(link: Link) -> float:
-    """About how long this server would take to answer."""
-    return link.down * LATE_S + link.silent_s() + link.round_trip_s * (1 + link.backlog)
 
 
 class Suppliers:
@@ -32,13 +23,10 @@ class Suppliers:
         """Servers that were asked for a part of this version and did not deliver it."""
         self.gaps: dict[Source, list[Span]] = {}
         """The chunks that incomplete copies were last said to lack. That only says whom to ask first."""
-        self.hedge_s = 0.002
-        """How much later than usual a small reply may be before another server is asked as well."""
         self.thrifty = False
-        """Never ask more servers at once than are needed."""
+        """Never ask more servers at once than are needed, and be slow to ask another."""
         self.presumed = False
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
-        self._ranked_until = 0.0
         self._pinned_at = -PIN_EVERY_S
         self._searching: asyncio.Lock | None = None
         self._vain_searches = 0
@@ -50,20 +38,9 @@ class Suppliers:
     def add_sources(self, sources: list[Source]) -> None:
         self.sources = list(dict.fromkeys(self.sources + sources))
 
-    def take_acknowledgers(self, sources: list[Source]) -> None:
-        """Those that answered first are near and idle. Among them, those used last time have the version ready."""
-        used = self.sources[:NEEDED_SHARES]
-        self.sources = (
-            sorted(sources[:_QUICK_SOURCES], key=lambda source: source not in used) + sources[_QUICK_SOURCES:]
-        )
-        self._ranked_until = self.peers.host.now() + _RANK_HOLDS_S
-
-    def is_ranked(self) -> bool:
-        return not (self.let_down or self.gaps) and self.peers.host.now() <= self._ranked_until
-
     def by_cost(self, sources: list[Source], span: Span) -> list[Source]:
         def rank(source: Source) -> tuple[bool, float]:
-            return self.lacks(source, span), cost(self.peers.link(source[0])) + (source[0] in self.let_down)
+            return self.lacks(source, span), cost_s(self.peers.link(source[0])) + (source[0] in self.let_down)
 
         return sorted(sources, key=rank)
 
@@ -84,7 +61,7 @@ class Suppliers:
         if self.peers.host.now() - self._pinned_at >= PIN_EVERY_S:
             self._pin([*self.peers.groups.holders(self.header.index).servers, *(key for key, _ in self.sources)])
 
-    async def find_sources(self, *, hurry: bool = False, beyond: Container[Source] = ()) -> None:
+    async def find_sources(self, *, beyond: Container[Source] = ()) -> None:
         """Ask around until three shares are known besides those in `beyond`: the holders, then other servers."""
 
         def enough() -> bool:
@@ -95,15 +72,13 @@ class Suppliers:
         behind, vain = self._searching.locked(), self._vain_searches
         async with self._searching:
             if self._vain_searches == vain and not (behind and enough()):
-                await self._search(enough, hurry=hurry)
-                self._vain_searches += not (hurry or enough())
+                await self._search(enough)
+                self._vain_searches += not enough()
 
-    async def _search(self, enough: Callable[[], bool], *, hurry: bool) -> None:
+    async def _search(self, enough: Callable[[], bool]) -> None:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
-        await holders.signal.until(
-            lambda: enough() or not holders.expects_more() or (hurry and len(holders.replies) >= WRITE_QUORUM), LATE_S
-        )
-        if not (hurry or enough()):
+        await holders.signal.until(lambda: enough() or not holders.expects_more(), LATE_S)
+        if not enough():
             others = self._pin(self.peers.groups.stand_ins(self.header.index))
             await others.signal.until(lambda: enough() or not others.expects_more(), LATE_S)
 

@@ -7,10 +7,10 @@ from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.peers.gathering import spares
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import LATE_S, MOMENT_S, TOO_MANY_SHED, Round
-from tenfold.peers.suppliers import Suppliers, cost
+from tenfold.peers.round import TOO_MANY_SHED, Round
+from tenfold.peers.suppliers import Suppliers
+from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import READ_QUORUM, Answer, Choice, Source, Verdict
 from tenfold.protocol.wire import messages
@@ -43,8 +43,9 @@ class Survey(Round):
         self._asked_again: set[bytes] = set()
         """Those that still owe a later answer."""
 
-    def look(self, hint: Hint = NO_HINT) -> None:
-        self.ask(partial(Look, self.holders.stamp, self.index), hint)
+    def look(self, hint: Hint = NO_HINT, have: bytes | None = None) -> None:
+        """This device has the hinted chunks of the version with the id `have`."""
+        self.ask(partial(Look, self.holders.stamp, self.index, have=have), hint)
 
     def ask(self, request: Callable[..., Message], hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
@@ -52,8 +53,8 @@ class Survey(Round):
         servers = list(dict.fromkeys(self.holders.servers))
         if hint[1]:
             with_data = messages.encode(request(*hint))
-            servers.sort(key=lambda key: cost(self.peers.link(key)))
-            senders = NEEDED_SHARES + max(1, spares(self.peers.link(servers[0]), hint[1]))
+            servers.sort(key=lambda key: cost_s(self.peers.link(key)))
+            senders = NEEDED_SHARES + 1
             self._hints = dict.fromkeys(servers[:senders], hint)
         for key in servers:
             self.send(key, with_data if key in self._hints else plain, patient=patient)

@@ -15,12 +15,14 @@ from tenfold.client.read.snapshot import Stat, check_place
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
+from tenfold.client.write.foresight import Foresight
 from tenfold.client.write.replace import replace
 from tenfold.client.write.saver import Saver
-from tenfold.errors import BadInputError, ConflictError, TenfoldError, UnavailableError
-from tenfold.format.caps import Cap
+from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.statements import Header
+from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.survey import NO_HINT
 
 T = TypeVar("T")
@@ -39,12 +41,21 @@ class File(Reader):
     def __repr__(self) -> str:
         return f"<File {self.cap!r}>"
 
+    def expect_edit(self) -> None:
+        """Prepare in the background for an edit, which then takes one round trip less."""
+        self._saver.claim_ahead()
+
+    async def read(self, offset: int = 0, length: int | None = None) -> bytes:
+        if not isinstance(self.cap, WriteCap):
+            return await super().read(offset, length)
+        check_place(offset, length)
+        with self._foresight.reading():
+            return await super().read(offset, length)
+
     async def write(
         self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
     ) -> Stat:
         check_place(offset)
-        if isinstance(data, bytes):
-            self._saver.expect_write(offset, len(data))
         return await self._write(offset, data, if_version, progress)
 
     async def append(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
@@ -62,7 +73,7 @@ class File(Reader):
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
             edit = Edit(lambda draft: replace(draft, source, self._finder.read_key, progress), progress=progress)
-            edit.alone = True
+            edit.alone, edit.hint = True, hint_for(0, source.size)
             return await self._change(edit, if_version)
 
     async def update(self, function: Callable[[bytes], bytes]) -> Stat:
@@ -96,7 +107,7 @@ class File(Reader):
         It runs again whenever another device got in first. If it raises, nothing that it did is saved.
         """
         await self._in_turn()
-        result, _ = await self._saver.save(Edit(function, self._first_need()))
+        result, _ = await self._apply(Edit(function, self._first_need()))
         return cast(T, result)
 
     async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
@@ -160,6 +171,7 @@ class File(Reader):
         self.cap.write_cap()
         if data is not None:
             self._refuse_directory()
+        self._finder.contents().clear()  # What matters is whether the servers have the file.
         with contextlib.suppress(UnavailableError):
             await read_on()
             return False
@@ -191,6 +203,10 @@ class File(Reader):
     def _saver(self) -> Saver:
         return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
 
+    @cached_property
+    def _foresight(self) -> Foresight:
+        return Foresight(self._finder, self._saver)
+
     async def _in_turn(self, data: Data = b"") -> Source:
         async with self._calls:
             return await Source.of(self._peers.host, data, self._scratch)
@@ -204,7 +220,9 @@ class File(Reader):
                 return source.write_to(draft.write, draft.size if offset is None else offset)
 
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
-            return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+            stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+        self._foresight.note_saved(hint)
+        return stat
 
     async def _change(self, edit: Edit, if_version: str | None) -> Stat:
         self._refuse_directory()
@@ -218,8 +236,35 @@ class File(Reader):
         if if_version is not None:
             edit.apply = _only_on(if_version, edit.apply)
             edit.alone = True
-        _, stat = await self._saver.save(edit)
+        _, stat = await self._apply(edit)
         return stat
+
+    async def _apply(self, edit: Edit) -> tuple[object, Stat]:
+        self._foresight.note_edit()
+        result, stat = await self._saver.save(edit)
+        try:
+            if edit.checking:
+                await edit.checking
+        except RottenError:
+            stat = await self._send_again(stat)
+        except FetchError:
+            pass  # The version that was being checked has been replaced, or is out of reach.
+        return result, stat
+
+    async def _send_again(self, saved: Stat) -> Stat:
+        """A replacement has kept chunks that only this device's cache still has."""
+
+        async def apply(draft: Draft) -> None:
+            content = await draft.read()
+            await draft.truncate(0)
+            await draft.write(0, content)
+
+        try:
+            return await self._save(Edit(apply), saved.version)
+        except ConflictError:
+            return saved
+        except TenfoldError as error:
+            raise OutcomeUnknownError(f"the edit was saved, but part of the file has rotted: {error}") from error
 
 
 def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from tenfold.client.api.file import File
+from tenfold.client.cache.device import DeviceCache
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.chores import Chores
 from tenfold.client.directory.directory import Directory
@@ -18,7 +19,6 @@ from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.finder import Finder
-from tenfold.client.read.floors import Floors
 from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
 from tenfold.config.keys import keep_roster
@@ -32,7 +32,7 @@ _KEPT_WARM = 64
 
 
 class Grid:
-    """`folder` is the device's, which keeps its floors and its spools. Without one nothing is remembered."""
+    """`folder` is the device's, which keeps its cache and its spools. Without one nothing is remembered."""
 
     def __init__(self, peers: Peers, folder: Path | None = None, secret: bytes = b"") -> None:
         self.peers = peers
@@ -40,7 +40,7 @@ class Grid:
         self.chores = Chores()
         self.guesses = Guesses()
         self._secret = secret
-        self._floors = Floors(folder / "floors" if folder else None)
+        self.cache = DeviceCache(folder)
         self._announcer = Announcer(peers)
         self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
         self._recent: deque[File] = deque(maxlen=_KEPT_WARM)
@@ -78,7 +78,7 @@ class Grid:
         """Opening a cap again gives the same object, so its edits batch."""
         file = self._files.get(cap)
         if not file:
-            file = self._files[cap] = File(cap, Finder(self.peers, self._floors, cap), self._announcer, self.folder)
+            file = self._files[cap] = File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder)
         self._recent.append(file)
         return file
 
@@ -88,7 +88,7 @@ class Grid:
             await self._announcer.close()
         finally:
             self.peers.close()
-            self._floors.save()
+            self.cache.close()
 
 
 @contextlib.asynccontextmanager

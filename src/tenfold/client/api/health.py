@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 
 from tenfold.base.waiting import together
+from tenfold.client.cache.contents import Contents
 from tenfold.client.read.finder import absent_error, check_exists
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
@@ -18,7 +19,7 @@ from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
 from tenfold.peers.possession import gaps
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
 from tenfold.protocol.membership.eras import least_sequence
@@ -162,7 +163,7 @@ async def salvage(peers: Peers, cap: ReadCap) -> Snapshot:
         await inspection.choose([held[version] for version in sorted(held, reverse=True)])
     if not inspection.header or inspection.fewest < NEEDED_SHARES:
         raise UnavailableError(health.summary())
-    return Snapshot(Fetcher(peers, inspection.header, list(inspection.gaps)), cap.read_key)
+    return Snapshot(Fetcher(peers, inspection.header, list(inspection.gaps)), Contents(cap.read_key))
 
 
 async def repair(peers: Peers, index: bytes) -> Health:

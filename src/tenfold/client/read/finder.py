@@ -2,7 +2,8 @@
 
 from collections.abc import AsyncGenerator
 
-from tenfold.client.read.floors import Floors
+from tenfold.client.cache.contents import Contents
+from tenfold.client.cache.device import DeviceCache
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
@@ -33,31 +34,46 @@ def absent_error() -> NotFoundError:
 
 
 class Finder:
-    def __init__(self, peers: Peers, floors: Floors, cap: Cap) -> None:
+    def __init__(self, peers: Peers, cache: DeviceCache, cap: Cap) -> None:
         self.peers = peers
+        self.cache = cache
         self.index = cap.index
         self.read_key = b"" if isinstance(cap, VerifyCap) else cap.read_cap().read_key
         self.latest: Snapshot | None = None
-        """The newest version found or saved here, with whatever is cached of it."""
-        self.latest_at_us = 0
-        """When that was last seen to be current. By the wall clock, which also counts a suspension."""
+        """The newest version found or saved here."""
         self.let_down: set[tuple[bytes, bytes]] = set()
         self._passed_over: set[tuple[bytes, bytes]] = set()
         """What the last choice of a version did not count on."""
         self._failure: FetchError | None = None
-        self._floors = floors
         self._returned = NO_VERSION
 
     @property
     def floor(self) -> Version:
-        return self._floors.get(self.index)
+        return self.cache.floors.get(self.index)
+
+    def contents(self) -> Contents:
+        return self.cache.contents(self.index, self.read_key)
+
+    def presume(self, header: Header) -> Snapshot:
+        """A version that was current when this device last looked, without asking whether it still is."""
+        contents, snapshot = self.contents(), self.latest
+        if not (snapshot and snapshot.header.id == header.id and snapshot.contents is contents):
+            sources = [(key, share) for share, key in enumerate(self.peers.groups.holders(self.index).servers)]
+            snapshot = Snapshot(Fetcher(self.peers, header, sources), contents)
+        snapshot.fetcher.presumed = True
+        return snapshot
+
+    def note_own(self, saved: Snapshot) -> None:
+        """This device has saved a version."""
+        self.latest = saved
+        self._note_current(saved, saved.header.version)
 
     def links(self) -> list[Link]:
         """To the holders, by share number."""
         return list(map(self.peers.link, self.peers.groups.holders(self.index).servers))
 
     def note_saved(self, version: Version) -> None:
-        self._floors.raise_to(self.index, version)
+        self.cache.floors.raise_to(self.index, version)
 
     def note_failure(self, snapshot: Snapshot, error: FetchError | None = None) -> None:
         """Do not count on the servers that failed to deliver this version when next choosing one.
@@ -71,7 +87,7 @@ class Finder:
     async def check_readable(self, snapshot: Snapshot) -> None:
         """Raise FetchError if a version that few servers have cannot be fetched whole. Nothing can be saved on it."""
         if snapshot.header.version > self.floor and not recovery.outlasts_liars(snapshot.fetcher.sources):
-            async for _ in Snapshot(snapshot.fetcher, self.read_key).stream():
+            async for _ in Snapshot(snapshot.fetcher, Contents(self.read_key)).stream():
                 pass
 
     def survey(self) -> Survey:
@@ -81,22 +97,28 @@ class Finder:
         self._passed_over, self.let_down = self.let_down, set()
         return self._passed_over
 
-    async def snapshot_of(self, survey: Survey, header: Header) -> Snapshot:
-        self.note_saved(survey.choice.floor)
-        offers = await survey.offers(header) if self.read_key else []
-        snapshot = self.latest
-        if snapshot and snapshot.header.id == header.id:
-            snapshot.fetcher.add_sources(survey.sources(header))
-            snapshot.fetcher.let_down.clear()
-            snapshot.fetcher.presumed = False
-        else:
-            snapshot = Snapshot(Fetcher(self.peers, header, survey.sources(header)), self.read_key)
-            if not self.latest or header.version > self.latest.header.version:
-                self.latest = snapshot
-        if snapshot is self.latest:
-            self.latest_at_us = self.peers.host.wall_us()
+    async def snapshot_of(self, survey: Survey, header: Header, *, offered: bool = True) -> Snapshot:
+        """Unless chunks were `offered` with the answers, there is no waiting for them."""
+        offers = await survey.offers(header) if offered and self.read_key else []
+        sources = survey.sources(header)
+        snapshot = Snapshot(Fetcher(self.peers, header, sources), self.contents())
+        snapshot.held_by = {key for key, _ in sources}
+        if self.latest and self.latest.header.id == header.id:
+            snapshot.fetcher.add_sources(self.latest.fetcher.sources)
+            snapshot.fetcher.gaps = self.latest.fetcher.gaps
+        if not self.latest or header.version >= self.latest.header.version:
+            self.latest = snapshot
+        self._note_current(snapshot, survey.choice.floor)
         snapshot.take_offers(offers)
         return snapshot
+
+    def _note_current(self, snapshot: Snapshot, saved: Version) -> None:
+        header = snapshot.contents.header = snapshot.header
+        self.note_saved(saved)
+        self.cache.sessions.note_current(header, self.peers.host.wall_us())
+        if header.deleted:
+            snapshot.contents.clear()
+            self.cache.floors.forget(self.index)
 
     async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
         """The saved version or a newer one, even if it marks the file deleted."""
@@ -104,12 +126,12 @@ class Finder:
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
             survey = self.survey()
-            floor = self.floor
-            survey.look(hint)
+            floor, have = self.floor, self.contents().version_with(*hint)
+            survey.look(hint, have)
             header = await survey.decide(floor, returned=self._returned)
             if header:
                 self._returned = header.version
-                return await self.snapshot_of(survey, header), survey
+                return await self.snapshot_of(survey, header, offered=header.id != have), survey
             if survey.choice.verdict is Verdict.ABSENT:
                 raise absent_error()
             if survey.choice.verdict is Verdict.BYGONE:

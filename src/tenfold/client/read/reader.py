@@ -14,12 +14,13 @@ from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
-from tenfold.peers.suppliers import PIN_EVERY_S
 from tenfold.peers.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
+from tenfold.peers.timing import PIN_EVERY_S
 
 T = TypeVar("T")
 
 LAST_CHUNK: Hint = (None, 1)
+_DIRECTORY_CHUNKS = 8
 
 
 def hint_for(offset: int, length: int | None) -> Hint:
@@ -151,8 +152,8 @@ class Reader:
             timer.cancel()
 
     def _first_need(self) -> Hint:
-        """Every use of a directory starts at its first chunk, which can come along with the version."""
-        return hint_for(0, 1) if self.cap.directory and not self._finder.latest else NO_HINT
+        """Every use of a directory starts at its first chunk, and most are so small that all can come at once."""
+        return (0, _DIRECTORY_CHUNKS) if self.cap.directory else NO_HINT
 
     async def _before_retry(self, snapshot: Snapshot, patience: Patience, error: FetchError) -> None:
         if patience.spent():
@@ -170,7 +171,7 @@ async def _agree(old: Snapshot, new: Snapshot, offset: int, length: int) -> bool
     if new.size < offset + length:
         return False
     nodes = tree.cover(*chunks_under(offset, length))
-    if not all(node in old.fetcher.nodes for node in nodes):
+    if not all(map(old.fetcher.find, nodes)):
         return False
     with contextlib.suppress(FetchError):
         return await new.fetcher.hashes(nodes) == {node: old.fetcher.nodes.get(node) for node in nodes}

@@ -13,7 +13,7 @@ from tenfold.peers.diff import unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused

@@ -1,20 +1,19 @@
 """The plaintext of one version."""
 
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import closing
+import asyncio
+from collections.abc import AsyncGenerator, Container, Sequence
+from contextlib import closing, suppress
 from dataclasses import dataclass
 
+from tenfold.client.cache.contents import Contents
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, validate
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, chunk_count
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node
-from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher
+from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
-
-_CACHED_CHUNKS = 128
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,15 +40,15 @@ def chunks_under(offset: int, length: int) -> tuple[int, int]:
 
 
 class Snapshot:
-    def __init__(self, fetcher: Fetcher, read_key: bytes) -> None:
+    def __init__(self, fetcher: Fetcher, contents: Contents) -> None:
         self.fetcher = fetcher
         self.header = fetcher.header
         self.size = self.header.size
-        self.cache: dict[int, bytes] = {}
-        """The plaintext of chunks recently read or written, so that editing them needs no fetch."""
-        self.changes: dict[Node, bytes] = {}
-        """After a small save from here: a tiling, with every node that differs from the parent's."""
-        self._key = read_key
+        self.contents = contents
+        self.held_by: Container[bytes] = ()
+        """The servers that are known to have this version."""
+        self._key = contents.read_key
+        fetcher.known = contents.tree
 
     @property
     def stat(self) -> Stat:
@@ -76,17 +75,29 @@ class Snapshot:
 
     async def chunks(self, first: int, count: int) -> bytes:
         """Up to MAX_RUN_CHUNKS whole chunks."""
-        cache = self.cache
-        if count <= _CACHED_CHUNKS and all(at in cache for at in range(first, first + count)):
-            return b"".join([cache[at] for at in range(first, first + count)])
-        if count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key)):
-            return opened
-        shares = await self.fetcher.records(first, count)
-        if count > INLINE_CHUNKS:
-            return await self.fetcher.peers.host.offload(lambda: self._open(first, shares))
-        plaintext = self._open(first, shares)
-        self._keep(first, plaintext)
-        return plaintext
+        if not self.fetcher.is_small(count):
+            return await self._fetch(first, count)
+        found = [self.cached(number) or b"" for number in range(first, first + count)]
+        if missing := [at for at, chunk in enumerate(found) if not chunk]:
+            start, stop = missing[0], missing[-1] + 1
+            found[start:stop] = [plaintext := await self._fetch(first + start, stop - start)]
+            self._keep(first + start, plaintext)
+        return b"".join(found)
+
+    def cached(self, number: int) -> bytes | None:
+        return self.contents.chunk(self.fetcher.nodes, number)
+
+    def has(self, first: int | None, count: int) -> bool:
+        return self.contents.has(self.header, self.fetcher.nodes, first, count)
+
+    def fetch_ahead(self, first: int, count: int) -> asyncio.Task[None] | None:
+        """Bring a few chunks into the cache, in the background."""
+
+        async def fetch() -> None:
+            with suppress(TenfoldError):
+                await self.chunks(first, min(count, self.header.chunks - first))
+
+        return None if self.has(first, count) else self.fetcher.peers.groups.spawn(fetch())
 
     def take_offers(self, offers: Sequence[tuple[int, Records]]) -> None:
         """Keep the chunks that came along with a survey, if three shares of them validate."""
@@ -106,19 +117,11 @@ class Snapshot:
                 self._keep(offer.first, self._open(offer.first, list(shares.items())))
                 return
 
-    def twin(self) -> "Snapshot":
-        """The same version, with caches of its own."""
-        return Snapshot(Fetcher(self.fetcher.peers, self.header, self.fetcher.sources), self._key)
-
-    def inherit(self, older: "Snapshot", changes: dict[Node, bytes]) -> None:
-        """Add what is cached of an ancestor and still holds. `changes` has every node that differs from it."""
-        self.fetcher.remember(older.fetcher.nodes | changes)
-        self.cache |= {at: chunk for at, chunk in older.cache.items() if (0, at) not in changes}
-        self.trim_cache()
-
-    def trim_cache(self) -> None:
-        while len(self.cache) > _CACHED_CHUNKS:
-            del self.cache[next(iter(self.cache))]
+    async def _fetch(self, first: int, count: int) -> bytes:
+        if count > INLINE_CHUNKS and (opened := await self.fetcher.opened(first, count, self._key)):
+            return opened
+        shares = await self.fetcher.records(first, count)
+        return await compute(self.fetcher.peers.host, count, lambda: self._open(first, shares))
 
     def _clip(self, offset: int, length: int | None) -> int:
         available = max(0, self.size - offset)
@@ -131,7 +134,6 @@ class Snapshot:
             raise TenfoldError("the file does not unseal with this cap; its writer used another key") from None
 
     def _keep(self, first: int, plaintext: bytes) -> None:
-        for number, at in enumerate(range(0, len(plaintext), CHUNK_BYTES), first):
-            self.cache.pop(number, None)
-            self.cache[number] = plaintext[at : at + CHUNK_BYTES]
-        self.trim_cache()
+        leaves = (self.fetcher.find((0, first + at)) for at in range(len(plaintext) // CHUNK_BYTES))
+        by_leaf = {leaf: plaintext[at * CHUNK_BYTES : (at + 1) * CHUNK_BYTES] for at, leaf in enumerate(leaves) if leaf}
+        self.contents.keep(self.header, by_leaf)

@@ -14,13 +14,11 @@ from tenfold.format.crypto import Signer
 from tenfold.format.statements import Header, Notice
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
+from tenfold.peers.timing import CLOSING_S, NOTICE_GAP_S
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Announce
 
-NOTICE_GAP_S = 0.02
-"""The least time between two notices for one file. Saves that follow closer tell of each other in their headers."""
-_CLOSE_WAIT_S = 1.0
 _MAX_STRAGGLERS = 3
 """Each keeps its spool on this device's disk. A holder that is given up on fetches the version from the others."""
 
@@ -57,17 +55,17 @@ class Announcer:
     async def close(self) -> None:
         """Wait a little for what is under way. A holder that still misses a version fetches it from the others."""
         if self._stragglers:
-            await asyncio.wait(list(self._stragglers), timeout=_CLOSE_WAIT_S / 4 + max(self._stragglers.values()) / 4)
+            await asyncio.wait(list(self._stragglers), timeout=CLOSING_S / 4 + max(self._stragglers.values()) / 4)
             abandon(list(self._stragglers))
         for index in list(self._due):
             self._gaps[index].cancel()
             self._announce(index)
         for timer in self._gaps.values():
             timer.cancel()
-        deadline = self._peers.host.now() + _CLOSE_WAIT_S
+        deadline = self._peers.host.now() + CLOSING_S
         for sent in list(self._sent):
             await sent.signal.until(partial(_heard, sent), deadline - self._peers.host.now())
-        if self._sent and self._sent[-1].elapsed_s() < _CLOSE_WAIT_S:
+        if self._sent and self._sent[-1].elapsed_s() < CLOSING_S:
             await self._sent[-1].linger()
 
     def _end(self, delivery: Delivery | None, spool: Spool) -> None:

@@ -6,31 +6,32 @@ from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header, Version
 from tenfold.format.tree import EMPTY
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file.editors import next_editors
+from tenfold.protocol.file.editors import next_editors, next_mark
+from tenfold.protocol.file.saving import Session
 
 
 class Author:
     def __init__(self, peers: Peers, signer: Signer, index: bytes) -> None:
         self.signer = signer
-        self.session = peers.host.random.randbytes(SESSION_BYTES)
         self._peers = peers
         self._index = index
 
-    def sign(self, draft: Draft, sequence: int, root: bytes, saved: Version, *, anew: bool) -> Header:
+    def sign(self, draft: Draft, session: Session, sequence: int, root: bytes, saved: Version, *, anew: bool) -> Header:
         """A version that begins the file `anew` says nothing of who wrote before it."""
         base = draft.snapshot.header if draft.snapshot else None
-        editors, forgotten = next_editors(base, self.session, sequence) if base else ({}, sequence - 1 if anew else 0)
+        session.last_mark = next_mark(base, sequence, session.last_mark, self._peers.host.wall_us())
+        editors, forgotten = next_editors(base, session.id, sequence, session.last_mark)
         header = Header.sign(
             self.signer,
             sequence=sequence,
             size=draft.size,
             root=root,
             deed=self._deed(base),
-            session=self.session,
+            session=session.id,
             parent=base.id if base else NO_ID,
             saved=saved,
             editors=editors,
-            forgotten=forgotten,
+            forgotten=sequence - 1 if anew and not base else forgotten,
             modified_us=max(0, self._peers.host.wall_us()) if draft.modified_us is None else draft.modified_us,
             deleted=draft.deleted or bool(base and base.deleted),
         )
@@ -41,7 +42,7 @@ class Author:
         """One that needs no base."""
         deed = self._deed(None)
         return Header.sign(
-            self.signer, sequence=sequence, size=0, root=EMPTY, deed=deed, session=self.session, deleted=True
+            self.signer, sequence=sequence, size=0, root=EMPTY, deed=deed, session=bytes(SESSION_BYTES), deleted=True
         )
 
     def _deed(self, base: Header | None) -> bytes:

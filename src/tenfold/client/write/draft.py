@@ -5,7 +5,7 @@ has not been cut off, zeros. Partial writes lie on top as patches, so that their
 """
 
 from array import array
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 
 from tenfold.base.waiting import together
 from tenfold.client.local.source import check_size
@@ -46,6 +46,8 @@ class Draft:
         self.whole: dict[int, bytes] = {}
         self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}
         self.slots = array("I")
+        self.checking: Awaitable[object] | None = None
+        """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
 
     def mark(self) -> Mark:
         return self.size, self.kept_chunks, self.deleted, self.whole.copy(), self.patches.copy(), self.slots[:]
@@ -139,8 +141,8 @@ class Draft:
                 found[at] = await self.spool.plaintext(at, self.slots[at], 1)
             elif not self.snapshot or at >= self.kept_chunks:
                 found[at] = _ZEROS
-            elif at in self.snapshot.cache:
-                found[at] = self.snapshot.cache[at]
+            elif cached := self.snapshot.cached(at):
+                found[at] = cached
             elif fetches and at - fetches[-1][-1] <= _NEAR_CHUNKS and at - fetches[-1][0] < MAX_RUN_CHUNKS:
                 fetches[-1].append(at)
             else:

@@ -2,10 +2,11 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 
 from tenfold.base.waiting import abandon
+from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.spool import runs_of
@@ -24,17 +25,17 @@ _LEAST_PART_CHUNKS = 32
 _PART_WAIT_S = 0.25
 
 
-def upload_of(peers: Peers, draft: Draft, read_key: bytes, delivered: set[tuple[bytes, int]]) -> Upload:
+def upload_of(peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> Upload:
     """`delivered` holds the (server, slot) of the parts that earlier attempts got through."""
     if any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
-        return MultipartUpload(peers, draft, read_key, delivered)
+        return MultipartUpload(peers, draft, contents, delivered)
     del draft.slots[:]
-    return SmallUpload(peers, draft, read_key)
+    return SmallUpload(peers, draft, contents)
 
 
 class MultipartUpload(Upload):
-    def __init__(self, peers: Peers, draft: Draft, read_key: bytes, delivered: set[tuple[bytes, int]]) -> None:
-        super().__init__(peers, draft, read_key)
+    def __init__(self, peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> None:
+        super().__init__(peers, draft, contents)
         self._delivered = delivered
         self._parts: list[tuple[int, int, int]] = []
 
@@ -51,13 +52,12 @@ class MultipartUpload(Upload):
             written |= tree.cover_hashes(first, spool.leaves(slot, count))
         self._fold(change, known, written)
 
-    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
         holders, report = delivery.holders, self._reporter(progress)
-        base = self._base.header.id if self._base else None
-        for share in order:
-            key = holders.servers[share]
+        for share, key in delivery.order():
+            base, base_header = self._base_for(key)
             delivery.expect(key)
-            commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes)
+            commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes, base_header)
             delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
         delivery.silence_s = 3 * self._peers.timeout_s
 

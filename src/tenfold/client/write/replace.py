@@ -1,7 +1,8 @@
 """Replacing a file's content while sending only the chunks that differ, and without downloading the old ones.
 
 Sealing the new plaintext under a chunk's old salt gives the old leaf exactly if nothing changed. That ciphertext
-never leaves this process: a chunk that differs is sealed again under a fresh salt.
+never leaves this process: a chunk that differs is sealed again under a fresh salt. That takes three round trips, so a
+small file is simply compared with its old content, which is in the cache or came along with the claim.
 """
 
 import asyncio
@@ -9,16 +10,20 @@ import itertools
 from collections import deque
 from functools import partial
 
-from tenfold.base.waiting import abandon
-from tenfold.client.local.source import Progress, Source
+from tenfold.base.waiting import abandon, ignore_failure
+from tenfold.client.local.source import WINDOW_BYTES, Progress, Source
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.format import chunks, tree
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, SEGMENT_CHUNKS, chunk_count
 from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import RottenError
+from tenfold.peers.survey import MAX_HINT_CHUNKS
 
 _WINDOWS_AHEAD = 8
+_UNFETCHED_CHUNKS = 3
+"""Sending so few takes less time than fetching them to see whether they have changed."""
 _BRIDGED_CHUNKS = 4
 """Changes this close go as one run, because each run of a large edit is a message to every server."""
 
@@ -26,10 +31,33 @@ _BRIDGED_CHUNKS = 4
 async def replace(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:
     """If the old content turns out to be rotten, none of it is kept."""
     try:
-        await _write_differences(draft, source, read_key, progress)
+        if not (draft.snapshot and await _replace_small(draft, draft.snapshot, source)):
+            await _write_differences(draft, source, read_key, progress)
     except RottenError:
         await draft.truncate(0)
         await source.write_to(draft.write, 0)
+
+
+async def _replace_small(draft: Draft, old: Snapshot, source: Source) -> bool:
+    """Whether the file is small enough."""
+    count = min(old.header.chunks, chunk_count(source.size))
+    if source.size > WINDOW_BYTES or (count > MAX_HINT_CHUNKS and not old.has(0, count)):
+        return False
+    if count > _UNFETCHED_CHUNKS:
+        await old.chunks(0, count)
+    draft.reset()
+    await draft.truncate(chunk_count(source.size) * CHUNK_BYTES)
+    new = b"".join([window async for window in source.windows(0)]).ljust(draft.size, b"\0")
+    for number, at in enumerate(range(0, len(new), CHUNK_BYTES)):
+        if number >= count or old.cached(number) != new[at : at + CHUNK_BYTES]:
+            await draft.write(at, new[at : at + CHUNK_BYTES])
+    draft.size = source.size
+    if len(draft.whole) < chunk_count(source.size):
+        draft.checking = asyncio.create_task(old.fetcher.salts(0, count))
+        ignore_failure(draft.checking)
+    else:
+        draft.kept_chunks = 0  # A version that needs nothing of its base can be stored where that is missing.
+    return True
 
 
 async def _write_differences(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:

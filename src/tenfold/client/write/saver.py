@@ -1,12 +1,8 @@
-"""Saving one open file's edits, each exactly once.
+"""Carrying out the steps of `protocol/file/saving.py` for one open file."""
 
-This is single-register Paxos with the sequence number as the ballot. A session claims a number, builds on the
-version that the grants show, and has saved when seven servers acknowledge. That also claims the next few numbers,
-so a session that edits alone goes on in one round trip, and need not wait for one version before it sends the next.
-"""
-
+import contextlib
+import logging
 from pathlib import Path
-from typing import NoReturn
 
 from msgspec import Struct, field
 
@@ -14,44 +10,32 @@ from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.author import Author
-from tenfold.client.write.claims import Claims, Contended
+from tenfold.client.write.claims import Claims, Overtaken
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.edits import SMALL_BYTES, Batch, EditQueue, Results, apply_all
-from tenfold.client.write.lookahead import ask_for_edges, must_fetch
+from tenfold.client.write.edits import Edit, Results, apply_all
+from tenfold.client.write.line import Batch, Line
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
-from tenfold.client.write.uplink import is_near, sending_order, unpace_one
-from tenfold.client.write.upload import Delivery, Upload
-from tenfold.errors import (
-    NotFoundError,
-    OverloadedError,
-    UnavailableError,
-)
-from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.client.write.upload import Delivery, Upload, until_connected
+from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.crypto import Signer
+from tenfold.format.statements import SESSION_BYTES, Header
+from tenfold.peers import timing
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
 from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.wire.group_messages import Reopen
 from tenfold.protocol.wire.messages import Write
 
+log = logging.getLogger(__name__)
+
 _QUEUED_IN_OVERLOAD_S = 2.0
 """A backlog older than this would outlast the overload that caused it."""
-_ABANDON_S = 0.5
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
-
-
-class _Save(Struct, eq=False):
-    """What one batch keeps across its attempts."""
-
-    batch: Batch
-    spool: Spool
-    delivered: set[tuple[bytes, int]] = field(default_factory=set)
-    delivery: Delivery | None = None
-    losses: int = 0
-    work_s: float = 0.0
+_HASTY_LOSSES = 8
 
 
 class _Attempt(Struct, eq=False):
@@ -59,245 +43,331 @@ class _Attempt(Struct, eq=False):
 
     base: Snapshot | None
     sequence: int
-    standing: bool
-    """It goes under a standing claim. No server was asked for it, so the base may be out of date."""
+    standing: StandingClaim | None
+    """With one, no server was asked for the base, so it may be out of date."""
     started_at: float
-    near: bool
-    leads: bool = False
-    """Other batches may follow it before it is confirmed."""
+    results: Results = field(default_factory=list)
+    upload: Upload | None = None
+    stat: Stat = Stat(0, 0, "")
+
+    @property
+    def base_header(self) -> Header | None:
+        return self.base.header if self.base else None
 
 
-class Saver(EditQueue):
+class _Save(Struct, eq=False):
+    """What one batch keeps across its attempts."""
+
+    batch: Batch
+    session: Session
+    spool: Spool
+    patience: Patience
+    attempt: _Attempt
+    began_at: float
+    delivered: set[tuple[bytes, int]] = field(default_factory=set)
+    delivery: Delivery | None = None
+    losses: int = 0
+    work_s: float = 0.0
+    error: UnavailableError = field(default_factory=UnavailableError)
+    refusal: RefusedError | None = None
+    """Too many servers refused an attempt that others took. One more version settles whether it took effect."""
+
+
+class Saver:
     def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
-        super().__init__(finder)
+        self._finder = finder
         self._peers = finder.peers
-        self._author = Author(self._peers, signer, finder.index)
+        self._host = finder.peers.host
         self._announcer = announcer
         self._scratch = scratch
-        self._claims = Claims(finder, signer, self._author.session)
-        self._strewn = 0
+        self._author = Author(self._peers, signer, finder.index)
+        self._claims = Claims(finder, signer)
+        self._line = Line(finder, self._save_batch)
+        self._session: Session | None = None
+        """Taken from the device's idle ones while the line is not empty."""
+        self._sent: Snapshot | None = None
+        self.has_rival = False
+        """Another session may well save before this one's next edit, if that comes within seconds."""
+        self._highest_failed = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
-        self._unconfirmed = False
-        """The last attempt got too few answers, perhaps because servers could not get its base."""
+
+    async def save(self, edit: Edit) -> tuple[object, Stat]:
+        return await self._line.save(edit)
 
     def start_new_file(self) -> None:
-        """Nobody else has a new key yet, so its first number needs no claim."""
-        self._claims.standing = None, least_sequence(self._peers.groups.view(self._finder.index)) + 1
+        """No claim can be lower than a file's first number, so the maker of its key needs none."""
+        first = least_sequence(self._peers.groups.view(self._finder.index)) + 1
+        self._take_session().claim = StandingClaim(None, first, False, 0)
 
-    def expect_write(self, offset: int, length: int) -> None:
-        """Let the servers work on the fetch while this device sets the save up."""
-        base = self._claims.standing[0] if self._claims.standing else None
-        if base and self._is_free(may_follow=True) and (self._line or not self._claims.expects_rival()):
-            ask_for_edges(base, offset, length)
+    @property
+    def needs_claim(self) -> bool:
+        return self._line.idle and not self._finder.cache.sessions.has_claim(self._finder.index)
+
+    def claim_ahead(self) -> None:
+        """Get a standing claim in the background. Edits that come meanwhile wait for it."""
+
+        async def claim() -> None:
+            session = self._take_session()
+            try:
+                with contextlib.suppress(TenfoldError, Overtaken):
+                    base, sequence = await self._claims.claim_ahead(session.id)
+                    if base:
+                        session.claim = StandingClaim(base.header, sequence, False, self._host.wall_us())
+            finally:
+                self._put_session_back()
+
+        if self.needs_claim:
+            self._line.hold_for(self._peers.groups.spawn(claim()))
 
     async def abandon_new_file(self) -> None:
         """Free what a failed creation left on servers. Nobody has its key, so nobody could delete it later.
 
         For the same reason nobody can be misled when the deletion is announced as saved without seven holding it.
         """
-        if not self._strewn:
+        if not self._highest_failed:
             return
-        header = self._author.sign_deletion(self._strewn + 1)
+        header = self._author.sign_deletion(self._highest_failed + 1)
         delivery = Delivery(self._peers, header)
         for share, key in enumerate(delivery.holders.servers):
             delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
         self._announcer.saved(self._author.signer, header)
-        await delivery.signal.until(lambda: not delivery.expects_more(), _ABANDON_S)
+        await delivery.signal.until(lambda: not delivery.expects_more(), timing.CLOSING_S / 2)
+
+    def _take_session(self) -> Session:
+        idle = self._session or self._finder.cache.sessions.take(self._finder.index)
+        self._session = idle or Session(self._host.random.randbytes(SESSION_BYTES))
+        return self._session
+
+    def _put_session_back(self) -> None:
+        if self._session:
+            self.has_rival = self._session.expects_rival(self._host.now(), 1.0)
+            self._finder.cache.sessions.put_back(self._finder.index, self._session)
+        self._session = self._sent = None
 
     async def _save_batch(self, batch: Batch) -> None:
-        self._claims.begin()
-        save = _Save(batch, Spool(self._peers.host, self._finder.read_key, self._scratch))
+        session, now = self._take_session(), self._host.now()
+        if self._claims.begin():
+            session.claim = None
+        spool = Spool(self._host, self._finder.read_key, self._scratch)
+        save = _Save(
+            batch, session, spool, Patience(self._host, self._peers.timeout_s), _Attempt(None, 0, None, 0), now
+        )
         try:
-            results, stat = await self._save(save)
+            await self._take_steps(save)
         except Exception as error:
-            self._fail(batch, error)
+            self._line.fail(batch, error)
         else:
-            for edit, (result, failure) in zip(batch.edits, results, strict=True):
-                edit.settle(failure or (result, stat))
+            for edit, (result, failure) in zip(batch.edits, save.attempt.results, strict=True):
+                edit.settle(failure or (result, save.attempt.stat))
         finally:
-            if self._line[0] is batch:
+            if self._line.is_first(batch):
                 self._claims.end()
-            self._announcer.finish(save.delivery, save.spool)
+            if len(self._line.batches) == 1:
+                self._put_session_back()
+            self._announcer.finish(save.delivery, spool)
 
-    async def _save(self, save: _Save) -> tuple[Results, Stat]:
-        peers, batch = self._peers, save.batch
-        peers.retries.check_rested()
-        patience = Patience(peers.host, peers.timeout_s)
-        give_up_at = peers.host.now() + _CONTENTION_TIMEOUTS * peers.timeout_s
-        while True:
+    async def _take_steps(self, save: _Save) -> None:
+        self._peers.retries.check_rested()
+        step = Step.BEGIN
+        while step is not Step.SAVED:
+            if step is Step.FAILED:
+                raise save.error
+            log.debug(step.name)
             try:
-                return await self._attempt(save, patience)
-            except Contended:
-                save.losses += 1
-                if peers.host.now() > give_up_at + 4 * save.work_s:
-                    raise UnavailableError("other devices kept the file busy for too long") from None
-                if save.losses > 8:
-                    await patience.pause()
-                await self._until_first(batch)
-                patience.renew()
+                event = await _STEPS[step](self, save)
+            except Overtaken:
+                event = Event.OVERTAKEN
             except NotFoundError:
                 raise
-            except OverloadedError as error:
-                self._refuse_queued(error, _QUEUED_IN_OVERLOAD_S)
-                if patience.spent():
-                    raise
-                # An edit that may have taken effect is worth finding out about.
-                await (peers.retries.wait() if batch.exposed else peers.retries.wait_or_raise())
-            except UnavailableError:
-                if patience.spent():
-                    raise
-                if batch.edits[0].creates:
-                    self._reopen()
-                if not await peers.groups.refresh(self._finder.index):
-                    await patience.pause()
-            await self._until_first(batch)
-            if batch.outage:
-                raise batch.outage
-            batch.stranded = False
+            except UnavailableError as error:
+                save.error, event = error, Event.UNANSWERED
+            step = NEXT[step][event]
 
-    def _reopen(self) -> None:
-        index = self._finder.index
-        for key in self._peers.groups.holders(index).servers:
-            self._peers.link(key).send(Reopen(index), lambda reply: None)
+    # ---- The steps ----
 
-    async def _attempt(self, save: _Save, patience: Patience) -> tuple[Results, Stat]:
-        """Get a base and a number, apply the edits, and deliver the version."""
-        attempt = await self._begin(save)
+    async def _begin(self, save: _Save) -> Event:
+        finder = self._finder
+        claim, save.session.claim = save.session.claim, None
+        links = finder.links()
+        responsive = sum(not link.down for link in links) >= WRITE_QUORUM
+        if not (claim and responsive and claim.is_worth_using(finder.floor, self._host.wall_us())):
+            return Event.NO_CLAIM if self._line.is_first(save.batch) else Event.OVERTAKEN
+        for link in links:
+            link.connect()
+        base = self._sent if self._sent and self._sent.header is claim.base else None
+        if claim.base and not base:
+            base = finder.presume(claim.base)
+        for edit in save.batch.edits:
+            if edit.fetching and not edit.fetching.done():
+                await edit.fetching
+        if base and self._is_better_to_claim(save, base):
+            return Event.NO_CLAIM
+        save.attempt = _Attempt(base, claim.sequence, claim, self._host.now())
+        return Event.DONE
+
+    def _is_better_to_claim(self, save: _Save, base: Snapshot) -> bool:
+        """A claim brings chunks in the same round trip as a fetch, and from the right version."""
+        if self._claims.has_turn or not self._line.is_first(save.batch):
+            return False
+        likely = save.session.expects_rival(self._host.now(), timing.quorum_round_trip_s(self._finder.links()))
+        return likely and not all(base.has(*edit.hint) for edit in save.batch.edits)
+
+    async def _claim(self, save: _Save) -> Event:
+        base, sequence = await self._claims.claim(save.session.id, save.batch.edits[0], save.losses, save.work_s)
+        save.attempt = _Attempt(base, sequence, None, self._host.now())
+        if base:
+            save.session.note_base(base.header, self._host.now())
+            self._line.fetch_ahead(base)
+        return Event.DONE
+
+    async def _build(self, save: _Save) -> Event:
+        attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
         try:
-            results = save.batch.earlier_results(base, self._author.session) or await apply_all(save.batch.edits, draft)
-            if all(failure for _, failure in results) and self._may_end_unsaved(save.batch, attempt):
-                return results, draft.base
-            if base and self._unconfirmed and draft.kept_chunks:
-                await self._finder.check_readable(base)
-                patience.excuse(self._peers.host.now() - attempt.started_at)
-            upload = upload_of(self._peers, draft, self._finder.read_key, save.delivered)
-            await upload.seal()
+            earlier = batch.attempts.results_in(attempt.base_header, save.session.id)
+            refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
+            attempt.results = earlier or refused or await apply_all(batch.edits, draft)
+            if all(failure for _, failure in attempt.results) and self._may_end_unsaved(save):
+                return Event.NO_CHANGE
+            if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:
+                await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
+                save.patience.excuse(self._host.now() - attempt.started_at)
+            attempt.upload = upload_of(self._peers, draft, self._finder.contents(), save.delivered)
+            await attempt.upload.seal()
         except FetchError as error:
             if base:
                 self._finder.note_failure(base)
             if attempt.standing and isinstance(error, GoneError):
-                raise Contended from None
+                return Event.OVERTAKEN
             raise
-        return results, await self._deliver(save, attempt, upload, results, patience)
+        return Event.DONE
 
-    async def _begin(self, save: _Save) -> _Attempt:
-        batch = save.batch
-        if standing := self._claims.take_standing():
-            base, sequence = standing
-            attempt = _Attempt(base, sequence, True, self._peers.host.now(), is_near(self._finder.links()))
-            for edit in batch.edits:
-                if base and edit.ahead:
-                    await self._lookahead.hand_over(edit.ahead, base)
-            # A claim brings chunks in the same round trip as a fetch, and from the right version.
-            if not (self._prefers_claim(batch) and any(must_fetch(base, edit.hint) for edit in batch.edits)):
-                return attempt
-        elif self._line[0] is not batch:
-            raise Contended
-        base, sequence = await self._claims.claim(batch.edits[0], save.losses, save.work_s)
-        near = is_near(self._finder.links())
-        if base and not near:
-            self._look_ahead_from(base)
-        return _Attempt(base, sequence, False, self._peers.host.now(), near)
-
-    def _prefers_claim(self, batch: Batch) -> bool:
-        return self._line[0] is batch and self._claims.expects_rival()
-
-    def _may_end_unsaved(self, batch: Batch, attempt: _Attempt) -> bool:
+    def _may_end_unsaved(self, save: _Save) -> bool:
         """Every edit has failed. Whether that can be reported without saving a version."""
-        base = attempt.base
-        if attempt.standing and base:
-            raise Contended  # The failure may only be due to a base that is out of date.
-        if batch.exposed:
+        base = save.attempt.base
+        if save.attempt.standing and base:
+            raise Overtaken  # The failure may only be due to a base that is out of date.
+        if save.batch.attempts.exposed:
             return False  # It is certain not to take effect only once a version without it is saved above it.
         if base and base.header.deleted and base.header.version > self._finder.floor:
             return False  # A deletion gets no next save, so this is the only chance to have it known as saved.
         if base and base.header.version == self._finder.floor:
-            # The unused claim keeps watchers from seeing for themselves that the base is settled.
+            # The unused claim keeps readers from seeing for themselves that the base stays.
             self._announcer.saved(self._author.signer, base.header)
         return True
 
-    async def _deliver(
-        self, save: _Save, attempt: _Attempt, upload: Upload, results: Results, patience: Patience
-    ) -> Stat:
-        batch, first, draft, sequence = save.batch, save.batch.edits[0], upload.draft, attempt.sequence
-        sealed_at = self._peers.host.now()
+    async def _write(self, save: _Save) -> Event:
+        attempt, batch, first, upload = save.attempt, save.batch, save.batch.edits[0], save.attempt.upload
+        assert upload
+        if attempt.standing and attempt.base:
+            await until_connected(self._finder.links())
+        sealed_at = self._host.now()
         async with self._peers.sending:
             floor = self._finder.floor
-            if batch.stranded or floor.sequence >= sequence:
-                raise Contended
-            patience.excuse(self._peers.host.now() - sealed_at)
-            header = self._author.sign(draft, sequence, upload.root, floor, anew=first.anew)
+            if batch.stranded or floor.sequence >= attempt.sequence:
+                return Event.OVERTAKEN
+            save.patience.excuse(self._host.now() - sealed_at)
+            draft = upload.draft
+            header = self._author.sign(draft, save.session, attempt.sequence, upload.root, floor, anew=first.anew)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
-            self._note_attempt(batch, attempt.base, header, results)
-            self._claims.numbers.used(sequence)
+            self._line.note_sent(batch, attempt.base_header, header, delivery, attempt.results)
+            self._claims.numbers.used(header.sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
-            order = range(TOTAL_SHARES) if attempt.near else sending_order(self._finder.links())
-            upload.send(delivery, order, first.progress, more=more)
-            successor = upload.successor(header)
-            self._lookahead.note_sent(successor)
-            if attempt.standing and attempt.base and not attempt.near and self._may_lead(batch):
-                attempt.leads = True
-                self._claims.standing = successor, sequence + 1
-                self._lead(batch, successor)
-            saved = await self._is_saved(batch, delivery)
-        if not saved:
-            self._claims.unconfirmed.append(header.id)
-            self._raise_failure(save, attempt, delivery, patience)
-        self._claims.saved(kept_turn=more, contended=delivery.contended)
-        self._note_saved(attempt, delivery, successor)
-        return successor.stat
-
-    def _note_saved(self, attempt: _Attempt, delivery: Delivery, saved: Snapshot) -> None:
-        header = saved.header
-        self._unconfirmed = False
-        self._finder.note_saved(header.version)
-        self._finder.latest, self._finder.latest_at_us = saved, self._peers.host.wall_us()
-        saved.fetcher.take_acknowledgers([(key, standing.slot) for key, standing in delivery.counted.items()])
-        if not attempt.leads:
-            self._claims.standing = saved, attempt.sequence + 1
-        if not attempt.near:
-            unpace_one(self._finder.links())
+            upload.send(delivery, first.progress, more=more)
+            sent = self._sent = upload.successor(delivery)
+            successor = StandingClaim(header, header.sequence + 1, True, self._host.wall_us())
+            leads = attempt.standing and attempt.standing.leads and not self._claims.contended
+            if leads := leads and self._line.may_lead(batch):
+                save.session.claim = successor
+                self._line.lead(batch, sent)
+            if not await self._is_saved(save, delivery):
+                return self._setback(save, delivery)
+        if not leads:
+            save.session.claim = successor
+        save.session.saved_at = self._host.now()
         self._announcer.saved(self._author.signer, header)
+        self._claims.saved(kept_turn=more, contended=delivery.contended)
+        self._finder.note_own(sent)
+        attempt.stat = sent.stat
+        return Event.DONE
 
-    def _may_lead(self, batch: Batch) -> bool:
-        small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
-        return small and self._line[-1] is batch and not self._claims.contended
-
-    async def _is_saved(self, batch: Batch, delivery: Delivery) -> bool:
+    async def _is_saved(self, save: _Save, delivery: Delivery) -> bool:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
-        saved = False
+        batch, saved = save.batch, False
         try:
-            await self._until_first(batch, unless_stranded=True)
-            saved = (
-                not batch.stranded and await delivery.outcome() and delivery.header.sequence >= delivery.least_sequence
-            )
+            await self._line.until_first(batch, unless_stranded=True)
+            saved = not batch.stranded and await delivery.outcome()
         finally:
+            if not saved:
+                self._claims.unconfirmed.append(delivery.header.id)
             if not (saved or batch.stranded):
-                self._claims.standing = None
-                self._strand_followers(batch)
-        if batch.stranded:
-            raise Contended
+                save.session.claim = None
+                self._line.strand_followers(batch)
         return saved
 
-    def _raise_failure(self, save: _Save, attempt: _Attempt, delivery: Delivery, patience: Patience) -> NoReturn:
-        sequence = attempt.sequence
+    def _setback(self, save: _Save, delivery: Delivery) -> Event:
+        attempt, attempts = save.attempt, save.batch.attempts
+        if save.batch.stranded:
+            return Event.OVERTAKEN
         if attempt.standing and not attempt.base and not delivery.highest:
             # The key is still new, and servers ration claims on unknown files.
-            self._claims.standing = None, max(sequence, delivery.least_sequence) + 1
-        if delivery.may_be_stored:
-            self._strewn = sequence
-        if delivery.may_be_stored < NEEDED_SHARES:
-            for batch in self._line:  # Without it, a server cannot store the versions that follow it either.
-                batch.exposed = [number for number in batch.exposed if number < sequence]
-        if refusal := delivery.lasting_refusal():
-            raise refusal
+            save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, False, 0)
         if delivery.highest:
             self._claims.note(delivery.highest)
-            save.work_s = self._peers.host.now() - attempt.started_at
-            raise Contended
-        if len(save.batch.exposed) == 1 and delivery.progressed_at > delivery.started_at:
-            patience.renew()  # Time spent on a first, long upload was not spent on an outage.
-        self._unconfirmed = True
+            save.work_s = self._host.now() - attempt.started_at
+        elif delivery.may_be_stored:
+            self._highest_failed = attempt.sequence
+        if refusal := delivery.lasting_refusal():
+            if save.refusal or not (attempt.base and attempts.exposed):
+                raise refusal
+            save.refusal = refusal
+        if refusal or delivery.highest:
+            return Event.OVERTAKEN
+        if len(attempts) == 1 and (invested_s := delivery.progressed_at - delivery.started_at):
+            save.patience.renew()  # Time spent on a first, long upload was not spent on an outage.
+            save.patience.excuse(timing.outage_s(invested_s))
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
+
+    async def _yield(self, save: _Save) -> Event:
+        save.losses += 1
+        if self._host.now() > save.began_at + _CONTENTION_TIMEOUTS * self._peers.timeout_s + 4 * save.work_s:
+            raise UnavailableError("other devices kept the file busy for too long")
+        if save.losses > _HASTY_LOSSES:
+            await save.patience.pause()
+        await self._line.until_first(save.batch)
+        save.patience.renew()
+        return self._resume(save.batch)
+
+    async def _pause(self, save: _Save) -> Event:
+        peers, batch, index = self._peers, save.batch, self._finder.index
+        overloaded = isinstance(save.error, OverloadedError)
+        if overloaded:
+            self._line.refuse_queued(save.error, _QUEUED_IN_OVERLOAD_S)
+        if save.patience.spent():
+            return Event.UNANSWERED
+        if overloaded:  # An edit that may have taken effect is worth finding out about.
+            await (peers.retries.wait() if batch.attempts.exposed else peers.retries.wait_or_raise())
+        else:
+            for link in self._finder.links() if batch.edits[0].creates else ():
+                link.send(Reopen(index), lambda reply: None)
+            if not await peers.groups.refresh(index):
+                await save.patience.pause()
+        await self._line.until_first(batch)
+        return self._resume(batch)
+
+    def _resume(self, batch: Batch) -> Event:
+        if batch.outage:
+            raise batch.outage
+        batch.stranded = False
+        return Event.DONE
+
+
+_STEPS = {
+    Step.BEGIN: Saver._begin,
+    Step.CLAIM: Saver._claim,
+    Step.BUILD: Saver._build,
+    Step.WRITE: Saver._write,
+    Step.YIELD: Saver._yield,
+    Step.PAUSE: Saver._pause,
+}

@@ -1,26 +1,54 @@
 """Turning a draft into a tree and sending it. A small change is one message; `multipart` has the large ones."""
 
 import asyncio
+import contextlib
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
 from functools import partial
 
-from tenfold.base.waiting import together
+from tenfold.base.waiting import Signal, together
+from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
+from tenfold.errors import UnavailableError
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import HASH_BYTES, NEEDED_SHARES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import NEEDED_SHARES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
+from tenfold.net.link import Link
+from tenfold.peers import timing
 from tenfold.peers.fetch import Fetcher, compute
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import LATE_S, Round
+from tenfold.peers.round import Round
+from tenfold.peers.timing import LATE_S
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.wire.messages import Message, Refused, Stored, Write
 
-SLOWEST_UPLINK_BYTES_S = 50_000
+_AWAITED = WRITE_QUORUM + 1
+"""In the slowest saves one of the nearest seven has lost a packet, so the eighth decides."""
+
+
+async def until_connected(links: list[Link]) -> None:
+    """A version that is sent to fewer than seven has an unknown outcome. Waiting for the seventh costs no time."""
+
+    def connected() -> int:
+        return sum(link.connected for link in links)
+
+    def is_decided() -> bool:
+        return connected() >= WRITE_QUORUM or sum(link.down and not link.connected for link in links) > LIARS
+
+    if connected() < WRITE_QUORUM:
+        signal = Signal()
+        with contextlib.ExitStack() as undo:
+            for link in dict.fromkeys(links):
+                link.observers[signal.check] = None
+                undo.callback(link.observers.pop, signal.check)
+                link.connect()
+            await signal.until(is_decided, LATE_S)
+    if connected() < WRITE_QUORUM:
+        raise UnavailableError(f"only {connected()} of the {WRITE_QUORUM} servers needed could be reached")
 
 
 class Delivery(Round):
@@ -32,6 +60,9 @@ class Delivery(Round):
         self.highest = 0
         """The highest signed number among the rivals that overtook this version, or 0."""
         self.contended = False
+        self.stored_by: set[bytes] = set()
+        self._beaten = False
+        """Seven have promised a rival a higher number, since it has signed a version under that."""
         self.tasks: list[asyncio.Task[None]] = []
         self.progressed_at = self.started_at
         self.silence_s = LATE_S
@@ -39,6 +70,7 @@ class Delivery(Round):
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Stored):
+            self.stored_by.add(key)
             self.contended |= reply.contended
             if reply.acknowledged:
                 return True
@@ -51,6 +83,7 @@ class Delivery(Round):
             own = isinstance(rival, Header) and rival.session == self.header.session
             if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and not own:
                 self.highest = max(self.highest, rival.sequence)
+                self._beaten |= not isinstance(rival, Claim)
         return False
 
     @property
@@ -66,19 +99,27 @@ class Delivery(Round):
             if left_s <= 0:
                 return False
             await self.signal.until(lambda: self.complete or self.hopeless or self.highest, left_s)
-        if not self.complete:
+        if not (self.complete or self._beaten):
             await self.linger()
-        return self.complete
+        return self.complete and self.header.sequence >= self.least_sequence
+
+    def order(self) -> list[tuple[int, bytes]]:
+        """Share numbers and their holders. On a thin uplink the messages leave one after another, so of those that will
+        be waited for the farthest comes first. The slowest and the silent come last."""
+        nearest = sorted(
+            enumerate(self.holders.servers), key=lambda holder: timing.distance_s(self.peers.link(holder[1]))
+        )
+        return nearest[:_AWAITED][::-1] + nearest[_AWAITED:]
 
 
 class Upload(ABC):
     """A draft on its way to becoming a version: `seal` it, sign its `root`, and `send` it."""
 
-    def __init__(self, peers: Peers, draft: Draft, read_key: bytes) -> None:
+    def __init__(self, peers: Peers, draft: Draft, contents: Contents) -> None:
         self.root = b""
         self._peers = peers
         self.draft = draft
-        self._key = read_key
+        self._contents = contents
         # A version that drops all of its base can be stored without it, also where repair cannot bring it.
         self._base = None if draft.snapshot and draft.snapshot.size and not draft.kept_chunks else draft.snapshot
         self._chunks = chunk_count(draft.size)
@@ -89,18 +130,22 @@ class Upload(ABC):
     async def seal(self) -> None: ...
 
     @abstractmethod
-    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
-        """Start sending the version to all its holders, in this order of their shares."""
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
+        """Start sending the version to all its holders."""
 
-    def successor(self, header: Header) -> Snapshot:
-        """The version that has been sent. Until it is saved, the base's sources are taken to have it."""
-        snapshot = Snapshot(Fetcher(self._peers, header, self._base.fetcher.sources if self._base else []), self._key)
-        snapshot.fetcher.presumed = True
-        self._pass_caches_to(snapshot)
+    def successor(self, delivery: Delivery) -> Snapshot:
+        """The version that has been sent. Its holders are taken to have it."""
+        sources = [(key, share) for share, key in enumerate(delivery.holders.servers)]
+        snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources), self._contents)
+        snapshot.held_by, snapshot.fetcher.presumed = delivery.stored_by, True
+        snapshot.fetcher.remember(self._tiling)
+        self._contents.keep(delivery.header, {self._tiling[0, at]: chunk for at, chunk in self.draft.whole.items()})
         return snapshot
 
-    def _pass_caches_to(self, snapshot: Snapshot) -> None:
-        snapshot.fetcher.remember(self._tiling)
+    def _base_for(self, key: bytes) -> tuple[bytes | None, bytes]:
+        """The base's id, and for a server that may lack the base, its header."""
+        base = self._base
+        return (base.header.id, b"" if key in base.held_by else base.header.raw) if base else (None, b"")
 
     def _plan(self, written: list[Span]) -> Change:
         """Chunks that were cut off and not written again become holes."""
@@ -118,8 +163,8 @@ class Upload(ABC):
 class SmallUpload(Upload):
     """A draft whose changes are all in memory, and fit one message."""
 
-    def __init__(self, peers: Peers, draft: Draft, read_key: bytes) -> None:
-        super().__init__(peers, draft, read_key)
+    def __init__(self, peers: Peers, draft: Draft, contents: Contents) -> None:
+        super().__init__(peers, draft, contents)
         self._hashes = b""
         self._coded: list[tuple[int, bytes]] = []
 
@@ -135,32 +180,20 @@ class SmallUpload(Upload):
             plaintext = b"".join([draft.whole[at] for at in range(first, first + count)])
             salts = self._peers.host.random.randbytes(count * SALT_BYTES)
             coded, leaves = await compute(
-                self._peers.host, count, partial(chunks.code, self._key, first, plaintext, salts)
+                self._peers.host, count, partial(chunks.code, self._contents.read_key, first, plaintext, salts)
             )
             self._coded.append((first, coded))
-            written |= {(0, first + at): leaves[at * HASH_BYTES : (at + 1) * HASH_BYTES] for at in range(count)}
+            written |= tree.leaf_hashes(first, leaves)
         self._fold(change, known, written)
 
-    def send(self, delivery: Delivery, order: Iterable[int], progress: Progress | None, *, more: bool) -> None:
-        header, holders = delivery.header, delivery.holders
-        base = self._base.header.id if self._base else None
-        for share in order:
-            key = holders.servers[share]
+    def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
+        stamp, header = delivery.holders.stamp, delivery.header.raw
+        for share, key in delivery.order():
+            base, base_header = self._base_for(key)
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
-            delivery.send(key, Write(holders.stamp, header.raw, base, share, runs, self._holes, self._hashes, more))
-        sent_bytes = sum(len(coded) for _, coded in self._coded) * TOTAL_SHARES // NEEDED_SHARES
-        delivery.silence_s += sent_bytes / SLOWEST_UPLINK_BYTES_S
-
-    def _pass_caches_to(self, snapshot: Snapshot) -> None:
-        """It takes over whatever the base had cached that still holds."""
-        base = self._base
-        if base and self.draft.kept_chunks == base.header.chunks:
-            snapshot.changes = self._tiling
-            snapshot.cache, base.cache = base.cache, {}
-            snapshot.fetcher.nodes, base.fetcher.nodes = base.fetcher.nodes, {}
-        super()._pass_caches_to(snapshot)
-        snapshot.cache |= self.draft.whole
-        snapshot.trim_cache()
+            delivery.send(key, Write(stamp, header, base, share, runs, self._holes, self._hashes, more, base_header))
+        sealed_bytes = sum(len(coded) for _, coded in self._coded)
+        delivery.silence_s = timing.delivery_s(sealed_bytes * TOTAL_SHARES // NEEDED_SHARES)
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""

@@ -10,6 +10,11 @@ from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 
 
+def clock_number(wall_us: int) -> int:
+    """A clock that is centuries ahead must not reach the numbers of the next era."""
+    return min(wall_us, ERA_SEQUENCES // 2)
+
+
 class Numbers:
     """`now_s` is on a clock that never steps, and `wall_us` is the time of day."""
 
@@ -33,7 +38,7 @@ class Numbers:
         clocks do, a file's numbers rise beyond that only as fast as time passes, and the rest of an era is 142 years.
         """
         others = self._others[0] + int((now_s - self._others[1]) * 1e6) if self._others else 0
-        number = max(self.highest, others, min(wall_us, ERA_SEQUENCES // 2)) + PROMISED + lead_us
+        number = max(self.highest, others, clock_number(wall_us)) + PROMISED + lead_us
         if number > MAX_SEQUENCE or (number + PROMISED) // ERA_SEQUENCES > self.highest // ERA_SEQUENCES:
             raise RefusedError("the file has used up its sequence numbers")
         return number

@@ -58,6 +58,8 @@ class Look(Message):
     index: Hash
     first: Chunk | None = 0
     count: RunLength = 0
+    have: Hash | None = None
+    """The sender has those chunks of the version with this id, and needs them only of another."""
 
 
 class Propose(Message):
@@ -68,6 +70,9 @@ class Propose(Message):
     turn_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_TURN_MS)]
     first: Chunk | None = 0
     count: RunLength = 0
+    have: Hash | None = None
+    ahead: bool = False
+    """There is no edit yet, so do not grant it if another session seems to be at work."""
 
 
 class Withdraw(Message):

@@ -13,7 +13,6 @@ from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
-from tenfold.peers.round import LATE_S
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
@@ -190,7 +189,7 @@ class Pull:
         return Side(self._thrifty(fetcher).header, hashes)
 
     def _thrifty(self, fetcher: Fetcher) -> Fetcher:
-        fetcher.hedge_s, fetcher.thrifty = LATE_S / 4, True
+        fetcher.thrifty = True
         return fetcher
 
     def _hold(self, fetcher: Fetcher) -> None:

@@ -5,7 +5,7 @@ from contextlib import suppress
 from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.peers.round import LATE_S
+from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.summary import is_ahead
 from tenfold.protocol.membership.placement import Group

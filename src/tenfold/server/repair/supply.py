@@ -12,8 +12,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute, records_in
-from tenfold.peers.round import LATE_S
-from tenfold.peers.suppliers import cost
+from tenfold.peers.timing import LATE_S, cost_s
 from tenfold.protocol.file.danger import WAITED_FOR
 from tenfold.protocol.wire.messages import Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
@@ -158,7 +157,7 @@ class Intake:
                 self._busy.get(offer.key, 0),
                 offer.share != self._share,
                 offer.key != own,
-                int(20 * cost(self._peers.link(offer.key))),
+                int(20 * cost_s(self._peers.link(offer.key))),
             )
         )
         best = {offer.share: offer for offer in reversed(usable)}

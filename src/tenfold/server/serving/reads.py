@@ -17,6 +17,7 @@ from tenfold.protocol.wire.messages import (
     Look,
     Pin,
     Pinned,
+    Propose,
     Records,
     Report,
     Watch,
@@ -41,14 +42,12 @@ class Reads:
 
     async def look(self, peer: Connection, request: Look) -> Report:
         state = await self._store.load(request.index)
-        return await self.report(request.index, state, request.stamp, request.first, request.count)
+        return await self.report(request.index, state, request)
 
-    async def report(
-        self, index: bytes, state: FileState, stamp: int, first: int | None, count: int, *, granted: bool = False
-    ) -> Report:
+    async def report(self, index: bytes, state: FileState, request: Look | Propose, *, granted: bool = False) -> Report:
         """Describe a state just loaded or saved. The reply waits for the disk, so a crash cannot take it back."""
         report = Report(
-            self._standing(index, stamp),
+            self._standing(index, request.stamp),
             [(copy.header.raw, copy.share) for copy in state.copies],
             [header.raw for header in state.doubts],
             state.claim.raw if state.claim else b"",
@@ -58,10 +57,11 @@ class Reads:
             receipt=state.receipt,
             incomplete=bool(state.copies and state.copies[-1].missing),
         )
-        if count and state.copies:
+        wanted = request.count and (granted or isinstance(request, Look))
+        if wanted and state.copies and state.copies[-1].header.id != request.have:
             head = state.copies[-1]
-            first = head.header.chunks - 1 if first is None else first
-            count = min(count, head.header.chunks - first, INLINE_CHUNKS)
+            first = head.header.chunks - 1 if request.first is None else request.first
+            count = min(request.count, head.header.chunks - first, INLINE_CHUNKS)
             with contextlib.suppress(Refusal):
                 report.data = Records(first, *await self._shares.records(head, first, count))
         await self._store.durable(index)

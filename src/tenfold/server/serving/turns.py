@@ -8,11 +8,20 @@ from dataclasses import dataclass, field
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim
+from tenfold.protocol.file.editors import RECENT_US
+from tenfold.protocol.file.state import FileState
 from tenfold.server.serving.connection import Connection
 
 MAX_WAITING = 1024
 WAIT_S = 2.0
 """A claim that has waited this long is answered anyway, so that its sender can tell a queue from an outage."""
+
+
+def is_at_rest(state: FileState, claim: Claim) -> bool:
+    """Whether the newest version is known to be saved, and nobody has claimed a number lately."""
+    newest = state.newest()
+    unclaimed = not state.claim or state.claim.sequence < claim.sequence - RECENT_US
+    return bool(newest and newest.version == state.floor()) and unclaimed
 
 
 @dataclass(slots=True)

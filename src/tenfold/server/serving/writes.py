@@ -30,7 +30,7 @@ from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.reads import Reads, StandingOf
 from tenfold.server.serving.shares import Need, Rule, Shares, Step
 from tenfold.server.serving.staging import Staging
-from tenfold.server.serving.turns import Turns
+from tenfold.server.serving.turns import Turns, is_at_rest
 from tenfold.server.serving.uploads import Uploads
 from tenfold.store.store import Delta, Run
 
@@ -74,7 +74,7 @@ class Writes:
         state = await self._store.load(index)
         if not (state.copies or state.doubts or state.claim):
             self._allow_blind_claim(peer.admission.key)
-        granted = accept.may_grant(state, claim)
+        granted = accept.may_grant(state, claim) and (not request.ahead or is_at_rest(state, claim))
         # A claim gets one turn. Any reader can see the claim that is held, and could take turns with it for ever.
         if granted and state.claim != claim:
             granted = await self._turns.take(peer, claim, request.turn_ms / 1000)
@@ -87,11 +87,9 @@ class Writes:
         async def answer(before: FileState, _: FileState) -> Report:
             """A grant still shows the claim before this one, which tells the writer whether its base is settled."""
             if granted and accept.may_grant(before, claim):
-                return await self._reads.report(
-                    index, before, request.stamp, request.first, request.count, granted=True
-                )
+                return await self._reads.report(index, before, request, granted=True)
             self._turns.end(index, claim.session, claim.sequence)
-            return await self._reads.report(index, before, request.stamp, request.first, 0)
+            return await self._reads.report(index, before, request)
 
         return await self._shares.change(index, grant, answer)
 

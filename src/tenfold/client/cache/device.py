@@ -1,0 +1,90 @@
+"""One device's memory: bounded, kept in its folder between runs, and never needed for a right answer."""
+
+from collections import OrderedDict
+from functools import cached_property, partial
+from pathlib import Path
+
+import msgspec
+
+from tenfold.client.cache.contents import Contents
+from tenfold.client.cache.database import Database
+from tenfold.client.cache.floors import Floors
+from tenfold.client.cache.habits import Habits
+from tenfold.client.cache.sessions import Sessions
+
+MAX_MEMORY_BYTES = 32 << 20
+MAX_DISK_BYTES = 256 << 20
+_FILE_BYTES = 2048
+
+
+class DeviceCache:
+    """Without a folder, all is forgotten at the end."""
+
+    def __init__(self, folder: Path | None) -> None:
+        self.database = Database(folder)
+        self.floors = Floors(self.database, folder / "floors" if folder else None)
+        self.sessions = Sessions(self.database, folder)
+        self._files: OrderedDict[bytes, tuple[Contents, int]] = OrderedDict()
+        """Each with the bytes that it is counted for, the least recently used first."""
+        self._bytes = 0
+        self._changed: set[bytes] = set()
+
+    @cached_property
+    def habits(self) -> Habits:
+        stored = self.database.get("notes", b"habits")
+        return msgspec.msgpack.decode(stored, type=Habits) if stored else Habits()
+
+    def contents(self, index: bytes, read_key: bytes) -> Contents:
+        """Ask again for each operation. What an earlier call gave still works, but may no longer be kept."""
+        if not read_key:
+            return Contents(read_key)
+        if index in self._files and (contents := self._files[index][0]).read_key == read_key:
+            self._files.move_to_end(index)
+            return contents
+        contents = Contents(read_key, partial(self._on_change, index))
+        if sealed := self.database.get("contents", index):
+            contents.unseal(sealed)
+        self._count(index, contents)
+        return contents
+
+    def close(self) -> None:
+        self.floors.save()
+        self.sessions.save()
+        self._evict(0)
+        if "habits" in vars(self):
+            self.database.changing(
+                partial(self.database.put, "notes", {b"habits": msgspec.msgpack.encode(self.habits)})
+            )
+        self.database.close()
+
+    def _on_change(self, index: bytes, contents: Contents) -> None:
+        if index in self._files and self._files[index][0] is contents:
+            self._changed.add(index)
+            self._count(index, contents)
+
+    def _count(self, index: bytes, contents: Contents) -> None:
+        size = contents.size_bytes + _FILE_BYTES
+        self._bytes += size - self._files.pop(index, (contents, 0))[1]
+        self._files[index] = contents, size
+        if self._bytes > MAX_MEMORY_BYTES:
+            self._evict(MAX_MEMORY_BYTES * 31 // 32)
+
+    def _evict(self, kept_bytes: int) -> None:
+        """The changed ones go to the disk."""
+
+        def change() -> None:
+            self.database.put("contents", {index: old.sealed() if old.size_bytes else None for index, old in leaving})
+            self.database.trim("contents", MAX_DISK_BYTES)
+
+        leaving, gone = [], []
+        while self._bytes > kept_bytes:
+            index, (contents, size) = self._files.popitem(last=False)
+            self._bytes -= size
+            gone.append(contents)
+            if index in self._changed:
+                self._changed.remove(index)
+                leaving.append((index, contents))
+        if leaving:
+            self.database.changing(change)
+        for contents in gone:
+            contents.clear()

@@ -1,0 +1,66 @@
+"""How long a device, or a server that fetches, waits for others. All but the first follow from measured round trips.
+
+No answer depends on any of these: a wait that is too short costs a request or another attempt.
+"""
+
+from collections.abc import Iterable
+
+from tenfold.net.link import Link
+from tenfold.protocol.file.reading import WRITE_QUORUM
+
+LATE_S = 3.0
+"""Only after this long does a read settle for fewer than seven witnesses, or a save start again. It is fixed and long,
+because liars could be the quickest."""
+MOMENT_S = 0.005
+"""Added to waits that follow from a round trip, which on loopback is less than a timer's error."""
+BACK_TO_BACK_S = 0.002
+KEPT_TURN_S = 0.012
+"""Handing the turn over costs as much as a save, so a session that edits back to back keeps it this long."""
+NOTICE_GAP_S = 0.02
+"""The least time between two notices for one file. Saves that follow closer tell of each other in their headers."""
+CLOSING_S = 1.0
+"""The longest that a device waits, as it ends, for requests that nothing depends on."""
+PIN_EVERY_S = 10.0
+_LEAST_TURN_S = 0.1
+_SLOWEST_UPLINK_BYTES_S = 50_000
+_USUAL_UPLINK_BYTES_S = 500_000
+_LONGEST_OUTAGE_S = 900.0
+
+
+def quorum_round_trip_s(links: Iterable[Link]) -> float:
+    """How long seven of these take to answer."""
+    return sorted(link.round_trip_s for link in links)[WRITE_QUORUM - 1]
+
+
+def backed_off(seconds: float, losses: int) -> float:
+    return seconds * (1 << min(losses, 4))
+
+
+def turn_s(round_trip_s: float, losses: int, work_s: float) -> float:
+    """How long rivals are kept waiting for a session's write. `work_s` is how long its last attempt took."""
+    return backed_off(_LEAST_TURN_S + 4 * round_trip_s, losses) + 2 * work_s
+
+
+def delivery_s(sent_bytes: int) -> float:
+    """How long a version may go without progress."""
+    return LATE_S + sent_bytes / _SLOWEST_UPLINK_BYTES_S
+
+
+def distance_s(link: Link) -> float:
+    return link.down * LATE_S + max(link.round_trip_s, link.silent_s())
+
+
+def cost_s(link: Link) -> float:
+    """About how long this server would take to answer."""
+    unknown_s = LATE_S * link.down + (0 if link.round_trip_s else link.overdue_s())
+    return unknown_s + link.silent_s() + link.round_trip_s * (1 + link.backlog)
+
+
+def hedge_s(links: Iterable[Link], reply_bytes: int) -> float:
+    """When to ask one more server, if none of these has sent its reply."""
+    return min([LATE_S, *(link.overdue_s() + reply_bytes / _USUAL_UPLINK_BYTES_S for link in links)])
+
+
+def outage_s(invested_s: float) -> float:
+    """How much longer than usual a save waits for servers, after so long an upload."""
+    return min(10 * invested_s, _LONGEST_OUTAGE_S)

@@ -1,0 +1,155 @@
+"""The steps of a save, and why each edit is applied exactly once.
+
+Saving is single-register Paxos, with the sequence number as the ballot. A *session* claims a number from seven holders,
+builds on the version that their answers show, and has saved once seven acknowledge its own. Those acknowledgements also
+promise it the next few numbers. That *standing claim* lasts until another session claims a higher one, so a device
+that edits a file alone saves in one round trip, however long it pauses.
+
+    BEGIN ── standing claim ──────────► BUILD ──► WRITE ── seven acknowledge ──► SAVED
+      │  ▲                                ▲         │
+      │  └── YIELD ◄── overtaken ─────────┼─────────┤
+      │  └── PAUSE ◄── too few answer ────┼─────────┘
+      └───── none ──► CLAIM ── granted ───┘
+
+An attempt that was overtaken may still have become the base of the rival's version. `Attempts` finds that out from the
+next base's header, and the edit is applied again only if it is not in there.
+"""
+
+import enum
+import math
+from typing import Generic, Protocol, Self, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tenfold.errors import OutcomeUnknownError
+from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.statements import Header, Version
+from tenfold.protocol.file import editors
+
+R = TypeVar("R")
+
+_LEAST_RISK = 1 / 32
+
+
+class Step(enum.Enum):
+    BEGIN = enum.auto()
+    """Use the standing claim, if there is one."""
+    CLAIM = enum.auto()
+    """Get a number and a base from the holders, along with the chunks that the edit touches."""
+    BUILD = enum.auto()
+    """Apply the edits to the base, fetching what this device lacks, and seal the chunks."""
+    WRITE = enum.auto()
+    YIELD = enum.auto()
+    """Let the rival finish."""
+    PAUSE = enum.auto()
+    """Wait for servers to return or be replaced."""
+    SAVED = enum.auto()
+    FAILED = enum.auto()
+
+
+class Event(enum.Enum):
+    DONE = enum.auto()
+    NO_CLAIM = enum.auto()
+    NO_CHANGE = enum.auto()
+    """Every edit raised an error of its own, on a base that is known to be current."""
+    OVERTAKEN = enum.auto()
+    UNANSWERED = enum.auto()
+
+
+_SETBACKS = {Event.OVERTAKEN: Step.YIELD, Event.UNANSWERED: Step.PAUSE}
+NEXT: dict[Step, dict[Event, Step]] = {
+    Step.BEGIN: {Event.DONE: Step.BUILD, Event.NO_CLAIM: Step.CLAIM, Event.OVERTAKEN: Step.YIELD},
+    Step.CLAIM: {Event.DONE: Step.BUILD, **_SETBACKS},
+    Step.BUILD: {Event.DONE: Step.WRITE, Event.NO_CHANGE: Step.SAVED, **_SETBACKS},
+    Step.WRITE: {Event.DONE: Step.SAVED, **_SETBACKS},
+    Step.YIELD: {Event.DONE: Step.BEGIN, Event.UNANSWERED: Step.FAILED},
+    Step.PAUSE: {Event.DONE: Step.BEGIN, Event.UNANSWERED: Step.FAILED},
+}
+
+
+class StandingClaim(Struct, frozen=True):
+    """A number that seven holders have promised to a session, and the base that it must build on. It is used once."""
+
+    base: Header | None
+    sequence: int
+    leads: bool
+    """The next few numbers are promised too, so other versions may follow this one before it is confirmed."""
+    current_us: int
+    """When the base was last seen to be current. By the time of day, which also counts a suspension."""
+
+    def after_reading(self, current: Header, wall_us: int) -> Self | None:
+        if self.base and current.version <= self.base.version:
+            return replace(self, current_us=wall_us)
+        return None
+
+    def is_worth_using(self, floor: Version, wall_us: int) -> bool:
+        """Any standing claim is safe to use. One that has been overtaken costs the time to hear the nearest refusal."""
+        if not self.base:
+            return not floor.sequence
+        return floor <= self.base.version and editors.can_mark_freshly(
+            self.base, abs(wall_us - self.current_us), wall_us
+        )
+
+
+class Session(Struct):
+    """The name under which versions are signed. Only one open file in one process has it at a time."""
+
+    id: bytes
+    claim: StandingClaim | None = None
+    last_mark: int = 0
+    saved_at: float = -math.inf
+    rival_at: float = -math.inf
+    """When it last found that another session had saved since it did."""
+
+    def note_base(self, base: Header, now_s: float) -> None:
+        if base.session != self.id and self.saved_at > -math.inf:
+            self.rival_at = now_s
+
+    def expects_rival(self, now_s: float, round_trip_s: float) -> bool:
+        """Whether another session may well get in before a fetch and a write, going by how long ago one last did."""
+        return now_s - self.saved_at + 2 * round_trip_s > _LEAST_RISK * (now_s - self.rival_at)
+
+
+class Sent(Protocol):
+    """A version on its way."""
+
+    @property
+    def may_be_stored(self) -> int:
+        """How many servers have it or may yet get it. Late refusals go on lowering this."""
+
+
+class Attempts(Generic[R]):
+    """The versions that a session has sent with one batch of edits in them, and what the edits returned in each."""
+
+    def __init__(self) -> None:
+        self._results: dict[int, R] = {}
+        """By mark. Servers that lie may have kept a version that they refused, so none is left out."""
+        self._own: dict[int, tuple[Sent, ...]] = {}
+        """The batch's own attempts, each with the unconfirmed versions that it follows."""
+
+    def __len__(self) -> int:
+        return len(self._own)
+
+    def note(self, mark: int, results: R, chain: tuple[Sent, ...]) -> None:
+        self._results[mark] = results
+        self._own[mark] = chain
+
+    def note_descendant(self, mark: int, base: Header, session: bytes) -> None:
+        """Another batch of the session has been sent on this base, and so contains this batch if the base does."""
+        if (last := editors.last_by(base, session)) in self._results:
+            self._results[mark] = self._results[last]
+
+    @property
+    def exposed(self) -> list[int]:
+        """The attempts that may take effect: three servers may hold them, and all that they follow."""
+        return [n for n, chain in self._own.items() if all(sent.may_be_stored >= NEEDED_SHARES for sent in chain)]
+
+    def results_in(self, base: Header | None, session: bytes) -> R | None:
+        """What the edits returned, if the base already contains them."""
+        if not (base and self._results):
+            return None
+        last = editors.last_by(base, session)
+        if not last and any(base.forgotten >= mark for mark in self.exposed):
+            raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
+        return self._results.get(last)

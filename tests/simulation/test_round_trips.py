@@ -1,0 +1,90 @@
+"""What a device sends for an edit, given what it remembers. Requests are counted, and nothing is timed."""
+
+import asyncio
+
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Propose, Report, Write
+from tests.simulation.world import simulated
+
+CHUNKS = 400
+
+
+async def elsewhere(world, chunks=CHUNKS):
+    """Another device's file, its content, and this device's handle on it."""
+    content = bytearray(world.random.randbytes(chunks * CHUNK_BYTES))
+    created = await world.device().create(bytes(content))
+    await asyncio.sleep(1)
+    return created, content, await world.device().open(created.cap)
+
+
+async def waited_for(world, file, call):
+    """The kinds of request that the device sent until the call's last write left."""
+    kinds = []
+    listening = world.hold(
+        Fetch, GetHashes, Propose, Write, sources=[file.device], where=lambda m: kinds.append(type(m))
+    )
+    await call()
+    listening.lift()
+    await asyncio.sleep(1)
+    return list(dict.fromkeys(kinds[: len(kinds) - kinds[::-1].index(Write)]))
+
+
+@simulated()
+async def test_an_edit_where_the_device_wrote_a_week_ago_is_one_write(world):
+    _, _, file = await elsewhere(world)
+    assert await waited_for(world, file, lambda: file.write(50_000, b"first")) == [Propose, Write]
+    file.device.skew_s += 7 * 86400
+    assert await waited_for(world, file, lambda: file.write(50_100, b"again")) == [Write]
+
+
+@simulated()
+async def test_an_edit_where_the_device_has_just_read_is_one_write(world):
+    _, _, file = await elsewhere(world)
+    await file.read(50_000, 1000)
+    await asyncio.sleep(1)
+    assert await waited_for(world, file, lambda: file.write(50_100, b"edit")) == [Write]
+
+
+@simulated()
+async def test_a_device_that_only_reads_soon_stops_claiming(world):
+    maker, reader = world.device(), world.device()
+    files = [await maker.create(b"_") for _ in range(10)]
+    claimed = set()
+    world.hold(Propose, sources=[reader], where=lambda request: claimed.add(request.claim))
+    for file in files:
+        await (await reader.open(file.cap)).read()
+        await asyncio.sleep(1)
+    assert 1 <= len(claimed) <= 2
+
+
+@simulated()
+async def test_edits_that_wander_find_their_chunks_fetched(world):
+    _, _, file = await elsewhere(world)
+    places = [chunk * CHUNK_BYTES + 7 for chunk in range(20, 40, 2)]
+    sent = [await waited_for(world, file, lambda at=at: file.write(at, b"edit")) for at in places]
+    assert sent[2:] == [[Write]] * 8
+
+
+@simulated()
+async def test_a_small_document_is_replaced_with_one_write_of_what_differs(world):
+    _, content, file = await elsewhere(world, 10)
+    content[5000] ^= 1
+    assert await waited_for(world, file, lambda: file.replace(bytes(content))) == [Propose, Write]
+    content[30_000] ^= 1
+    runs = set()
+    world.hold(Write, where=lambda write: runs.update((first, len(records)) for first, records in write.runs))
+    await file.replace(bytes(content))
+    assert runs == {(7, 1475)}
+
+
+@simulated()
+async def test_a_second_read_fetches_nothing_unless_the_file_has_changed(world):
+    created, content, file = await elsewhere(world)
+    await file.read(0, 20_000)
+    await asyncio.sleep(1)
+    carried = []
+    world.hold(Report, Fetch, where=lambda message: getattr(message, "data", True) and carried.append(message))
+    assert await file.read(0, 20_000) == content[:20_000]
+    assert not carried
+    await created.write(10_000, b"changed")
+    assert await file.read(9_990, 20) == content[9_990:10_000] + b"changed" + content[10_007:10_010]
