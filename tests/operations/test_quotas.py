@@ -127,3 +127,16 @@ async def test_a_server_never_refuses_on_a_finding_that_is_more_than_a_second_ol
         audits.check(MEMBER, 100, limit)
 
     assert (await outcome(server.run(check()))).reason == Reason.BUSY
+
+
+@simulated(converges=False)
+async def test_a_member_who_deletes_without_end_is_slowed_down(world):
+    files = [await world.device().create(b"x") for _ in range(12)]
+    for server in world.servers:
+        server.server.quota.deletions_at_once, server.server.quota.deletions_per_s = 10, 0.01
+    for file in files:
+        await file.delete()
+    with pytest.raises(UnavailableError):
+        await world.device().create(b"x")
+    await asyncio.sleep(200)
+    await world.device().create(b"x")

@@ -139,17 +139,11 @@ class GridPath:
             return None
 
     async def cap(self) -> Cap:
-        cap = (await self.entry()).cap
-        if cap is None:
-            raise PathError(f"{self} is a symlink")
-        return cap
+        return self._cap_of(await self.entry())
 
     async def open(self) -> File:
         """The file here. Unlike `Grid.open`, this refuses a directory."""
-        cap = await self.cap()
-        if cap.directory:
-            raise IsDirectoryError(f"{self} is a directory")
-        return self.grid.file(cap)
+        return self._file_of(await self.entry())
 
     async def entries(self) -> list[Entry]:
         """The directory's entries, as of one version, in order of their names."""
@@ -220,12 +214,14 @@ class GridPath:
 
     async def put(self, data: Data, *, progress: Progress | None = None) -> File:
         """Replaces the content of the file here, sending only what changed, or creates the file."""
-        try:
-            file = await self.open()
-        except NoSuchEntryError:
-            if not self.names:
-                raise
-            return await self.create(data, replace=True, progress=progress)
+        trail = await self.known_trail()
+        if len(trail) < len(self.names):
+            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
+        if len(trail) == len(self.names):
+            holder = self._directory_of(trail[-1])
+            entry = await holder.create(self.name, data, replace=True, progress=progress, wait=True)
+            return self.grid.file(entry.write_cap)
+        file = self._file_of(trail[-1])
         await file.replace(data, progress=progress)
         return file
 
@@ -299,6 +295,16 @@ class GridPath:
 
     def _first(self, count: int | None) -> "GridPath":
         return replace(self, names=self.names[:count])
+
+    def _cap_of(self, entry: Entry) -> Cap:
+        if entry.cap is None:
+            raise PathError(f"{self} is a symlink")
+        return entry.cap
+
+    def _file_of(self, entry: Entry) -> File:
+        if entry.kind is Kind.DIRECTORY:
+            raise IsDirectoryError(f"{self} is a directory")
+        return self.grid.file(self._cap_of(entry))
 
     async def _directory(self) -> Directory:
         return self._directory_of(await self.entry())

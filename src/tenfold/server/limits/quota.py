@@ -40,6 +40,8 @@ class Quota:
         self._store = store
         self._roster = roster
         self._audits = Audits(peers, store.usage, roster)
+        self.deletions_at_once: float = DELETIONS_AT_ONCE
+        self.deletions_per_s: float = DELETIONS_PER_S
         self._now = peers.host.now
         self._deleting_until: dict[bytes, float] = {}
         """For each member, when their deletions so far would have ended at the allowed rate."""
@@ -83,10 +85,10 @@ class Quota:
 
     def _count_deletion(self, member: bytes) -> None:
         since = max(self._deleting_until.get(member, 0.0), self._now())
-        self._deleting_until[member] = since + 1 / (DELETIONS_PER_S * self._audits.fair_part)
+        self._deleting_until[member] = since + 1 / (self.deletions_per_s * self._audits.fair_part)
 
     def _check_deletions(self, member: bytes) -> None:
-        if self._deleting_until.get(member, 0.0) - self._now() > DELETIONS_AT_ONCE / DELETIONS_PER_S:
+        if self._deleting_until.get(member, 0.0) - self._now() > self.deletions_at_once / self.deletions_per_s:
             raise Refusal(Reason.BUSY, "the owner has been making and deleting files too fast")
 
 
