@@ -11,6 +11,7 @@ import tenfold
 from tenfold.config.device import load_device
 from tenfold.format import validate
 from tenfold.format.caps import parse_cap
+from tenfold.protocol.file.summary import summarize
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.roster import Roster
 from tenfold.server.membership.seat import stored_groups
@@ -104,15 +105,11 @@ def test_everything_is_read_and_saved_on_top_of(frozen, tmp_path):
             assert '"error"' not in servers.log(server.index) and "Traceback" not in servers.log(server.index)
 
 
-async def test_the_stored_digests_are_those_of_the_stored_files(frozen):
+async def test_the_summaries_are_those_of_the_stored_files(frozen):
     async with store_of(frozen.folder, 1) as store:
         states = await store.scan(0, 1 << 16)
-        assert store.totals(0, 1 << 16).digest == sum(state.fingerprint() for _, state in states) > 0
+        assert store.heads(b"", b"\xff" * 33, 1000) == [(index, summarize(state)) for index, state in states] != []
         assert store.totals(0, 1 << 16).files == sum(not state.newest().deleted for _, state in states)
-        for index, _ in states:
-            bucket = int.from_bytes(index[:2])
-            fingerprints = (state.fingerprint() for other, state in states if other[:2] == index[:2])
-            assert store.totals(bucket, bucket + 1).digest == sum(fingerprints)
 
 
 async def test_views_keep_their_eras_and_generations(frozen):

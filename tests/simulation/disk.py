@@ -1,9 +1,16 @@
 """A simulated disk that keeps exactly what `store.disk.Disk` promises, and no more."""
 
 import errno
+from collections import Counter
 
 SECTOR_BYTES = 512
 CAPACITY_BYTES = 1 << 40
+NEARBY_BYTES = 64 << 10
+BYTES_PER_S = 150e6
+
+
+def _sectors(offset, length):
+    return range(offset - offset % SECTOR_BYTES, offset + length, SECTOR_BYTES)
 
 
 class File:
@@ -11,10 +18,31 @@ class File:
         self.data = bytearray(data)
         self.unsynced = []
         """(offset, new bytes or None for a truncation, the bytes replaced, the size before)."""
+        self.dropped = {}
+        """By offset, what the disk really has in sectors that a failed sync gave up. No later sync writes those."""
+        self.unreadable = set()
+        """Offsets of sectors that give an error."""
 
     def write(self, offset, data):
         self.unsynced.append((offset, data, self.data[offset : offset + len(data)], len(self.data)))
         self._put(offset, data)
+        for sector in _sectors(offset, len(data)) if self.dropped or self.unreadable else ():
+            self.dropped.pop(sector, None)
+            self.unreadable.discard(sector)
+
+    def fail_to_sync(self):
+        cached, touched = bytes(self.data), [(offset, len(data or b"")) for offset, data, _, _ in self.unsynced]
+        self._undo()
+        for sector in (sector for span in touched for sector in _sectors(*span)):
+            self.dropped[sector] = bytes(self.data[sector : sector + SECTOR_BYTES]).ljust(SECTOR_BYTES, b"\0")
+        self.data = bytearray(cached)
+
+    def _undo(self):
+        changes, self.unsynced = self.unsynced, []
+        for offset, _, old, size in reversed(changes):
+            self._put(offset, old)
+            del self.data[size:]
+        return changes
 
     def truncate(self, size):
         self.unsynced.append((size, None, self.data[size:], len(self.data)))
@@ -22,17 +50,17 @@ class File:
 
     def lose_power(self, rng):
         """Keep none, all, or any sectors of each change since the last sync."""
-        changes, self.unsynced = self.unsynced, []
-        for offset, _, old, size in reversed(changes):
-            self._put(offset, old)
-            del self.data[size:]
+        changes = self._undo()
+        while self.dropped:
+            sector, old = self.dropped.popitem()
+            self.data[sector : sector + SECTOR_BYTES] = old[: max(0, len(self.data) - sector)]
         for offset, data, _, _ in changes:
             kept = rng.choice((0, 0, 0.5, 0.9, 1))
             if data is None:
                 if kept:
                     del self.data[offset:]
                 continue
-            for sector in range(offset - offset % SECTOR_BYTES, offset + len(data), SECTOR_BYTES):
+            for sector in _sectors(offset, len(data)):
                 if rng.random() < kept:
                     start = max(sector, offset)
                     self._put(start, data[start - offset : sector + SECTOR_BYTES - offset])
@@ -51,11 +79,31 @@ class Drive:
         self.files = {}
         self.capacity_bytes = CAPACITY_BYTES
         self.latency_s = 0.001
+        self.seek_s = self.sync_s = 0.0
+        self.cached = 0.7
+        """The chance that a read is answered by the page cache."""
+        self.counts = Counter()
+        self.busy_s = 0.0
+        self.free_at = 0.0
+        """It does one job at a time, in the order in which they came."""
+        self.failing_syncs = 0
+        self._arm = None, 0
         self.hung_until = 0.0
         self.changes = 0
         self.tripwire = None
         """(count of changes, function): called just after that many writes, syncs and removals."""
         self._listed = {}
+
+    def spin(self):
+        """From now on it is a hard disk, with nothing in the page cache."""
+        self.seek_s, self.sync_s, self.cached, self.latency_s = 0.01, 0.008, 0, 0.0001
+
+    def move(self, kind, name, offset, length):
+        self.counts[kind] += 1
+        if self.seek_s:
+            near = self._arm[0] == name and abs(offset - self._arm[1]) <= NEARBY_BYTES
+            self.busy_s += length / BYTES_PER_S + (0 if near else self.seek_s if kind == "read" else self.seek_s / 2)
+            self._arm = name, offset + length
 
     def snapshot(self):
         return {name: bytes(file.data) for name, file in self.files.items()}
@@ -89,6 +137,13 @@ class Drive:
             if data[at]:
                 data[at] ^= 1 << self.random.randrange(8)
                 return
+
+    def zero_sectors(self, rate):
+        """Each sector of each file, with that chance."""
+        for _, file in sorted(self.files.items()):
+            for at in range(0, len(file.data), SECTOR_BYTES):
+                if self.random.random() < rate:
+                    file.data[at : at + SECTOR_BYTES] = bytes(len(file.data[at : at + SECTOR_BYTES]))
 
     def used_bytes(self):
         return sum(len(file.data) for file in self.files.values())
@@ -136,17 +191,23 @@ class SimDisk:
         return len(self._file(name).data)
 
     def read(self, name, offset, length):
-        return bytes(self._file(name).data[offset : offset + length])
+        file = self._file(name)
+        self._drive.move("read", name, offset, length)
+        if file.unreadable and not file.unreadable.isdisjoint(_sectors(offset, length)):
+            raise OSError(errno.EIO, "Input/output error")
+        return bytes(file.data[offset : offset + length])
 
     def read_cached(self, name, offset, length):
         file = self._hardware.files.get(name)
-        if file and offset + length <= len(file.data) and self._hardware.random.random() < 0.7:
+        held = file and offset + length <= len(file.data) and not file.unreadable
+        if held and self._hardware.random.random() < self._hardware.cached:
             return bytes(file.data[offset : offset + length])
         return None
 
     def write(self, name, offset, *pieces):
         file, data = self._drive.files.setdefault(name, File()), b"".join(pieces)
         room = len(file.data) - offset + self.free_bytes()
+        self._drive.move("write", name, offset, len(data))
         if room > 0:
             file.write(offset, bytes(data[:room]))
         self._drive.changed()
@@ -158,8 +219,18 @@ class SimDisk:
         self._drive.changed()
 
     def sync(self, name):
-        self._file(name).unsynced.clear()
-        self._drive.changed()
+        drive, file = self._drive, self._file(name)
+        drive.counts["sync"] += 1
+        drive.busy_s += drive.sync_s
+        if drive.failing_syncs:
+            drive.failing_syncs -= 1
+            file.fail_to_sync()
+            raise OSError(errno.EIO, "Input/output error")
+        file.unsynced.clear()
+        drive.changed()
+
+    def write_back(self, name):
+        self._file(name)
 
     def remove(self, name):
         self._file(name)
@@ -178,26 +249,31 @@ class SimDisk:
 
     def is_quick(self):
         drive = self._hardware
-        return drive.latency_s <= 0.001 and drive.hung_until < self._loop.scheduler.now and drive.random.random() < 0.5
+        quick = drive.latency_s <= 0.001 and not drive.sync_s
+        return quick and drive.hung_until < self._loop.scheduler.now and drive.random.random() < 0.5
 
     async def run(self, work):
         """The work takes one instant, a while before the caller hears of it. Like a thread, it outlives a cancel."""
         drive, loop = self._hardware, self._loop
         future = loop.create_future()
-        start_s = max(loop.scheduler.now, drive.hung_until) + drive.random.random() * drive.latency_s
 
         def perform():
+            if drive.free_at > loop.scheduler.now:
+                loop.post(drive.free_at, perform)
+                return
+            busy_s = drive.busy_s
             try:
                 outcome = future.set_result, work()
             except Exception as error:
                 outcome = future.set_exception, error
-            loop.post(loop.scheduler.now + drive.random.random() * drive.latency_s, finish, *outcome)
+            drive.free_at = loop.scheduler.now + drive.busy_s - busy_s + drive.random.random() * drive.latency_s
+            loop.post(drive.free_at, finish, *outcome)
 
         def finish(settle, value):
             if not future.done():
                 settle(value)
 
-        loop.post(start_s, perform)
+        loop.post(max(loop.scheduler.now, drive.hung_until) + drive.random.random() * drive.latency_s, perform)
         return await future
 
     def close(self):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import sys
 from collections import deque
 from heapq import heappop, heappush
@@ -18,13 +19,14 @@ class KilledError(Exception):
 
 
 class Handle:
-    __slots__ = ("args", "callback", "due", "loop")
+    __slots__ = ("args", "callback", "context", "due", "loop")
 
-    def __init__(self, loop, callback, args, due=None):
+    def __init__(self, loop, callback, args, due=None, context=None):
         self.loop = loop
         self.callback = callback
         self.args = args
         self.due = due
+        self.context = contextvars.copy_context() if context is None else context
 
     def cancel(self):
         self.callback = self.args = None
@@ -93,7 +95,7 @@ class Scheduler:
             if self.steps > MAX_STEPS:
                 raise StuckError(f"{loop.name} is still busy after {MAX_STEPS} steps, at {self.now:.3f} s")
             try:
-                handle.callback(*handle.args)
+                handle.context.run(handle.callback, *handle.args)
             except Exception as error:
                 loop.call_exception_handler({"exception": error})
 
@@ -124,18 +126,18 @@ class Loop(asyncio.AbstractEventLoop):
         return self.scheduler.now - self.lag_s
 
     def call_soon(self, callback, *args, context=None):
-        handle = Handle(self, callback, args)
+        handle = Handle(self, callback, args, context=context)
         self.scheduler.ready.append(handle)
         return handle
 
     call_soon_threadsafe = call_soon
 
     def call_later(self, delay, callback, *args, context=None):
-        return self.call_at(self.scheduler.now - self.lag_s + delay, callback, *args)
+        return self.call_at(self.scheduler.now - self.lag_s + delay, callback, *args, context=context)
 
     def call_at(self, when, callback, *args, context=None):
         # Like a real timer it fires a little late, so that a wait for the last billionth of a second ends.
-        handle = Handle(self, callback, args, when)
+        handle = Handle(self, callback, args, when, context)
         self.scheduler.at(max(when + self.lag_s, self.scheduler.now) + 1e-6, handle)
         return handle
 

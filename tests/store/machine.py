@@ -4,20 +4,23 @@ import asyncio
 import random
 from collections import Counter
 
-from tenfold.format.chunks import MAX_CHUNKS, RECORD_BYTES
+from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.protocol.file.state import FileState
-from tenfold.store.packs import OFFSET_BITS
+from tenfold.protocol.file.summary import exists, is_current, summarize
+from tenfold.store import trees
+from tenfold.store.heads import decode_row
+from tenfold.store.packs import OFFSET_BITS, joined
 from tenfold.store.store import DiskFullError, Store
 from tests.simulation.disk import Drive, SimDisk
 from tests.simulation.loop import Loop, Scheduler
-from tests.store.model import MEMBER, SHARE, ModelFile
+from tests.store.model import MEMBER, ModelFile
 
 
 def simulate(scenario, seed=0):
     """Run `scenario(machine)` in virtual time."""
     scheduler = Scheduler()
     machine = Machine(scheduler, seed)
-    result = scheduler.run(Loop(scheduler, "test").create_task(scenario(machine)), limit_s=1e6)
+    result = scheduler.run(Loop(scheduler, "test").create_task(scenario(machine)), limit_s=1e5)
     assert not scheduler.errors
     return result
 
@@ -161,40 +164,30 @@ async def check_totals(store, files):
     known = sorted((index, state) for index, state in states.items() if state != FileState())
     assert await store.scan(0, 1 << 16) == known
     assert store.usage(MEMBER.key) == sum(state.charges().get(MEMBER.key, 0) for state in states.values())
-    sums = Counter()
-    for index, state in known:
-        sums[int.from_bytes(index[:2])] += state.fingerprint()
-    assert store.digests(0, 1 << 16) == sums
-    for lo, hi in (0, 1 << 16), *((bucket - bucket % 300, bucket + 1 + bucket % 700) for bucket in sums):
-        inside = [state for index, state in known if lo <= int.from_bytes(index[:2]) < hi]
-        current = sum(state.head is not None and state.head.version >= state.floor() for state in inside)
-        assert store.totals(lo, hi) == (sum(map(FileState.fingerprint, inside)), len(inside), current)
+    summaries = [(index, summarize(state)) for index, state in known]
+    assert store.heads(b"", b"\xff" * 33, 1000) == summaries
+    assert sorted(change[1:] for change in store.changes(0, 1000) if change[2]) == summaries
+    for lo, hi in (0, 1 << 16), (0x3000, 0xA123):
+        inside = [summary for index, summary in summaries if lo <= int.from_bytes(index[:2]) < hi]
+        assert store.totals(lo, hi) == (sum(map(exists, inside)), sum(map(is_current, inside)))
 
 
 async def check_live_bytes(store):
-    """On a store at rest: each pack's count equals what a walk of every tree finds there."""
-    parts, sizes = store._parts, {}
-
-    async def walk(place, depth):
-        if depth == 4:
-            sizes[place] = RECORD_BYTES
-            return
-        page = await parts.pages.load(place)
-        sizes[place] = page.size
-        for slot in filter(None, page.places):
-            await walk(slot, depth + 1)
-
-    for leaf in filter(None, parts.index.places):
-        entries = list(await parts.index.entries(leaf))
-        sizes[leaf] = parts.index.leaf_bytes(len(entries))
-        for index, place in entries:
-            file = await parts.files.read_row(index, place)
-            sizes[place] = file.row_bytes
-            assert all(copy.share == SHARE for copy in file.state.copies)
-            for root in filter(None, file.roots):
-                await walk(root, 0)
-    live = Counter()
-    for place, size in sizes.items():
-        live[place >> OFFSET_BITS] += size
-    assert live == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}
-    return live.total()
+    """On a store at rest: each pack's count is the sum over the rows, and covers what a walk of every tree finds."""
+    parts, counted, found = store._parts, Counter(), set()
+    for head in parts.heads.all.values():
+        row = decode_row(head.row)
+        counted.update(row.used)
+        rooted = trees.decode(row.trees)
+        for tip, _, _ in list(trees.tips(rooted)):
+            if isinstance(tip, trees.Mapped):
+                found.add((tip.map.place, tip.map.length))
+                rooted += await parts.maps.load(tip.map)
+        for tip, level, _ in trees.tips(rooted):
+            found.update(tip.ranges(level) if isinstance(tip, trees.Block) else ())
+    assert counted == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}
+    needed = Counter()
+    for place, length in joined(found, 0, 0):
+        needed[place >> OFFSET_BITS] += length
+    assert needed <= counted
+    return counted.total() + 2 * parts.heads.row_bytes

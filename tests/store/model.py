@@ -1,15 +1,18 @@
 """Files as plain dictionaries, and the deltas that make a store agree with them."""
 
 import random
+from collections import defaultdict
 from typing import NamedTuple
 
-from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES
+from tenfold.format import chunks as coding
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed
 from tenfold.format.statements import NO_VERSION, Header
-from tenfold.format.tree import EMPTY, merge
+from tenfold.format.tree import EMPTY, around, height, merge, subtract
+from tenfold.format.validate import Change
 from tenfold.protocol.file import accept
-from tenfold.protocol.file.state import Copy
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.store import Delta, Run
 from tests.format import reference
 
@@ -23,14 +26,40 @@ HOLE = bytes(RECORD_BYTES), EMPTY
 class Content(NamedTuple):
     header: Header
     chunks: dict
-    """(record, leaf) by chunk number, without holes. The store never checks that the two belong together."""
+    """(record, leaf) by chunk number, without holes."""
 
-    def node(self, level, index):
-        hashes = {at: leaf for at, (_, leaf) in self.chunks.items() if at >> level == index}
-        for _ in range(level):
-            pairs = {at >> 1 for at in hashes}
-            hashes = {at: reference.node([hashes.get(2 * at + side, EMPTY) for side in (0, 1)], 1, 0) for at in pairs}
-        return hashes.get(index, EMPTY)
+    def hashes(self):
+        return hashes_of(self.chunks, self.header.chunks)
+
+
+def hashes_of(content, chunks):
+    """Every node of the tree."""
+    row = {at: leaf for at, (_, leaf) in content.items()}
+    hashes = defaultdict(lambda: EMPTY)
+    for level in range(height(chunks) + 1):
+        hashes.update(((level, at), hashed) for at, hashed in row.items())
+        pairs = {at >> 1 for at in row}
+        row = {at: reference.node([row.get(2 * at + side, EMPTY) for side in (0, 1)], 1, 0) for at in pairs}
+    return hashes
+
+
+class Nowhere:
+    """In place of a store, for the versions that the real one is to miss."""
+
+    def __init__(self):
+        self.state = FileState()
+
+    async def load(self, index):
+        return self.state
+
+    def save(self, index, state, delta):
+        self.state = state
+
+    async def stage(self, first, records, leaves):
+        pass
+
+    def release(self, extents):
+        pass
 
 
 class ModelFile:
@@ -42,9 +71,9 @@ class ModelFile:
         self.head = None
         self.index = self._sign(0, NO_VERSION).index
 
-    def _sign(self, chunks, saved):
+    def _sign(self, chunks, saved, root=EMPTY):
         self.sequence += 1
-        fields = {"size": chunks * CHUNK_BYTES, "root": EMPTY, "deed": DEED, "session": bytes(8), "saved": saved}
+        fields = {"size": chunks * CHUNK_BYTES, "root": root, "deed": DEED, "session": bytes(8), "saved": saved}
         return Header.sign(self.signer, sequence=self.sequence, **fields)
 
     async def edit(self, store, chunks, *, runs=(), staged=(), holes=(), base=..., saved=True):
@@ -53,6 +82,10 @@ class ModelFile:
         content = {at: chunk for at, chunk in (base.chunks if base else {}).items() if at < chunks}
         for first, count in holes:
             content = {at: chunk for at, chunk in content.items() if not first <= at < first + count}
+        runs = merge(runs)
+        staged = subtract(merge(staged), runs)
+        old_chunks = min(chunks, base.header.chunks if base else 0)
+        holes = subtract(merge([*holes, (old_chunks, chunks - old_chunks)]), merge([*runs, *staged]))
         extents = []
         try:
             for span in staged:
@@ -60,9 +93,13 @@ class ModelFile:
                 extents.append(await store.stage(run.first, run.records, run.leaves))
             new_runs = [self._fill(content, *span) for span in runs]
             state = await store.load(self.index)
-            header = self._sign(chunks, state.head.version if saved and state.head else NO_VERSION)
+            hashes = hashes_of(content, chunks)
+            root = hashes[height(chunks), 0]
+            header = self._sign(chunks, state.head.version if saved and state.head else NO_VERSION, root)
+            change = Change(base.header.chunks if base else 0, chunks, [*runs, *staged], holes)
+            kept = {node: hashes[node] for node in change.kept}
             state = accept.with_copy(state, Copy(header, SHARE, sum(count for _, count in (*runs, *staged))))
-            delta = Delta(header.id, SHARE, chunks, base.header.id if base else None, new_runs, extents, holes)
+            delta = Delta(header.id, SHARE, chunks, base.header.id if base else None, new_runs, extents, holes, kept)
             store.save(self.index, state, delta)
         finally:
             store.release(extents)
@@ -71,10 +108,18 @@ class ModelFile:
 
     async def refill(self, store):
         """Send some of the head's records again, as repair does for damaged ones."""
-        header, chunks = self.head
-        runs = [Run(at, *chunks[at]) for at in self.random.sample(sorted(chunks), min(3, len(chunks)))]
-        state = await store.load(self.index)
-        store.save(self.index, state, Delta(header.id, SHARE, header.chunks, header.id, runs))
+        chunks = sorted(self.head.chunks)
+        return await self.fill(store, [(at, 1) for at in self.random.sample(chunks, min(3, len(chunks)))])
+
+    async def fill(self, store, spans, base=..., grafts=()):
+        """Give a store these chunks of the head, and only hashes for the rest."""
+        (header, chunks), hashes, spans = self.head, self.head.hashes(), merge(spans)
+        pieces = [zip(*(chunks[at] for at in range(first, first + count)), strict=True) for first, count in spans]
+        runs = [Run(first, *map(b"".join, piece)) for (first, _), piece in zip(spans, pieces, strict=True)]
+        nodes = [node for _, node in grafts] or around(spans, header.chunks)
+        state = accept.with_copy(await store.load(self.index), Copy(header, SHARE, 0))
+        base, kept = header.id if base is ... else base, {node: hashes[node] for node in nodes}
+        store.save(self.index, state, Delta(header.id, SHARE, header.chunks, base, runs, kept=kept, grafts=grafts))
         return state
 
     async def delete(self, store):
@@ -83,7 +128,8 @@ class ModelFile:
 
     def _fill(self, content, first, count):
         for at in range(first, first + count):
-            content[at] = self.random.randbytes(RECORD_BYTES), self.random.randbytes(HASH_BYTES)
+            record = self.random.randbytes(RECORD_BYTES)
+            content[at] = record, coding.leaves(record, SHARE)
         records, leaves = zip(*(content[at] for at in range(first, first + count)), strict=True)
         return Run(first, b"".join(records), b"".join(leaves))
 
@@ -98,8 +144,9 @@ class ModelFile:
             if await store.read(self.index, version_id, SHARE, first, count) != expected:
                 raise WrongRecords(f"chunks {first} to {first + count}")
         at = self.random.choice([last, *content.chunks])
-        nodes = [(level, at >> level) for level in (0, 5, 20, self.random.randrange(20))]
-        assert await store.nodes(self.index, version_id, SHARE, nodes) == [content.node(*node) for node in nodes]
+        top = height(content.header.chunks)
+        nodes = [(level, at >> level) for level in (0, min(5, top), top, self.random.randint(0, top))]
+        assert await store.nodes(self.index, version_id, SHARE, nodes) == list(map(content.hashes().__getitem__, nodes))
 
 
 class WrongRecords(AssertionError):

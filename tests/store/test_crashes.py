@@ -6,7 +6,6 @@ from contextlib import suppress
 
 import pytest
 
-from tenfold.store.checkpoint import Checkpoint
 from tenfold.store.store import StoreError
 from tests.simulation.loop import KilledError
 from tests.store.machine import Workload, check_live_bytes, simulate
@@ -95,12 +94,28 @@ def test_what_recovery_shows_after_a_kill_survives_a_power_cut():
         simulate(lambda machine, change=change: scenario(machine, change), seed=change)
 
 
-def test_a_checkpoint_waits_for_the_log_frames_before_it():
-    """Otherwise its manifest can point past the end of the log, which the next start takes for damage."""
+@pytest.mark.parametrize("change", range(1, 40))
+def test_what_recovery_shows_after_a_failed_sync_survives_a_power_cut(change):
+    """The kernel keeps the pages of a failed sync as clean ones. They read back, but no later sync writes them."""
 
+    async def scenario(machine):
+        workload, store = Workload(2, files=2), await machine.start()
+        machine.drive.tripwire = machine.drive.changes + 3 * change, lambda: setattr(machine.drive, "failing_syncs", 1)
+        with pytest.raises(StoreError, match="failed to sync"):
+            await machine.run(workload.run(store, steps=60))
+        machine.kill()
+        store = await machine.start()
+        await machine.run(workload.resume(store))
+        machine.cut_power()
+        await machine.run(workload.resume(await machine.start()))
+
+    simulate(scenario, seed=change)
+
+
+def test_saves_outrun_the_log_after_a_power_cut_in_a_checkpoint():
     async def cut_off_in_a_checkpoint(store):
         store.put_meta(b"key", b"before")
-        Checkpoint(store._parts)
+        store._parts.log.cut()
         store.put_meta(b"key", b"during")
         await store.sync()
 
@@ -125,8 +140,8 @@ def test_a_checkpoint_waits_for_the_log_frames_before_it():
 
 @pytest.mark.parametrize("seed", range(4))
 def test_readers_and_a_writer_race_the_cleaner(seed, monkeypatch):
-    # With no retired version to hold a pack back, it is removed under the readers.
-    monkeypatch.setattr("tenfold.store.files.MAX_RETIRED_BYTES", 0)
+    # With no superseded version to hold a pack back, it is removed under the readers.
+    monkeypatch.setattr("tenfold.store.files.GRACE_S", 0)
 
     async def work(store, rng):
         async def read():

@@ -1,4 +1,4 @@
-"""Rot and cut files never make a store quietly forget: it keeps a header as a doubt, or comes up fresh."""
+"""Damage costs what it touched, and never makes a store quietly forget."""
 
 import asyncio
 import errno
@@ -6,42 +6,51 @@ import os
 
 import pytest
 
-from tenfold.store import manifest
-from tenfold.store.errors import DamagedError, ForgottenError, StoreError
-from tests.simulation.disk import SimDisk
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.tree import around, cover
+from tenfold.store import cells, manifest
+from tenfold.store.errors import DamagedError, StoreError
+from tenfold.store.log import LOG_NAMES
+from tests.simulation.disk import SECTOR_BYTES, SimDisk
 from tests.store.machine import Workload, check_totals, simulate
-from tests.store.model import SHARE, ModelFile, WrongRecords
+from tests.store.model import SHARE, ModelFile, Nowhere
 
-SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "40"))
-
-
-def flip(machine, name, offset):
-    machine.drive.files[name].data[offset] ^= 0x10
+SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "30"))
 
 
-def flip_found(machine, prefix, needle):
-    """Flip a bit in every place where these bytes are stored."""
-    found = [(name, file.data.rfind(needle)) for name, file in machine.drive.files.items() if name.startswith(prefix)]
-    found = [(name, offset) for name, offset in found if offset >= 0]
+def find_all(machine, prefix, needle):
+    found = []
+    for name, file in sorted(machine.drive.files.items()):
+        at = file.data.find(needle) if name.startswith(prefix) else -1
+        while at >= 0:
+            found.append((name, at))
+            at = file.data.find(needle, at + 1)
     assert found
-    for name, offset in found:
-        flip(machine, name, offset)
+    return found
+
+
+def flip(machine, places):
+    for name, offset in places:
+        machine.drive.files[name].data[offset] ^= 0x10
+
+
+def signature_of(machine, prefix, header):
+    """Where a piece of a header is stored that no cell's edge cuts in two."""
+    pieces = header.raw[-64:-32], header.raw[-32:]
+    everything = b"".join(bytes(file.data) for name, file in machine.drive.files.items() if name.startswith(prefix))
+    return find_all(machine, prefix, max(pieces, key=everything.count))
 
 
 def damage(machine):
     rng, files = machine.random, machine.drive.files
     name = rng.choice(sorted(files))
     data, kind = files[name].data, rng.random()
-    at = rng.randrange(len(data) + 1)
     if kind < 0.1:
         del files[name]
     elif kind < 0.3:
-        del data[at:]
-    elif kind < 0.5:
-        data[at : at + 64] = rng.randbytes(len(data[at : at + 64]))
+        del data[rng.randrange(len(data) + 1) :]
     else:
-        for _ in range(rng.choice((1, 3, 30))):
-            machine.drive.rot()
+        machine.drive.zero_sectors(rng.choice((0.001, 0.01, 0.1, 0.3)))
 
 
 async def saved_files(machine, count=1, edits=3):
@@ -58,30 +67,37 @@ async def saved_files(machine, count=1, edits=3):
     return await machine.run(work())
 
 
+async def large_file(machine, chunks=1024):
+    store, file = await machine.start(), ModelFile(0)
+    store.put_meta(b"joined", b"yes")
+    await machine.run(file.edit(store, chunks, staged=[(0, chunks)]))
+    await machine.run(store.close())
+    return file
+
+
+async def unsound_chunks(store, file):
+    """Those that the store cannot give with a right proof."""
+    content, found = file.head, set()
+    hashes = content.hashes()
+    for at, (record, _) in content.chunks.items():
+        nodes = around([(at, 1)], content.header.chunks)
+        try:
+            given = await store.read_with_nodes(file.index, content.header.id, SHARE, at, 1, nodes)
+        except DamagedError:
+            given = None
+        if given != (record, [hashes[node] for node in nodes]):
+            found.add(at)
+    return found
+
+
 @pytest.mark.usefixtures("small_limits")
 @pytest.mark.parametrize("seed", range(SEEDS))
 def test_random_damage_is_never_mistaken_for_an_earlier_state(seed):
     async def examine(store, workload, before):
         assert store.fresh or store.get_meta(b"count") == workload.meta.values[-1]
         for file in workload.files:
-            for copy in (await store.load(file.index)).copies:
-                try:
-                    await file.check(store, copy.header.id)
-                except WrongRecords:
-                    pass
-                except (DamagedError, KeyError):
-                    assert not (await store.load(file.index)).find(copy.header.id, SHARE)
-            state = await store.load(file.index)
-            if not store.fresh:
-                assert (state.newest(), state.high) == (before[file.index].newest(), before[file.index].high)
-                known = {header.id for header in state.headers()}
-                assert all(
-                    copy.header.id in known or copy.header.version < state.floor() for copy in before[file.index].copies
-                )
-        await store.scan(0, 1 << 16)
+            assert store.fresh or file.index in store.lost or await store.load(file.index) == before[file.index]
         await asyncio.sleep(30)
-        for file in workload.files:
-            await store.load(file.index)
 
     async def rewrite(store, workload):
         for file in workload.files:
@@ -99,28 +115,123 @@ def test_random_damage_is_never_mistaken_for_an_earlier_state(seed):
         machine.kill()
         before = {index: history.values[-1] for index, history in workload.states.items()}
         damage(machine)
-        store = await machine.start()
-        try:
-            await machine.run(examine(store, workload, before))
-        except ForgottenError:
-            await machine.run(store.close())
-            store = await machine.start()
-            assert store.fresh
-            await machine.run(examine(store, workload, before))
-        await machine.run(rewrite(store, workload))
+        for _ in range(2):
+            await machine.run(examine(await machine.start(), workload, before))
+            machine.cut_power()
+        await machine.run(rewrite(await machine.start(), workload))
 
     simulate(scenario, seed)
 
 
+@pytest.mark.parametrize("ending", ["kill", "close"])
+def test_no_one_block_holds_anything_but_records_that_is_not_also_elsewhere(ending):
+    async def scenario(machine):
+        files = await saved_files(machine, count=3)
+        await machine.run(machine.store.close() if ending == "close" else machine.store.sync())
+        machine.kill()
+        snapshot = machine.drive.snapshot()
+        for name, data in snapshot.items():
+            for at in range(0, len(data) if name != "ballast" else 0, cells.BLOCK_BYTES):
+                machine.drive.restore(snapshot)
+                machine.drive.files[name].unreadable.add(at)
+                store = await machine.start()
+                assert not (store.fresh or store.lost)
+                assert [store.head(file.index).head for file in files] == [file.head.header for file in files]
+                unsound = [await machine.run(unsound_chunks(store, file)) for file in files]
+                assert sum(map(len, unsound)) <= 4
+                machine.kill()
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("rate", [0.003, 0.01, 0.03])
+def test_zeroed_sectors_cost_little_more_than_the_records_in_them(rate):
+    async def scenario(machine):
+        file = await large_file(machine)
+        machine.drive.zero_sectors(rate)
+        packs = b"".join(file.data for name, file in machine.drive.files.items() if name.startswith("pack"))
+        rotten = {at for at, (record, _) in file.head.chunks.items() if record not in packs}
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
+        unsound = await machine.run(unsound_chunks(store, file))
+        assert rotten and rotten <= unsound
+        return len(rotten), len(unsound)
+
+    rotten, unsound = map(sum, zip(*(simulate(scenario, seed) for seed in range(3)), strict=True))
+    assert unsound < 2 * rotten
+
+
+@pytest.mark.parametrize("also", [None, 70, 95])
+def test_rotten_leaves_are_made_again_from_their_records(also):
+    async def scenario(machine):
+        file = await large_file(machine, 128)
+        ((name, at),) = find_all(machine, "pack", file.head.chunks[72][1])
+        machine.drive.files[name].data[at : at + SECTOR_BYTES] = bytes(SECTOR_BYTES)
+        flip(machine, find_all(machine, "pack", file.head.chunks[also][0]) if also else ())
+        assert await machine.run(unsound_chunks(await machine.start(), file)) == {also} - {None}
+
+    simulate(scenario)
+
+
+def test_a_map_is_pieced_together_from_its_mirrors_and_can_be_filled_in_once_both_are_gone():
+    async def refill(store, file):
+        with pytest.raises(DamagedError) as caught:
+            await store.read(file.index, file.head.header.id, SHARE, 64, 1)
+        assert caught.value.span == (0, 1024)
+        for first in 512, 0:
+            await file.fill(store, [(first, 512)])
+            await asyncio.sleep(20)
+            assert await unsound_chunks(store, file) == set(range(first))
+
+    async def scenario(machine):
+        file = await large_file(machine)
+        hashes = file.head.hashes()
+        one, other = (find_all(machine, "pack", hashes[5, segment]) for segment in (1, 30))
+        flip(machine, [one[0], other[1]])
+        assert not await machine.run(unsound_chunks(await machine.start(), file))
+        machine.kill()
+        flip(machine, [one[1]])
+        await machine.run(refill(await machine.start(), file))
+
+    simulate(scenario)
+
+
 @pytest.mark.parametrize("edit", [0, 1, 2], ids=["first", "middle", "last"])
-def test_rot_in_an_acknowledged_log_frame_makes_the_store_fresh(edit):
+def test_a_rotten_record_in_the_log_costs_that_chunk(edit):
     async def scenario(machine):
         (file,) = await saved_files(machine)
         machine.kill()
-        flip_found(machine, "log", file.head.chunks[edit * 32][0])
-        assert (await machine.start()).fresh
+        flip(machine, find_all(machine, "log", file.head.chunks[edit * 32][0]))
+        store = await machine.start()
+        assert not (store.fresh or store.lost)
+        assert await machine.run(unsound_chunks(store, file)) == {edit * 32}
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("where", ["log", "catalog"])
+def test_a_state_that_has_rotted_in_both_mirrors_is_known_to_be_lost(where):
+    async def scenario(machine):
+        files = await saved_files(machine, count=5)
+        await machine.run(machine.store.close() if where == "catalog" else machine.store.sync())
+        machine.kill()
+        flip(machine, signature_of(machine, where, files[2].head.header))
+        for _ in range(2):
+            store = await machine.start()
+            assert not store.fresh and store.get_meta(b"joined") and files[2].index in store.lost
+            for file in files[0], files[4]:
+                assert file.index not in store.lost
+                await machine.run(file.check(store, file.head.header.id))
+            machine.cut_power()
+        store = await machine.start()
+        for index in list(store.lost):
+            await machine.run(regain(store, index))
         machine.cut_power()
-        assert (await machine.start()).fresh, "it stays fresh until the server has joined again"
+        assert not (await machine.start()).lost
+
+    async def regain(store, index):
+        store.regain(index)
+        await store.sync()
 
     simulate(scenario)
 
@@ -130,89 +241,93 @@ def test_a_log_cut_anywhere_in_its_frames_makes_the_store_fresh():
         await saved_files(machine, edits=3, count=4)
         machine.kill()
         snapshot = machine.drive.snapshot()
-        name = max(("log-0", "log-1"), key=lambda name: len(snapshot[name]))
-        ends = [at for at in range(len(snapshot[name])) if snapshot[name].startswith(snapshot[name][:8], at)]
-        assert len(ends) == 13
-        for size in (end + offset for end in ends for offset in (0, 5)):
+        name = max(LOG_NAMES, key=lambda name: len(snapshot[name]))
+        for size in range(0, len(snapshot[name].rstrip(b"\0")), 2048):
             machine.drive.restore(snapshot | {name: snapshot[name][:size]})
             assert (await machine.start()).fresh
+            machine.cut_power()
+            assert (await machine.start()).fresh, "it stays fresh until the server has joined again"
             machine.kill()
 
     simulate(scenario)
 
 
-def test_either_manifest_is_enough_and_mends_the_other():
+@pytest.mark.parametrize("gone", ["manifest-0", "manifest", "-a", "-b"])
+def test_a_store_does_without_its_manifests_or_either_mirror_of_its_catalog_and_makes_them_again(gone):
     async def scenario(machine):
-        (file,) = await saved_files(machine)
-        for name in 2 * manifest.MANIFEST_NAMES:
-            machine.kill()
-            flip(machine, name, 40)
+        files = await saved_files(machine, count=3)
+        await machine.run(machine.store.close())
+        for _ in range(2):
+            for name in [name for name in machine.drive.files if gone in name and name not in LOG_NAMES]:
+                del machine.drive.files[name]
             store = await machine.start()
-            assert not store.fresh
-            await machine.run(file.check(store, file.head.header.id))
+            assert not (store.fresh or store.lost)
+            for file in files:
+                await machine.run(file.check(store, file.head.header.id))
+            await asyncio.sleep(30)
+            machine.kill()
+            sizes = [size for name, size in machine.sizes.items() if name.startswith("catalog")]
+            assert len(sizes) == 2 and sizes[0] == sizes[1] and set(manifest.MANIFEST_NAMES) <= set(machine.sizes)
 
     simulate(scenario)
 
 
-def test_without_a_manifest_the_store_starts_empty_and_says_so(caplog):
+def test_without_a_catalog_the_store_starts_empty_and_says_so(caplog):
     async def scenario(machine):
         await saved_files(machine)
         await machine.run(machine.store.close())
-        for name in manifest.MANIFEST_NAMES:
+        for name in [name for name in machine.drive.files if name.startswith("catalog")]:
             del machine.drive.files[name].data[30:]
         store = await machine.start()
         assert store.fresh and not await machine.run(store.scan(0, 1 << 16))
 
     simulate(scenario)
-    assert "starting empty" in caplog.text
+    assert "catalog is damaged" in caplog.text
 
 
-def test_a_rotten_page_leaves_a_doubt():
+def test_a_change_is_taken_on_no_base_and_filled_in_any_order():
+    async def work(store, elsewhere):
+        file = ModelFile(0)
+        await file.edit(elsewhere, 300, staged=[(0, 300)])
+        await file.edit(elsewhere, 300, runs=[(77, 1)])
+        await file.fill(store, [(77, 1)], base=None)
+        missing = set(range(300)) - {77}
+        for span in (299, 1), (100, 150), (0, 77), (250, 49), (78, 22):
+            assert await unsound_chunks(store, file) == missing
+            await file.fill(store, [span])
+            missing -= set(range(span[0], sum(span)))
+            await asyncio.sleep(10)
+        await file.check(store, file.head.header.id)
+
     async def scenario(machine):
-        (file,) = await saved_files(machine)
-        await machine.run(machine.store.close())
-        flip_found(machine, "pack", file.head.chunks[64][1])
-        store = await machine.start()
-        with pytest.raises(DamagedError):
-            await machine.run(store.read(file.index, file.head.header.id, SHARE, 64, 1))
-        await machine.run(store.close())
-        store = await machine.start()
-        assert not store.fresh and (await machine.run(store.load(file.index))).doubts == (file.head.header,)
+        await machine.run(work(await machine.start(), Nowhere()))
 
     simulate(scenario)
 
 
-def test_a_whole_new_copy_outlives_rot_in_the_one_that_it_replaced():
+@pytest.mark.parametrize("grafted", [False, True])
+def test_a_change_on_an_older_version_needs_only_the_chunks_that_were_missed(grafted):
+    async def work(store, elsewhere):
+        file = ModelFile(0)
+        await file.edit(store, 1000, staged=[(0, 1000)])
+        older = file.head.header.id
+        await asyncio.sleep(10)
+        await file.edit(elsewhere, 1010, runs=[(600, 1), (1000, 10)])
+        await file.edit(elsewhere, 1010, runs=[(3, 1)])
+        await file.fill(store, [(3, 1)], base=None if grafted else older)
+        if grafted:
+            nodes = [node for span in ((0, 3), (4, 596), (601, 399)) for node in cover(*span)]
+            await file.fill(store, [(3, 1), (600, 1), (1000, 10)], grafts=[(older, node) for node in nodes])
+        else:
+            assert await unsound_chunks(store, file) <= set(range(512, 1010))
+            await asyncio.sleep(10)
+            await file.fill(store, [(600, 1), (1000, 10)])
+        await file.check(store, file.head.header.id)
+        assert not await unsound_chunks(store, file)
+        assert store.used_bytes < 1300 * RECORD_BYTES
+
     async def scenario(machine):
-        (file,) = await saved_files(machine)
-        await machine.run(machine.store.close())
-        flip_found(machine, "pack", file.head.chunks[64][1])
-        store = await machine.start()
-        for base in None, ...:
-            await machine.run(file.edit(store, 100, runs=[(60, 10)], base=base))
-        await asyncio.sleep(30)
-        await machine.run(file.check(store, file.head.header.id))
-
-    simulate(scenario)
-
-
-@pytest.mark.parametrize("running", [False, True])
-def test_a_rotten_row_costs_that_file_and_the_right_to_vouch(running):
-    async def scenario(machine):
-        lost, *others = await saved_files(machine, count=3)
-        await machine.run(machine.store.close())
-        store = running and await machine.start()
-        flip_found(machine, "pack", lost.head.header.raw)
-        if running:
-            with pytest.raises(ForgottenError):
-                await machine.run(store.load(lost.index))
-            assert isinstance(await machine.run(store.failed()), ForgottenError)
-            await machine.run(store.close())
-        store = await machine.start()
-        assert store.fresh and store.get_meta(b"joined") is None
-        for file in others:
-            await machine.run(file.check(store, file.head.header.id))
-        await machine.run(check_totals(store, others))
+        await machine.run(work(await machine.start(), Nowhere()))
 
     simulate(scenario)
 

@@ -1,15 +1,17 @@
 """What each call costs and promises, and the store on a real folder."""
 
 import asyncio
-import threading
 
 import pytest
 
 from tenfold.format.chunks import MAX_CHUNKS
+from tenfold.format.statements import Notice
+from tenfold.format.tree import around
+from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FileState
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError
-from tenfold.store.store import Delta, Run, Store, StoreError
+from tenfold.store.store import Delta, Run, Store, StoreError, Urgency
 from tests.simulation.disk import SimDisk
 from tests.store.machine import Workload, simulate
 from tests.store.model import SHARE, ModelFile
@@ -28,7 +30,7 @@ def test_a_group_of_saves_is_one_sync_and_no_read(monkeypatch):
         await asyncio.gather(*(store.durable(file.index) for file in files))
 
     async def scenario(machine):
-        files, store = [ModelFile(number) for number in range(8)], await machine.start()
+        files, store = [ModelFile(number) for number in range(3)], await machine.start()
         for file in files:
             await machine.run(file.edit(store, MAX_CHUNKS, runs=[(777_770, 40)]))
         await machine.run(store.close())
@@ -87,6 +89,7 @@ async def test_a_wrong_delta_changes_nothing(tmp_path):
     record, leaf = file.head.chunks[0]
     for error, base, run in [
         (KeyError, bytes(32), Run(1, record, leaf)),
+        (ValueError, version, Run(1, record, leaf)),
         (ValueError, version, Run(2, record, leaf)),
         (ValueError, version, Run(1, record[1:], leaf)),
         (ValueError, version, Run(1, record, leaf * 2)),
@@ -123,54 +126,157 @@ async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path):
     await store.close()
 
 
-class ColdDisk(FolderDisk):
-    """Only what it has read is cached, and its reads can be held up."""
-
-    def __init__(self, path):
-        super().__init__(path)
-        self.seeks, self.turning = [], threading.Event()
-        self.turning.set()
-
-    def read(self, name, offset, length):
-        self.turning.wait()
-        self.seeks.append((name, offset, offset + length))
-        return super().read(name, offset, length)
-
-    def read_cached(self, name, offset, length):
-        hit = any(name == pack and start <= offset <= stop - length for pack, start, stop in self.seeks)
-        return super().read(name, offset, length) if hit else None
-
-    def is_quick(self):
-        return False
+async def cold_store(machine, files=1, chunks=2048):
+    store, made = await machine.start(), [ModelFile(number) for number in range(files)]
+    for file in made:
+        await machine.run(file.edit(store, chunks, staged=[(0, chunks)]))
+        for at in 100, 101, 1500:
+            await machine.run(file.edit(store, chunks, runs=[(at % chunks, 1)]))
+    await machine.run(store.close())
+    store = await machine.start()
+    machine.drive.spin()
+    machine.drive.counts.clear()
+    return store, *made
 
 
-async def cold_store(folder):
-    store, file = Store.open(FolderDisk(folder)), ModelFile(0)
-    await file.edit(store, 2048, staged=[(first, 256) for first in range(0, 2048, 256)])
-    await store.close()
-    return Store.open(disk := ColdDisk(folder)), disk, file
+@pytest.mark.parametrize(("chunks", "chunk", "reads"), [(2048, 99, 2), (2048, 700, 2), (2048, 100, 2), (20, 7, 1)])
+def test_a_cold_chunk_and_its_proof_take_two_reads_at_most(chunks, chunk, reads):
+    async def scenario(machine):
+        store, file = await cold_store(machine, chunks=chunks)
+        nodes, hashes = around([(chunk, 1)], chunks), file.head.hashes()
+        found = await machine.run(store.read_with_nodes(file.index, file.head.header.id, SHARE, chunk, 1, nodes))
+        assert found == (file.head.chunks[chunk][0], [hashes[node] for node in nodes])
+        assert machine.drive.counts["read"] <= reads
+
+    simulate(scenario)
 
 
-async def test_a_save_does_not_queue_behind_reads(tmp_path):
-    store, disk, file = await cold_store(tmp_path)
-    await store.load(file.index)
-    disk.turning.clear()
-    version = file.head.header.id
-    reads = [asyncio.create_task(store.read(file.index, version, SHARE, at, 1)) for at in range(0, 1280, 32)]
-    try:
-        await asyncio.sleep(0)
+def test_saves_to_cold_files_read_nothing_even_at_their_checkpoint():
+    async def work(store, files):
+        for at in range(5):
+            for file in files:
+                await file.edit(store, 1024, runs=[(at * 200, 1)])
+                await store.durable(file.index)
+        await asyncio.sleep(100)
+
+    async def scenario(machine):
+        store, *files = await cold_store(machine, files=3, chunks=1024)
+        await machine.run(work(store, files))
+        assert not machine.drive.counts["read"] and machine.drive.counts["sync"] < 15 + 20
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("level", [Urgency.MEMBER, Urgency.REPAIR])
+def test_a_save_does_not_queue_behind_reads_and_abandoned_reads_cost_nothing(level):
+    async def work(store, file, drive):
+        version, clock = file.head.header.id, asyncio.get_running_loop().time
+        await store.read(file.index, version, SHARE, 0, 1)
+        with store.working_for(level):
+            reads = [asyncio.create_task(store.read(file.index, version, SHARE, at, 1)) for at in range(0, 2048, 97)]
+        await asyncio.sleep(0.001)
+        started = clock()
         await file.edit(store, 2048, runs=[(0, 1)])
-        await asyncio.wait_for(store.durable(file.index), 60)
-        assert not any(task.done() for task in reads)
-    finally:
-        disk.turning.set()
-    await asyncio.gather(*reads)
-    await store.close()
+        await store.durable(file.index)
+        assert clock() - started < 0.03
+        for task in reads:
+            task.cancel()
+        await asyncio.sleep(0.5)
+        assert drive.counts["read"] <= 5
+
+    async def scenario(machine):
+        await machine.run(work(*await cold_store(machine), machine.drive))
+
+    simulate(scenario)
 
 
-async def test_a_cold_read_seeks_only_to_the_index_the_row_and_the_segment(tmp_path):
-    store, disk, file = await cold_store(tmp_path)
-    disk.seeks.clear()
-    assert await store.read(file.index, file.head.header.id, SHARE, 100, 1) == file.head.chunks[100][0]
-    assert len(disk.seeks) == 3
-    await store.close()
+def test_background_reads_take_a_quarter_of_a_disk_that_members_use_and_all_of_an_idle_one():
+    async def repair(store, file, done):
+        with store.working_for(Urgency.REPAIR):
+            while True:
+                await store.read(file.index, file.head.header.id, SHARE, len(done) * 97 % 2048, 1)
+                done.append(None)
+
+    async def work(store, file, other):
+        done = []
+        task = asyncio.create_task(repair(store, file, done))
+        await asyncio.sleep(2)
+        assert len(done) > 180
+        done.clear()
+        for _ in range(10):
+            await store.read(other.index, other.head.header.id, SHARE, 7, 1)
+            await asyncio.sleep(0.19)
+        assert 35 < len(done) < 55
+        task.cancel()
+
+    async def scenario(machine):
+        await machine.run(work(*await cold_store(machine, files=2)))
+
+    simulate(scenario)
+
+
+def test_a_lazy_change_causes_no_sync_and_is_not_waited_for_but_does_reach_the_disk():
+    async def work(store, file, drive):
+        state = await store.load(file.index)
+        store.save(file.index, accept.with_notice(state, Notice.sign(file.signer, state.high)), lazy=True)
+        await store.durable(file.index)
+        await asyncio.sleep(0.5)
+        assert not drive.counts and store.durable_change < store.change_number
+        await store.durable_after(store.change_number - 1)
+
+    async def scenario(machine):
+        store, file = await cold_store(machine, chunks=20)
+        await machine.run(work(store, file, machine.drive))
+        number = store.change_number
+        machine.cut_power()
+        store = await machine.start()
+        assert store.head(file.index).notice and store.durable_change == number
+
+    simulate(scenario)
+
+
+def test_changes_lists_each_file_once_under_its_last_number(monkeypatch):
+    monkeypatch.setattr("tenfold.store.heads.SPARE_CHANGES", 0)
+
+    async def work(store, files):
+        for number in 0, 1, 2, 1, 0, 1, 0, 1, 0:
+            await files[number].edit(store, 0)
+
+    async def scenario(machine):
+        store, files = await machine.start(), [ModelFile(number) for number in range(3)]
+        await machine.run(work(store, files))
+        expected = [(3, files[2].index), (8, files[1].index), (9, files[0].index)]
+        for _ in range(2):
+            assert [change[:2] for change in store.changes(0, 10)] == expected
+            assert [change[:2] for change in store.changes(3, 1)] == expected[1:2]
+            await machine.run(store.close())
+            store = await machine.start()
+
+    simulate(scenario)
+
+
+def test_a_long_pin_outlasts_a_restart_until_its_holder_ends_it():
+    async def pin_and_replace(store, file):
+        await file.edit(store, 40, runs=[(0, 40)])
+        pinned = file.head.header.id
+        assert store.pin(file.index, pinned, 3600, b"holder")
+        await file.delete(store)
+        await asyncio.sleep(20)
+        return pinned
+
+    async def read_and_release(store, file, pinned):
+        await asyncio.sleep(1000)
+        await file.check(store, pinned)
+        store.pin(file.index, pinned, 0, b"holder")
+        await asyncio.sleep(10)
+        assert not store.has(file.index, pinned, SHARE)
+
+    async def scenario(machine):
+        file = ModelFile(0)
+        pinned = await machine.run(pin_and_replace(await machine.start(), file))
+        machine.cut_power()
+        await machine.run(read_and_release(await machine.start(), file, pinned))
+        machine.cut_power()
+        assert not (await machine.start()).has(file.index, pinned, SHARE)
+
+    simulate(scenario)

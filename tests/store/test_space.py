@@ -10,7 +10,8 @@ from tenfold.store.store import DiskFullError
 from tests.store.machine import Workload, check_live_bytes, simulate
 from tests.store.model import SHARE, ModelFile
 
-EMPTY_STORE_BYTES = 200 << 10
+EMPTY_STORE_BYTES = 232 << 10
+"""The ballast, the logs, and both mirrors of a catalog that is too short to be worth renewing."""
 
 
 async def fill(store, *, staged):
@@ -55,7 +56,7 @@ def test_a_full_store_reads_restarts_and_deletes(limit, staged, disk_bytes):
             await machine.run(file.delete(store))
             await machine.run(store.durable(file.index))
         await asyncio.sleep(20)
-        assert machine.disk_bytes < 1 << 20
+        assert machine.disk_bytes < 1 << 20, machine.sizes
         await machine.run(files[0].edit(store, 64, runs=[(1, 2)]))
         await machine.run(files[0].check(store, files[0].head.header.id))
 

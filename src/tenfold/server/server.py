@@ -15,7 +15,6 @@ from tenfold.server.serving.relay import Relay
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
 from tenfold.server.status import Reporter
-from tenfold.server.sync.stopgap import add_heads
 from tenfold.store.disk import Disk
 from tenfold.store.store import Store
 
@@ -86,7 +85,6 @@ class Server:
 
     async def start(self, listen_address: str | None = None) -> None:
         peers = self.peers
-        await add_heads(self.store)
         await self.membership.open()
         self._listener = await peers.host.listen(
             listen_address or self._address, peers.identity, self.connections.accept

@@ -17,7 +17,19 @@ static PyObject *start(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-static PyMethodDef methods[] = {{"start", start, METH_VARARGS, NULL}, {NULL}};
+static PyObject *finish(PyObject *module, PyObject *args) {
+    int descriptor, failed = 0;
+    if (!PyArg_ParseTuple(args, "i", &descriptor)) return NULL;
+#ifdef SYNC_FILE_RANGE_WRITE
+    Py_BEGIN_ALLOW_THREADS
+    failed = sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+    Py_END_ALLOW_THREADS
+#endif
+    if (failed && errno != ENOSYS) return PyErr_SetFromErrno(PyExc_OSError);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef methods[] = {{"start", start, METH_VARARGS, NULL}, {"finish", finish, METH_VARARGS, NULL}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_writeback", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__writeback(void) { return PyModule_Create(&definition); }

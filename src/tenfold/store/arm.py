@@ -1,13 +1,132 @@
-"""Who gets the disk next."""
+"""Who gets the disk next.
 
+A hard disk does one thing at a time, and whatever it has been handed is done before the next save's sync. So the
+store hands it one short job at a time, most urgent first, and the queue forms here, where it can be ordered and seen.
+
+While members are using the disk, background work rests for a multiple of the time that its last job took. That
+budgets the arm's time, whether it goes on seeks or on bytes, and leaves the arm free for most saves when they come.
+"""
+
+import asyncio
 import enum
+import math
+from collections import deque
 from contextvars import ContextVar
+from typing import NamedTuple
 
 
 class Urgency(enum.IntEnum):
+    LOG = 0
     MEMBER = 1
+    UPLOAD = 2
     REPAIR = 3
-    SCRUB = 5
+    CHECKPOINT = 4
+    """Hurried along as an upload is, while a save waits for it."""
+    CLEANING = 5
+    SCRUB = 6
 
+
+class _Terms(NamedTuple):
+    rest: float
+    """After a background job, it waits this many times as long as the job took."""
+    patience_s: float
+    """Having waited this long it goes first, so that nothing starves."""
+
+
+_TERMS = {
+    Urgency.UPLOAD: _Terms(0, 0.1),
+    Urgency.REPAIR: _Terms(3, 0.5),
+    Urgency.CHECKPOINT: _Terms(3, 0.2),
+    Urgency.CLEANING: _Terms(3, 0.5),
+    Urgency.SCRUB: _Terms(30, 5.0),
+}
+RECENT_S = 1.0
+READS_PER_SYNC = 1.5
+"""Waiting reads get this many times as long as the last sync took before the next. Saves then share fewer syncs."""
+MAX_READS_S = 0.03
 
 urgency = ContextVar("urgency", default=Urgency.MEMBER)
+"""That of the work which the running task does."""
+
+
+class Arm:
+    def __init__(self) -> None:
+        self.holder: Urgency | None = None
+        self.taken_at = 0.0
+        self.member_at = -math.inf
+        """When a save or a member's read last used the disk."""
+        self.read_s = 0.0
+        """How long members' reads have lately taken."""
+        self._hurried = False
+        self._queues: list[deque[tuple[asyncio.Future[None], float]]] = [deque() for _ in Urgency]
+        self._ready_at = dict.fromkeys(_TERMS, -math.inf)
+        self._reads_until = -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    def has_members(self, now: float) -> bool:
+        return now < self.member_at + RECENT_S
+
+    def waiting(self, level: Urgency) -> int:
+        return len(self._queues[level])
+
+    def hurry_checkpoint(self, hurried: bool, loop: asyncio.AbstractEventLoop) -> None:
+        if hurried != self._hurried:
+            self._hurried = hurried
+            self._ready_at[Urgency.CHECKPOINT] = -math.inf
+            self._pass_on(loop)
+
+    async def take(self, level: Urgency, loop: asyncio.AbstractEventLoop) -> None:
+        """Wait for the arm. A waiter that is cancelled costs the disk nothing."""
+        turn: asyncio.Future[None] = loop.create_future()
+        entry = turn, loop.time()
+        self._queues[level].append(entry)
+        self._pass_on(loop)
+        try:
+            await turn
+        except asyncio.CancelledError:
+            if not turn.cancelled():
+                self.give_back(loop)
+            elif entry in self._queues[level]:
+                self._queues[level].remove(entry)
+            raise
+
+    def give_back(self, loop: asyncio.AbstractEventLoop) -> None:
+        level, now, self.holder = self.holder, loop.time(), None
+        took_s = now - self.taken_at
+        if level == Urgency.LOG:
+            self.member_at, self._reads_until = now, now + min(READS_PER_SYNC * took_s, MAX_READS_S)
+        elif level == Urgency.MEMBER:
+            self.member_at, self.read_s = now, self.read_s + (min(took_s, RECENT_S) - self.read_s) / 16
+        elif level is not None:
+            for other, terms in _TERMS.items():
+                if other >= level and not (other == Urgency.CHECKPOINT and self._hurried):
+                    self._ready_at[other] = now + terms.rest * took_s
+        self._pass_on(loop)
+
+    def _pass_on(self, loop: asyncio.AbstractEventLoop) -> None:
+        now = loop.time()
+        while self.holder is None and (level := self._next(now, loop)) is not None:
+            turn, _ = self._queues[level].popleft()
+            if not turn.cancelled():
+                self.holder, self.taken_at = level, now
+                turn.set_result(None)
+
+    def _next(self, now: float, loop: asyncio.AbstractEventLoop) -> Urgency | None:
+        queues = self._queues
+        background = [level for level in _TERMS if queues[level]]
+        for level in background:
+            if now >= max(queues[level][0][1], self._ready_at[level]) + _TERMS[level].patience_s:
+                return level
+        if queues[Urgency.LOG] and not (queues[Urgency.MEMBER] and now < self._reads_until):
+            return Urgency.LOG
+        if queues[Urgency.MEMBER]:
+            return Urgency.MEMBER
+        due = {level: min(self._ready_at[level], self.member_at + RECENT_S) for level in background}
+        for level in background:
+            if due[level] <= now:
+                return level
+        if self._timer:
+            self._timer.cancel()
+        # Event loops round their timers to the millisecond.
+        self._timer = loop.call_later(min(due.values()) - now + 0.001, self._pass_on, loop) if due else None
+        return None

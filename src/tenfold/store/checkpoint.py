@@ -1,150 +1,104 @@
-"""Writes one instant's changed files as trees and rows, then a manifest. Saves carry on meanwhile."""
+"""Making the log so far unnecessary: the packs are synced, and the changed rows are appended to the catalog.
 
-from collections.abc import Sequence
-from typing import NamedTuple
+Saves go on meanwhile, so a row may be newer than the point at which the log was cut. Each row has its change number,
+and recovery skips what the row already has.
+"""
 
 import msgspec
 
 from tenfold.protocol.file.state import FileState
-from tenfold.store.errors import DamagedError
-from tenfold.store.files import File, Row
-from tenfold.store.manifest import Manifest, write_manifest
-from tenfold.store.packs import BLOB_OVERHEAD_BYTES, OFFSET_BITS
+from tenfold.store import trees
+from tenfold.store.errors import ForgottenError
+from tenfold.store.files import EMPTY_STATE, FILE_BYTES, File
+from tenfold.store.heads import Row, encode_row
+from tenfold.store.log import LOG_NAMES
+from tenfold.store.manifest import MANIFEST_NAMES
 from tenfold.store.parts import Parts
-from tenfold.store.space import Change, Mover
-from tenfold.store.versions import BROKEN, Version
+from tenfold.store.regions import regions_of
 
-VIEWS_FREED_AT_ONCE = 4
-
-
-class Note(msgspec.Struct, array_like=True):
-    """What one checkpoint put in a pack: for each file, the keys of the pages that use it."""
-
-    previous: int
-    files: dict[bytes, list[int]]
+COPIED_BYTES = 8 << 20
+"""Of unchanged rows, what one checkpoint copies into a new generation of the catalog."""
+LAST_INDEX = b"\xff" * 33
 
 
-class _Frozen(NamedTuple):
-    file: File
-    state: FileState
-    held: list[Version]
-    unstored: list[Version]
-    moves: set[int]
-
-
-class Checkpoint:
-    def __init__(self, parts: Parts) -> None:
-        """Freezes the store's state."""
-        self._parts = parts
-        files = parts.files
-        self._number = files.next_checkpoint
-        self._position = parts.log.cut()
-        self._tables = msgspec.Raw(msgspec.msgpack.encode(files.counted()))
-        self._frozen = []
-        for file in files.dirty.values():
-            held = [file.versions[key] for key in file.held]
-            self._frozen.append(_Frozen(file, file.state, held, files.to_store(file), file.moves))
-            file.moves = set()
-        files.dirty = {}
-        files.next_checkpoint += 1
-        parts.writing_bytes, parts.dirty_bytes, parts.dirty_since = parts.dirty_bytes, 0, None
-        self._notes: dict[int, dict[bytes, list[int]]] = {}
-
-    async def write(self) -> None:
-        parts, packs = self._parts, self._parts.packs
-        rows = {}
-        parts.pages.make_room()
-        for frozen in self._frozen:
-            rows[frozen.file.index] = await self._write_file(frozen)
-        await parts.pages.give_room_back()
-        try:
-            await parts.index.update(rows)
-        except DamagedError as error:
-            raise await parts.forget(error) from error
-        parts.writing_bytes = 0
-        for number, files in self._notes.items():
-            pack = packs.all[number]
-            pack.notes = packs.append_blob(pack, msgspec.msgpack.encode(Note(pack.notes, files)))
-        for pack in [pack for pack in packs.all.values() if pack.live and pack.synced < pack.size]:
-            await packs.flush(pack, sync=True)
-        await packs.drain()
-        await parts.reach_frame(self._position.number - 1)
-        filling = [pack.number if pack else 0 for pack in packs.filling]
-        listing = packs.rows(), filling, packs.next_number, parts.index.keys, parts.index.places
-        await write_manifest(parts.volume, Manifest(self._number, self._position, self._tables, *listing))
-        parts.log.start = self._position
-        parts.files.written = self._number
-        for frozen in self._frozen:
-            parts.files.settle(frozen.file)
-        parts.checkpoints.advance(self._number)
-
-    async def _write_file(self, frozen: _Frozen) -> int:
-        file, packs = frozen.file, self._parts.packs
-        for version in frozen.unstored:
-            await version.store(self._parts.pages)
-        roots = [version.root for version in frozen.held]
-        if frozen.moves:
-            await self._move(roots, frozen.moves)
-        used = await self._account(file, roots)
-        for number, size in file.packs.items():
-            packs.all[number].live -= size
-        for number, size in used.items():
-            packs.all[number].live += size
-        needed = frozenset(used)
-        for version, root in zip(frozen.held, roots, strict=True):
-            version.root, version.packs = root, needed
-        # A reader's view may hold records in memory, or places that have just moved.
-        views = file.drop_views()
-        if file.place:
-            packs.count(file.place, -file.row_bytes)
-        file.roots, file.packs, file.place = roots, used, 0
-        if frozen.state != FileState():
-            row = msgspec.msgpack.encode(Row(frozen.state.encode(), roots, used))
-            file.place, file.row_bytes = packs.append_blob(packs.current(), row), len(row) + BLOB_OVERHEAD_BYTES
-            packs.count(file.place, file.row_bytes)
-            self._notes.setdefault(file.place >> OFFSET_BITS, {}).setdefault(file.index, [])
-        if BROKEN in roots:
-            self._parts.doubt_broken(file)
-        while views:
-            del views[-VIEWS_FREED_AT_ONCE:]
+async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
+    """With `renew`, it begins a new generation of the catalog."""
+    files, packs, catalog, log = parts.files, parts.packs, parts.catalog, parts.log
+    number, log_start = files.next_checkpoint, log.cut()
+    files.next_checkpoint += 1
+    dirty, files.dirty = files.dirty, {}
+    meta, parts.changed_meta = parts.changed_meta, {}
+    if renew:
+        catalog.begin_generation()
+        meta |= parts.meta
+    parts.writing_bytes, parts.dirty_bytes, parts.dirty_since = parts.dirty_bytes, 0, None
+    sizes = {pack: pack.size for pack in packs.all.values() if pack.size != pack.counted}
+    rows = {}
+    for index, file in dirty.items():
+        loose_nodes = 0
+        for region in regions_of(file):
+            loose_nodes += await parts.regions.fold(index, region, only_if_due=True)
             await packs.pace()
+        rows[index] = write_row(parts, file, loose_nodes)
         await packs.pace()
-        return file.place
+    for pack in [pack for pack in packs.unsynced if pack.live]:
+        await packs.flush(pack, sync=True)
+    await log.reach(log_start - 1)  # Recovery takes a log without that frame for a damaged one.
+    _copy_rows(parts, rows)
+    await catalog.append(log.change, log_start, meta, list(rows.items()))
+    await log.reach(log.finish_checkpoint(number))
+    if not parts.volume.blocking:
+        await parts.volume.write(lambda: _check_names(parts))
+    for pack, size in sizes.items():
+        pack.counted = size
+    files.written, parts.writing_bytes = number, 0
+    parts.checkpoints.advance(number)
+    for index, file in dirty.items():
+        if not rows[index] and file.changed_in == number and index in parts.heads.all:
+            parts.heads.remove(index)
+        files.settle(file)
+    await catalog.remove_old()
 
-    async def _move(self, roots: list[int], keys: set[int]) -> None:
-        mover = Mover(self._parts.pages, keys)
-        for at, root in enumerate(roots):
-            try:
-                roots[at] = await mover.move(root) if root > 0 else root
-            except DamagedError:
-                roots[at] = BROKEN
 
-    async def _account(self, file: File, roots: list[int]) -> dict[int, int]:
-        """The bytes in each pack that these roots use. Marks the roots that turn out to be broken."""
-        if max(roots, default=0) <= 0:
-            return {}
-        try:
-            change = await self._measure(file.roots, roots)
-            for number, size in file.packs.items():
-                change.bytes[number] += size
-        except DamagedError:
-            for at, root in enumerate(roots):
-                try:
-                    await self._measure([], [root])
-                except DamagedError:
-                    roots[at] = BROKEN
-            try:
-                change = await self._measure([], roots)
-            except DamagedError:
-                roots[:] = [BROKEN] * len(roots)
-                return {}
-        for number, keys in change.keys.items():
-            self._notes.setdefault(number, {})[file.index] = sorted(keys)
-        return {number: size for number, size in sorted(change.bytes.items()) if size}
+def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:
+    """Put a file as it is now in the table of heads, and count the bytes that it uses."""
+    head, lasting = parts.heads.all.get(file.index), file.lasting()
+    encoded, _, used = trees.encode([version.rooted for version in lasting])
+    raw = b""
+    if head and (lasting or file.state != EMPTY_STATE):
+        now, pinned = parts.volume.now(), tuple(version.copy for version in lasting[len(file.state.copies) :])
+        row = Row(head.change, head.summary, msgspec.Raw(file.state.encode()), file.charges, dict(used))
+        row.trees, row.loose_nodes = msgspec.Raw(encoded), loose_nodes
+        row.pins = {pin: until - now for pin, until in file.pins.items()}
+        row.pinned = FileState(pinned).encode() if pinned else b""
+        raw = encode_row(row)
+    if head:
+        parts.heads.put_row(file.index, raw, loose_nodes)
+    parts.packs.count(used, 1)
+    parts.packs.count(file.used, -1)
+    file.size = len(raw) + FILE_BYTES
+    file.used, needed = used, frozenset(used)
+    for version in file.versions.values():
+        version.replayable &= version.superseded_at is None
+    for version in lasting:
+        version.packs = needed
+    return raw
 
-    async def _measure(self, old: Sequence[int], new: Sequence[int]) -> Change:
-        change = Change(self._parts.pages)
-        await change.measure(set(old) - {BROKEN, 0}, set(new) - {BROKEN, 0})
-        if not all(number in self._parts.packs.all for number in change.keys):
-            raise DamagedError("a pack is missing")
-        return change
+
+def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
+    catalog, heads = parts.catalog, parts.heads
+    if catalog.copied is not None:
+        indexes, size, catalog.copied = heads.between(catalog.copied, LAST_INDEX), 0, None
+        for index in indexes:
+            if row := heads.all[index].row:
+                rows[index] = row
+                size += len(row)
+            if size > COPIED_BYTES:
+                catalog.copied = index + b"\0"
+                break
+
+
+def _check_names(parts: Parts) -> None:
+    """Writes to a deleted file succeed, and are gone with the process."""
+    if not all(map(parts.volume.size, (*MANIFEST_NAMES, *LOG_NAMES))):
+        raise ForgottenError("files have been removed from the data folder")

@@ -4,7 +4,12 @@ from collections.abc import Sequence
 
 import msgspec
 
-from tenfold.format.tree import Node
+from tenfold.format import tree
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS
+from tenfold.format.refusal import Refusal
+from tenfold.format.tree import EMPTY, Node, Span
+from tenfold.store.packs import Pack, Packs
+from tenfold.store.trees import Block
 
 
 class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -14,29 +19,77 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     records: bytes
     leaves: bytes
 
+    @property
+    def count(self) -> int:
+        return len(self.leaves) // HASH_BYTES
 
-class Extent(msgspec.Struct, frozen=True, array_like=True, eq=False, gc=False):
+    def check(self, chunks: int) -> None:
+        lengths = self.count * RECORD_BYTES, self.count * HASH_BYTES
+        if (len(self.records), len(self.leaves)) != lengths or not 0 <= self.first <= chunks - self.count:
+            raise ValueError("a run must have one leaf for each whole record, and lie inside the file")
+
+    def lay_out(self, packs: Packs, pack: Pack) -> dict[Node, Block]:
+        """Append each segment's records and then its leaves, so that one read gives a chunk and its proof."""
+        blocks = {}
+        first, stop = self.first, self.first + self.count
+        while first < stop:
+            start, count = first - self.first, min(stop - first, SEGMENT_CHUNKS - first % SEGMENT_CHUNKS)
+            own_leaves = self.leaves[start * HASH_BYTES : (start + count) * HASH_BYTES]
+            covering = tree.cover_hashes(first, own_leaves)
+            records = leaves = 0
+            if any(own_leaves):
+                records = packs.append(pack, self.records[start * RECORD_BYTES : (start + count) * RECORD_BYTES])
+                leaves = packs.append(pack, own_leaves) if len(covering) < count else 0
+            for (level, index), hashed in covering.items():
+                at = (index << level) - first
+                blocks[level, index] = Block(hashed, records + at * RECORD_BYTES, level and leaves + at * HASH_BYTES)
+            first += count
+        return blocks
+
+
+class Extent(msgspec.Struct, frozen=True, eq=False, gc=False):
     """Consecutive chunks that `Store.stage` has put on disk."""
 
     first: int
     count: int
-    segments: list[tuple[bytes, int]]
-    """The hash and the place of a page for each segment that they touch."""
-    packs: frozenset[int]
+    blocks: dict[Node, Block]
+    pack: int
 
 
 class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The base, cut or padded with holes to `chunks`, then with holes, extents and runs applied in that order."""
+    """A copy as new chunks, holes, and nodes kept from a base. Together they cover each of its chunks once."""
 
     version: bytes
     share: int
     chunks: int
     base: bytes | None
-    """A version held under the same share number. The version itself, to refill damaged records."""
+    """Any readable version under the same share number. The version itself, to fill in what it lacks."""
     runs: Sequence[Run] = ()
     extents: Sequence[Extent] = ()
-    holes: Sequence[tuple[int, int]] = ()
+    holes: Sequence[Span] = ()
     kept: dict[Node, bytes] = {}
     """Proved hashes for all the other chunks. Each node keeps whatever the base has beneath it."""
     grafts: Sequence[tuple[bytes, Node]] = ()
     """Kept nodes that take what is beneath them from another version instead."""
+
+    def check(self) -> None:
+        for run in self.runs:
+            run.check(self.chunks)
+        if any(extent.first + extent.count > self.chunks for extent in self.extents):
+            raise ValueError("an extent must lie inside the file")
+        if self.chunks > MAX_CHUNKS or any(not 0 <= at <= at + count <= MAX_CHUNKS for at, count in self.holes):
+            raise ValueError("a file cannot be that large")
+        if any(node not in self.kept for _, node in self.grafts):
+            raise ValueError("only a kept node can be grafted")
+
+    def hashes(self, blocks: dict[Node, Block]) -> dict[Node, bytes]:
+        """Of the new blocks, holes and kept nodes, and of every node above them."""
+        hashes = self.kept | {node: block.hash for node, block in blocks.items()}
+        for first, count in self.holes:
+            hashes |= dict.fromkeys(tree.cover(first, count), EMPTY)
+        try:
+            if self.chunks:
+                tree.fold(hashes, self.chunks)
+        except Refusal as refusal:
+            raise ValueError(f"a delta must cover the whole file: {refusal}") from None
+        return hashes if self.chunks else {}

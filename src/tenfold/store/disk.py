@@ -9,13 +9,14 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from tenfold.base.threads import Threads
+from tenfold.config.private import make_folder
 from tenfold.store import _writeback
 from tenfold.store.errors import StoreError
 
 T = TypeVar("T")
 
 MAX_OPEN_FILES = 128
-MAX_THREADS = 6
+MAX_THREADS = 1
 MAX_PIECES = os.sysconf("SC_IOV_MAX")
 COPIED_PIECE_BYTES = 8 << 10
 """Pieces that are smaller on average are joined before they are written."""
@@ -56,6 +57,9 @@ class Disk(Protocol):
 
     def sync(self, name: str) -> None: ...
 
+    def write_back(self, name: str) -> None:
+        """Hands a file's new bytes to the drive, and waits for that. They are not yet durable."""
+
     def remove(self, name: str) -> None: ...
 
     def sync_folder(self) -> None: ...
@@ -69,7 +73,7 @@ class Disk(Protocol):
         """Whether syncs have lately taken so little time that the event loop may as well wait for one."""
 
     async def run(self, work: Callable[[], T]) -> T:
-        """Does blocking work off the event loop. Several may be in flight, and finish in any order."""
+        """Does blocking work off the event loop. The store has one job in flight, unless its caller was cancelled."""
 
     def close(self) -> None: ...
 
@@ -90,7 +94,7 @@ class FolderDisk:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
         try:
-            self.path.mkdir(parents=True, exist_ok=True)
+            make_folder(self.path, 0o700)
             self._folder = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         except OSError as error:
             raise StoreError(f"cannot open the data folder {self.path}: {error.strerror}") from error
@@ -159,6 +163,10 @@ class FolderDisk:
         descriptor, started = self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
         self._quick_syncs = self._quick_syncs + 1 if self._note_wait(started) < QUICK_SYNC_S else 0
+
+    def write_back(self, name: str) -> None:
+        descriptor = self._descriptor(name)
+        _writeback.finish(descriptor.number)
 
     def _note_wait(self, started: float) -> float:
         """A throttled or failing disk is quick until it stalls, again and again. In a thread, large jobs take time."""

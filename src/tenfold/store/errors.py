@@ -12,7 +12,7 @@ class ForgottenError(StoreError):
 
 
 class DamagedError(TenfoldError):
-    """Stored bytes are missing or fail their checksum."""
+    """Nothing is stored for some chunks, not even their hashes."""
 
     def __init__(self, message: str, span: tuple[int, int] = (0, 0)) -> None:
         super().__init__(message)

@@ -1,263 +1,245 @@
-"""The files that are in memory: a bounded cache of rows, and everything that a checkpoint has yet to write."""
+"""Rows in the form that requests use, and how long a superseded version stays readable.
+
+The policy is one rule. A copy that leaves its file's state stays for GRACE_S, and for as long as a pin names it.
+Pins, and the copies that they keep, are part of the file's row, so they outlast a restart.
+"""
 
 from collections import OrderedDict, deque
-from collections.abc import Awaitable, Callable
-from typing import TypeVar
 
 import msgspec
 
-from tenfold.protocol.file.state import FileState
+from tenfold.format.tree import Node, height
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.summary import summarize
+from tenfold.store import trees
 from tenfold.store.delta import Delta
-from tenfold.store.errors import DamagedError
-from tenfold.store.index import Index
-from tenfold.store.packs import BLOB_OVERHEAD_BYTES, Packs
-from tenfold.store.tables import Tables, Tally
-from tenfold.store.versions import Version
+from tenfold.store.heads import Heads, Pins, Row, decode_row
+from tenfold.store.packs import OFFSET_BITS
+from tenfold.store.trees import Block, Rooted, Tree
 
-T = TypeVar("T")
-
-CACHED_FILES = 2048
-RETIRED_S = 5.0
-MAX_RETIRED_BYTES = 32 << 20
+CACHED_BYTES = 8 << 20
+"""Of the rows that are kept decoded though nothing needs them."""
+FILE_BYTES = 1024
+GRACE_S = 5.0
+MAX_SUPERSEDED = 4096
 MAX_PINS = 4096
-MAX_UNCOUNTED = 4
-LIKELY_ROW_BYTES = 2048
-BEFORE_ROW_BYTES = 56 << 10
-"""The upper pages that the row's checkpoint wrote, and the last segment, or all of a small file."""
-RETIRED_VERSION_BYTES = 2048
-RETIRED_FILE_BYTES = 12 << 10
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
+EMPTY_STATE = FileState()
 
 
-class Row(msgspec.Struct, array_like=True, gc=False):
-    state: bytes
-    roots: list[int]
-    """One for each copy in the state."""
-    packs: dict[int, int]
-    """The bytes in each pack that those trees use."""
+def key_of(copy: Copy) -> CopyKey:
+    return copy.header.id, copy.share
 
 
-_decode_row = msgspec.msgpack.Decoder(Row).decode
-_EMPTY_STATE = FileState()
+def state_of(row: Row) -> FileState:
+    return FileState.decode(bytes(row.state)) if row.change else EMPTY_STATE
+
+
+class Version(msgspec.Struct, eq=False, gc=False):
+    copy: Copy
+    tree: Tree
+    packs: frozenset[int]
+    """At least those that its tree uses."""
+    superseded_at: float | None = None
+    replayable: bool = True
+    """Whether recovery would have it: it is in its file's row, or was made after that was written."""
+
+    @property
+    def rooted(self) -> Rooted:
+        return self.tree, height(self.copy.header.chunks)
 
 
 class File:
-    def __init__(self, index: bytes, place: int = 0, raw: bytes = b"") -> None:
-        row = _decode_row(raw) if raw else Row(b"", [], {})
+    __slots__ = "changed_in", "charges", "frame", "index", "needs", "pins", "size", "state", "used", "versions"
+
+    def __init__(self, index: bytes, raw: bytes, now: float) -> None:
+        row = decode_row(raw) if raw else Row()
         self.index = index
-        self.state = FileState.decode(row.state) if raw else _EMPTY_STATE
-        self.tally: Tally | None = None
-        self.place, self.row_bytes = place, len(raw) + BLOB_OVERHEAD_BYTES
-        self.roots, self.packs = row.roots, row.packs
-        """As of the last checkpoint, like `place` and `row_bytes`."""
-        self.versions: dict[CopyKey, Version] = {
-            (copy.header.id, copy.share): Version(copy.header.chunks, root, frozenset(row.packs))
-            for copy, root in zip(self.state.copies, row.roots, strict=True)
-        }
-        """The state's copies and the retired ones, oldest first."""
-        self.held = list(self.versions)
-        """The state's copies."""
-        self.retired = 0
-        self.moves: set[int] = set()
-        """Keys of pages that may use a pack that is being emptied."""
-        self.views_dropped = 0
+        self.state = state_of(row)
+        self.charges = row.charges
+        self.used, self.size = row.used, len(raw) + FILE_BYTES
+        """As of its row."""
+        self.pins: Pins = {pin: now + left_s for pin, left_s in row.pins.items()}
+        """When each ends."""
+        self.versions: dict[CopyKey, Version] = {}
+        if row.change:
+            copies = self.state.copies + (FileState.decode(row.pinned).copies if row.pinned else ())
+            packs = frozenset(row.used)
+            for at, (copy, (tree, _)) in enumerate(zip(copies, trees.decode(row.trees), strict=True)):
+                self.versions[key_of(copy)] = Version(copy, tree, packs, None if at < len(self.state.copies) else now)
         self.frame = 0
         """The log frame that makes the state durable, together with the checkpoint `needs`."""
         self.needs = 0
         self.changed_in = 0
         """The checkpoint that writes its newest change."""
 
-    def drop_views(self) -> list[object]:
-        """Returns them, since freeing thousands in one go would hold up the event loop."""
-        self.views_dropped += 1
-        views: list[object] = [version.view for version in self.versions.values() if version.view]
-        for version in self.versions.values():
-            version.view = None
-        return views
+    def is_pinned(self, version_id: bytes) -> bool:
+        return any(pinned == version_id for pinned, _ in self.pins)
+
+    def lasting(self) -> list[Version]:
+        """The versions that belong in its row: the state's, and then the pinned ones."""
+        held = [self.versions[key_of(copy)] for copy in self.state.copies]
+        pinned = {version_id for version_id, _ in self.pins}
+        others = self.versions.values() if pinned else ()
+        return held + [other for other in others if other.superseded_at is not None and other.copy.header.id in pinned]
+
+    def sources(self, state: FileState, delta: Delta | None) -> list[CopyKey]:
+        """The copies that a new state is made from."""
+        new = (delta.version, delta.share) if delta else None
+        keys = [key for copy in state.copies if (key := key_of(copy)) != new]
+        if delta:
+            keys += [(other, delta.share) for other in (delta.base, *(other for other, _ in delta.grafts)) if other]
+        return keys
+
+    def _subtree(self, version_id: bytes | None, share: int, level: int, index: int) -> Tree:
+        version = self.versions.get((version_id or b"", share))
+        return trees.descend(*version.rooted, level, index) if version else None
+
+    def derive(self, copy: Copy, delta: Delta, blocks: dict[Node, Block]) -> Version:
+        """The version that a delta makes, given its chunks as they have been laid out."""
+        hashes, top = delta.hashes(blocks), height(delta.chunks)
+        tiles: dict[Node, Tree | bytes] = {**delta.kept, **blocks}
+        for other, node in delta.grafts:
+            tiles[node] = trees.with_hash(self._subtree(other, delta.share, *node), delta.kept[node])
+        tree = trees.build(self._subtree(delta.base, delta.share, top, 0), top, hashes, tiles)
+        packs = frozenset(block.records >> OFFSET_BITS for block in blocks.values())
+        for key in self.sources(EMPTY_STATE, delta):
+            if source := self.versions.get(key):
+                packs = source.packs if packs <= source.packs else packs | source.packs
+        return Version(copy, tree, packs)
 
 
 class Files:
-    def __init__(self, packs: Packs, index: Index, tables: Tables, checkpoints: int) -> None:
-        self._packs = packs
-        self._index = index
-        self._tables = tables
-        self._uncounted: dict[File, FileState] = {}
-        """Changed files, each with the state that the tables still count."""
+    def __init__(self, heads: Heads) -> None:
+        self._heads = heads
         self._idle: OrderedDict[bytes, File] = OrderedDict()
+        self._idle_bytes = 0
         self.busy: dict[bytes, File] = {}
-        """Files with unwritten changes or retired versions, which must stay in memory."""
+        """Files with unwritten changes, superseded versions or pins, which must stay decoded."""
         self.dirty: dict[bytes, File] = {}
-        self.written = checkpoints
-        """The last checkpoint whose rows are in the index."""
-        self.next_checkpoint = checkpoints + 1
-        self.pins: dict[bytes, dict[bytes, float]] = {}
+        self.written = 0
+        """The last checkpoint whose rows are on disk."""
+        self.next_checkpoint = 1
+        self._pinned: dict[File, None] = {}
         self._pin_count = 0
-        self._retired: deque[tuple[float, File, CopyKey, Version, int]] = deque()
-        self._retired_bytes = 0
-        self._kept: list[tuple[File, CopyKey, Version]] = []
-        """Retired versions that only a pin still holds."""
+        self._superseded: deque[tuple[float, File, CopyKey]] = deque()
 
     def cached(self, index: bytes) -> File | None:
+        return self.busy.get(index) or self._idle.get(index)
+
+    def get(self, index: bytes) -> File:
+        """Good until the caller next suspends, or gets another."""
         file = self.busy.get(index)
-        if not file and (file := self._idle.get(index)):
+        if file:
+            return file
+        if file := self._idle.get(index):
             self._idle.move_to_end(index)
-        return file
-
-    async def steadily(self, read: Callable[[], Awaitable[T]]) -> T:
-        """Read through the index, again if a checkpoint has changed it meanwhile."""
-        while True:
-            before = self.written, self._packs.removals
-            try:
-                result = await read()
-                if before[0] == self.written:
-                    return result
-            except DamagedError:
-                if before[1] == self._packs.removals:
-                    raise
-
-    async def read_row(self, index: bytes, place: int, before: int = 0) -> File:
-        return File(index, place, await self._packs.read_blob(place, LIKELY_ROW_BYTES, before) if place else b"")
-
-    async def load(self, index: bytes, *, keep: bool = True) -> File:
-        async def read() -> File:
-            before = BEFORE_ROW_BYTES if keep else 0
-            return self.cached(index) or await self.read_row(index, await self._index.get(index), before)
-
-        file = await self.steadily(read)
-        if cached := self.cached(index):
-            return cached
-        if keep:
+            return file
+        head = self._heads.all.get(index)
+        file = File(index, head.row if head else b"", 0.0)
+        if file.pins:  # Only at the start, since it then stays busy.
+            self.busy[index], self._pinned[file] = file, None
+            self._pin_count += len(file.pins)
+        else:
             self._rest(file)
         return file
 
     def _rest(self, file: File) -> None:
+        while self._idle and self._idle_bytes + file.size > CACHED_BYTES:
+            self._idle_bytes -= self._idle.popitem(last=False)[1].size
         self._idle[file.index] = file
-        if len(self._idle) > CACHED_FILES:
-            self._idle.popitem(last=False)
+        self._idle_bytes += file.size
+
+    def _hold(self, file: File) -> None:
+        if self._idle.pop(file.index, None):
+            self._idle_bytes -= file.size
+        self.busy[file.index] = file
 
     def touch(self, file: File) -> None:
         """Have the next checkpoint write this file."""
         if file.changed_in != self.next_checkpoint:
             file.changed_in = self.next_checkpoint
-            self._idle.pop(file.index, None)
-            self.busy[file.index] = self.dirty[file.index] = file
+            self.dirty[file.index] = file
+            self._hold(file)
 
     def settle(self, file: File) -> None:
-        if file.changed_in <= self.written and not file.retired and file.index in self.busy:
+        plain = len(file.versions) == len(file.state.copies) and not file.pins
+        if plain and file.changed_in <= self.written and self.busy.get(file.index) is file:
             del self.busy[file.index]
             self._rest(file)
 
-    def sources(self, file: File, state: FileState, delta: Delta | None) -> list[Version]:
-        """The versions that a new state is made from. KeyError if one is gone."""
-        new = (delta.version, delta.share) if delta else None
-        keys = [key for copy in state.copies if (key := (copy.header.id, copy.share)) != new]
-        if delta and delta.base is not None:
-            keys.append((delta.base, delta.share))
-        return [file.versions[key] for key in keys]
-
-    def change(self, file: File, state: FileState, delta: Delta | None, weight: int, now: float) -> None:
-        versions = file.versions
-        self._uncounted.setdefault(file, file.state)
-        held = [(copy.header.id, copy.share) for copy in state.copies]
-        leaving = set(file.held).difference(held)
-        if delta:
-            key = delta.version, delta.share
-            base = None if delta.base is None else versions[delta.base, delta.share]
-            if key in versions:
-                versions.pop(key).view = None
-            versions[key] = Version.after(base, delta, weight)
-            leaving.discard(key)
-            if key not in held:
-                self._retire(file, key, now)
-        for key in held:
-            versions[key].retired_in = 0
-        for key in file.held:
-            if key in leaving:
-                self._retire(file, key, now)
-        file.state, file.held = state, held
+    def change(self, file: File, number: int, state: FileState, made: Version | None, now: float) -> None:
+        """A copy for which there is no version gets one with nothing in it. Only a damaged log brings that about."""
+        versions, held = file.versions, {key_of(copy): copy for copy in state.copies}
+        leaving = [key for copy in file.state.copies if (key := key_of(copy)) not in held]
+        if made:
+            versions[key := key_of(made.copy)] = made
+            if key not in held and key not in leaving:
+                leaving.append(key)
+        for key, copy in held.items():
+            if key not in versions:
+                versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
+            version = versions[key]
+            version.copy, version.superseded_at, version.replayable = copy, None, True
+        for key in leaving:
+            versions[key].superseded_at = now
+            self._superseded.append((now, file, key))
+        charges = state.charges()
+        if charges != file.charges:
+            self._heads.charge(charges, 1)
+            self._heads.charge(file.charges, -1)
+        file.state, file.charges = state, charges
+        self._heads.change(file.index, number, summarize(state))
         self.touch(file)
 
-    def count_if_many(self) -> None:
-        """A busy file is best counted once for many saves, but many files at once would be a pause."""
-        if len(self._uncounted) > MAX_UNCOUNTED:
-            self.counted()
+    def pin(self, file: File, version_id: bytes, holder: bytes, until: float) -> bool:
+        pin = version_id, holder
+        if pin not in file.pins and self._pin_count >= MAX_PINS:
+            return False
+        self._pin_count += pin not in file.pins
+        file.pins[pin], self._pinned[file] = until, None
+        self._hold(file)
+        return True
 
-    def counted(self) -> Tables:
-        """The tables, brought up to date. An acknowledgement does not wait for this."""
-        for file, old in self._uncounted.items():
-            tally = Tally.of(file.state)
-            self._tables.count(file.index, file.tally or Tally.of(old), tally)
-            file.tally = tally
-        self._uncounted.clear()
-        return self._tables
-
-    def _retire(self, file: File, key: CopyKey, now: float) -> None:
-        version = file.versions[key]
-        version.retired_in = self.next_checkpoint
-        version.weight += RETIRED_VERSION_BYTES if file.retired else RETIRED_FILE_BYTES
-        file.retired += 1
-        self._retired.append((now + RETIRED_S, file, key, version, version.weight))
-        self._retired_bytes += version.weight
+    @property
+    def superseded_count(self) -> int:
+        return len(self._superseded)
 
     @property
     def expiring(self) -> bool:
-        return bool(self._retired or self._kept or self.pins)
-
-    @property
-    def over_budget(self) -> bool:
-        return self._retired_bytes > MAX_RETIRED_BYTES
+        return bool(self._superseded or self._pinned)
 
     def expire(self, now: float) -> None:
-        """Forget retired versions that are too old or too many."""
-        while self._retired and (self._retired[0][0] <= now or self.over_budget):
-            _, file, key, version, weight = self._retired.popleft()
-            self._retired_bytes -= weight
-            self._forget(file, key, version)
+        """Forget superseded versions that are too old or too many."""
+        queue = self._superseded
+        while queue and (queue[0][0] + GRACE_S <= now or len(queue) > MAX_SUPERSEDED):
+            since, file, key = queue.popleft()
+            version = file.versions.get(key)
+            if version and version.superseded_at == since and not file.is_pinned(key[0]):
+                del file.versions[key]
+                self.settle(file)
 
-    def expire_pins(self, now: float) -> None:
-        pins = {index: {id_: until for id_, until in ids.items() if until > now} for index, ids in self.pins.items()}
-        self.pins = {index: ids for index, ids in pins.items() if ids}
-        self._pin_count = sum(map(len, self.pins.values()))
-        kept, self._kept = self._kept, []
-        for file, key, version in kept:
-            self._forget(file, key, version)
+    def expire_pins(self, now: float) -> bool:
+        """Whether that has changed some row."""
+        changed = False
+        for file in [file for file in self._pinned if min(file.pins.values()) <= now]:
+            before, file.pins = file.pins, {pin: until for pin, until in file.pins.items() if until > now}
+            self._pin_count -= len(before) - len(file.pins)
+            if not file.pins:
+                del self._pinned[file]
+            freed = {version_id for version_id, _ in before if not file.is_pinned(version_id)}
+            for key, version in file.versions.items():
+                if key[0] in freed and version.superseded_at is not None:
+                    self._superseded.append((version.superseded_at, file, key))
+            head = self._heads.all.get(file.index)
+            if head and (file.changed_in > self.written or (head.row and decode_row(head.row).pins)):
+                self.touch(file)
+                changed = True
+            self.settle(file)
+        return changed
 
-    def _forget(self, file: File, key: CopyKey, version: Version) -> None:
-        if version.retired_in and file.versions.get(key) is version:
-            if key[0] in self.pins.get(file.index, ()):
-                self._kept.append((file, key, version))
-                if version.delta:
-                    self.touch(file)
-                return
-            file.versions.pop(key).view = None
-        file.retired -= 1
-        self.settle(file)
-
-    def pin(self, index: bytes, version: bytes, until: float) -> None:
-        pins = self.pins.get(index, {})
-        if version in pins or self._pin_count < MAX_PINS:
-            self._pin_count += version not in pins
-            pins[version] = max(until, pins.get(version, until))
-            self.pins[index] = pins
-
-    def to_store(self, file: File) -> list[Version]:
-        """The deltas that a checkpoint turns into trees, bases first. A long pin must not hold memory."""
-        pins = self.pins.get(file.index, ())
-        return [
-            version
-            for key, version in file.versions.items()
-            if version.delta and (not version.retired_in or key[0] in pins)
-        ]
-
-    def packs_in_use(self) -> set[int]:
-        """Packs that versions in memory need, whatever the rows say."""
-        seen: set[Version] = set()
-        for file in self.busy.values():
-            version: Version | None
-            for version in file.versions.values():
-                while version and version not in seen:
-                    seen.add(version)
-                    version = version.base
-        return set().union(*{version.packs for version in seen})
+    def uses(self, pack: int) -> bool:
+        """Whether some version in memory needs a pack, whatever the rows say."""
+        return any(pack in version.packs for file in self.busy.values() for version in file.versions.values())

@@ -1,245 +1,288 @@
 """The log that acknowledgements wait for: one write and one sync for each group of saves.
 
-Two files take turns and are overwritten in place, so a sync has no file size to commit. Frames are numbered.
-After each sync the next frame's header is written, empty. So a bad frame with a higher number anywhere beyond it
-was once whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
+Two files take turns and are overwritten in place, so a sync has no file size to commit. A frame takes whole blocks:
+first the records, which prove themselves, and then both mirrors of everything else. Frames are numbered from a random
+start that members cannot know, so their data cannot pass for a frame.
+
+After each sync a mark with the next number is written. So a bad frame with a higher number anywhere beyond it was once
+whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
 """
 
-import struct
 import zlib
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
-import msgspec
-
-from tenfold.store.delta import Delta
+from tenfold.store import cells, frames
+from tenfold.store.arm import Urgency, urgency
+from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.disk import QUICK_SYNC_S
-from tenfold.store.errors import DamagedError
+from tenfold.store.frames import Frame, Label
 from tenfold.store.volume import Volume
 
-LOG_NAMES = ("log-0", "log-1")
-SALT_BYTES = 8
-BLOCK_BYTES = 4096
+LOG_NAMES = ("log-a", "log-b")
 MIN_LOG_BYTES = 32 << 10
-MAX_GROWTH_BYTES = 1 << 20
+MAX_GROWTH_BYTES = 2 << 20
 GROWTH_PIECE_BYTES = 64 << 10
 MAX_INLINE_BYTES = 256 << 10
-ENTRY_OVERHEAD_BYTES = 256
-
-_FIELDS = struct.Struct(f"<{SALT_BYTES}sQII")
-_HEADER_BYTES = _FIELDS.size + 4
-
-
-class Saved(msgspec.Struct, array_like=True, tag=0, gc=False):
-    index: bytes
-    state: bytes
-    delta: Delta | None
+FRAME_OVERHEAD_BYTES = 4 * BLOCK_BYTES
+_NUMBERS = 1 << 32
+"""No frame that is still needed lies further than this beyond a checkpoint."""
 
 
-class MetaPut(msgspec.Struct, array_like=True, tag=1, gc=False):
-    key: bytes
-    value: bytes | None
+class Replayed(NamedTuple):
+    label: Label
+    items: list[tuple[bytes, bytes | None]]
+    records: bytes
 
 
-class Position(msgspec.Struct, frozen=True, array_like=True):
-    salt: bytes
-    """Starts each frame. It is secret from members, so their data cannot pass for a frame."""
-    file: int = 0
-    offset: int = 0
-    number: int = 1
+class _Closed(NamedTuple):
+    number: int
+    change: int
+    file: int
+    offset: int
+    end: int
+    pieces: list[bytes]
 
 
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(list[Saved | MetaPut]).decode
+def logged_bytes(item_bytes: int, record_bytes: int) -> int:
+    """A little more than an item adds to a frame."""
+    return item_bytes * 17 // 8 + 256 + record_bytes
 
 
-def _header(salt: bytes, number: int, payload: bytes) -> bytes:
-    fields = _FIELDS.pack(salt, number, len(payload), zlib.crc32(payload))
-    return fields + zlib.crc32(fields).to_bytes(4, "little")
-
-
-def _parse_header(salt: bytes, data: bytes, offset: int) -> tuple[int, int, int]:
-    """A frame's number, length and checksum, or zeros."""
-    fields, checksum = data[offset : offset + _FIELDS.size], data[offset + _FIELDS.size : offset + _HEADER_BYTES]
-    if fields.startswith(salt) and checksum == zlib.crc32(fields).to_bytes(4, "little"):
-        return _FIELDS.unpack(fields)[1:]
-    return 0, 0, 0
+def _layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int, int]:
+    """Within a frame, where each mirror starts and where the frame ends."""
+    first = round_up(record_bytes, CELL_BYTES)
+    second = first + max(mirror_bytes, BLOCK_BYTES)
+    return first, second, round_up(second + mirror_bytes, BLOCK_BYTES)
 
 
 class Log:
-    def __init__(self, volume: Volume, start: Position) -> None:
+    def __init__(self, volume: Volume) -> None:
         self._volume = volume
-        self._salt, self._file, self._offset, self._number = start.salt, start.file, start.offset, start.number
-        self.start = start
-        """Where the newest durable checkpoint ends."""
-        self.sizes = [0, 0]
-        self.synced = volume.watermark(start.number - 1)
-        self.after_replies: Callable[[], object] = lambda: None
-        """Called after each sync, once those who waited for it have had their turn."""
-        self._entries: list[Saved | MetaPut] = []
-        self._entries_bytes = 0
-        self._frames: deque[tuple[int, int, int, bytes]] = deque()
+        self.sizes = [volume.size(name) for name in LOG_NAMES]
+        self.synced = volume.watermark(0)
+        self.synced_change = volume.watermark(0)
+        self.change = 0
+        """The store's change number, which every frame records."""
+        self.checkpoint = 0
+        """The newest finished checkpoint. Every frame records that too, to show up a catalog that has lost its end."""
+        self._file = self._offset = self._number = 0
+        self._oldest_file = 0
+        """The one with the first frame that is still needed."""
+        self._cut_file = 0
+        self._items: list[tuple[bytes, bytes]] = []
+        self._meta: dict[bytes, bytes | None] = {}
+        self._records: list[bytes] = []
+        self.record_bytes = 0
+        """In the open frame."""
+        self._open_bytes = 0
+        self._frames: deque[_Closed] = deque()
         self._writing = False
         self._wanted = 0
-        self._trim = False
+        self._trim_bytes = 0
 
-    async def recover(self) -> tuple[list[Saved | MetaPut], bool]:
-        """The entries since the checkpoint, and whether those are all that were ever synced."""
-        files = [await self._read(name) for name in LOG_NAMES]
-        self.sizes = [len(data) for data in files]
-        entries: list[Saved | MetaPut] = []
-        whole = min(self.sizes) >= MIN_LOG_BYTES
-        while True:
-            for file, offset in (self._file, self._offset), (1 - self._file, 0):
-                number, length, checksum = _parse_header(self._salt, files[file], offset)
-                length = length if number == self._number else 0
-                end = offset + _HEADER_BYTES + length
-                whole &= end + (_HEADER_BYTES if length else 0) <= self.sizes[file]
-                payload = files[file][end - length : end]
-                if payload and zlib.crc32(payload) == checksum:
-                    entries += _decode(payload)
-                    self._file, self._offset, self._number = file, end, number + 1
-                    break
-            else:
-                break
-        for data in files:
-            at = data.find(self._salt)
-            while at >= 0:
-                whole &= _parse_header(self._salt, data, at)[0] <= self._number
-                at = data.find(self._salt, at + 1)
+    # ---- Opening ----
+
+    async def recover(self, start: int) -> tuple[list[Replayed], bool]:
+        """The frames from this number on, and whether every frame that was ever synced is among them."""
+        files = [await self._volume.read(name, 0, size) for name, size in zip(LOG_NAMES, self.sizes, strict=True)]
+        found: dict[int, Frame] = {}
+        sectors: dict[int, list[tuple[int, int]]] = {}
+        for file, data in enumerate(files):
+            for sector, cell in enumerate(cells.scan(data)):
+                if cell and start - 1 <= (number := frames.number_of(cell)) < start + _NUMBERS:
+                    if number not in found:
+                        found[number], sectors[number] = Frame(number), []
+                    found[number].add(cell)
+                    sectors[number].append((file, sector * CELL_BYTES))
+        self._number = start
+        replayed, spans = [], []
+        whole, last = bool(found) and min(self.sizes) >= MIN_LOG_BYTES, max(found, default=0)
+        for number, frame in sorted(found.items()):
+            label = frame.label()
+            if number < start or not label:
+                continue
+            file, checkpoint, record_bytes, checksum = label.own
+            end = label.offset + _layout(record_bytes, frame.mirror_bytes(label))[2]
+            whole &= end + BLOCK_BYTES <= self.sizes[file]
+            records = files[file][label.offset : label.offset + record_bytes].ljust(record_bytes, b"\0")
+            if number < last or (frame.whole and zlib.crc32(records) == checksum):
+                whole &= number == self._number
+                replayed.append(Replayed(label, list(frame.items(label)), records))
+                spans.append((file, label.offset, files[file][label.offset : end]))
+                self._file, self._offset, self._number, self.checkpoint = file, end, number + 1, checkpoint
+        whole &= last <= self._number
+        self._oldest_file = spans[0][0] if spans else 0
         self.synced.advance(self._number - 1)
         if whole:
-            await self._volume.write(self._vouch)
-        return entries, whole
+            torn = found.get(self._number)
+            leftovers = sectors[self._number] if torn and not torn.is_mark else []
+            await self._volume.write(partial(self._vouch, spans, leftovers))
+        return replayed, whole
 
-    async def _read(self, name: str) -> bytes:
-        try:
-            return await self._volume.read(name, 0, self._volume.disk.size(name))
-        except (FileNotFoundError, DamagedError):
-            return b""
-
-    def _vouch(self) -> None:
-        """A killed server may have left frames in the page cache only."""
+    def _vouch(self, spans: list[tuple[int, int, bytes]], leftovers: list[tuple[int, int]]) -> None:
+        """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
+        for file, offset, data in spans:
+            self._volume.disk.write(LOG_NAMES[file], offset, data)
         for name in LOG_NAMES:
             self._volume.sync(name)
-        self._mark_end(self._file, self._offset, self._number)
+        # The next frame has a torn one's number, and their cells must not mix.
+        for file, offset in leftovers:
+            self._volume.disk.write(LOG_NAMES[file], offset, frames.mark(self._number))
+        for file in {file for file, _ in leftovers}:
+            self._volume.sync(LOG_NAMES[file])
+        if spans:
+            self._mark_end(self._file, self._offset, self._number)
 
     def restart(self) -> None:
-        """Begin an empty log. What the files hold counts for nothing once a checkpoint has recorded the new salt."""
-        self._salt = self._volume.disk.random(SALT_BYTES)
-        self._file = self._offset = 0
-        self.start = Position(self._salt, 1)
+        """Begin an empty log. What the files hold counts for nothing once a checkpoint has recorded its start."""
+        self._number = _NUMBERS + int.from_bytes(self._volume.disk.random(8)) % (frames.MAX_NUMBER // 2)
+        self._file = self._oldest_file = self._offset = 0
+        self.synced.advance(self._number - 1)
 
     async def make_files(self) -> None:
         for file in 0, 1:
             await self._volume.write(partial(self._grow, file, MIN_LOG_BYTES))
         await self._volume.write(partial(self._volume.sync, None))
 
-    def end_after(self, entry_bytes: int) -> int:
-        """How far into its file the log would reach with one more entry."""
-        return self._offset + self._entries_bytes + entry_bytes + ENTRY_OVERHEAD_BYTES
+    # ---- Appending ----
 
-    def fits(self, entry_bytes: int) -> bool:
-        return self.end_after(entry_bytes) <= self.sizes[self._file]
+    def end_after(self, size: int) -> int:
+        """How far into its file the log would reach with this much more."""
+        return self._offset + self._open_bytes + size + FRAME_OVERHEAD_BYTES
 
-    def append(self, entry: Saved | MetaPut, entry_bytes: int) -> int:
-        """Returns the number of the frame that will hold the entry."""
-        self._entries.append(entry)
-        self._entries_bytes += entry_bytes + ENTRY_OVERHEAD_BYTES
+    def fits(self, size: int) -> bool:
+        return self.end_after(size) <= self.sizes[self._file]
+
+    def append(self, index: bytes, item: bytes, records: list[bytes], size: int) -> int:
+        """Returns the number of the frame that will hold it."""
+        self._items.append((index, item))
+        self._records += records
+        self.record_bytes += sum(map(len, records))
+        self._open_bytes += size
         return self._number
+
+    def append_meta(self, key: bytes, value: bytes | None, size: int) -> None:
+        self._meta[key] = value
+        self._open_bytes += size
 
     @property
     def newest(self) -> int:
-        return self._number if self._entries else self._number - 1
+        return self._number if self._open_bytes else self._number - 1
 
-    def cut(self) -> Position:
-        """Where a checkpoint of this instant ends. Moves to the other file if nothing needs it."""
+    def cut(self) -> int:
+        """The first frame that a checkpoint of this instant does not cover. Moves to the other file if that is free."""
         self._close_frame()
-        if self.start.file == self._file and self._offset:
+        if self._oldest_file == self._file and self._offset:
             self._file, self._offset = 1 - self._file, 0
-        return Position(self._salt, self._file, self._offset, self._number)
+        self._cut_file = self._file
+        return self._number
+
+    def finish_checkpoint(self, number: int) -> int:
+        """Returns the frame that will record it."""
+        self.checkpoint, self._oldest_file = number, self._cut_file
+        self._open_bytes += 1
+        return self._number
+
+    def _close_frame(self) -> None:
+        if not self._open_bytes:
+            return
+        records = b"".join(self._records)
+        own = self._file, self.checkpoint, len(records), zlib.crc32(records)
+        label = Label(self._offset, self.change, self._meta, own)
+        mirror = frames.encode(self._number, label, self._items)
+        first, second, end = _layout(len(records), len(mirror))
+        gaps = first - len(records), second - first - len(mirror), end - second - len(mirror)
+        pieces = [records, bytes(gaps[0]), mirror, bytes(gaps[1]), mirror, bytes(gaps[2])]
+        self._frames.append(_Closed(self._number, self.change, self._file, self._offset, self._offset + end, pieces))
+        self._offset += end
+        self._number += 1
+        self._items, self._meta, self._records, self.record_bytes, self._open_bytes = [], {}, [], 0, 0
+
+    # ---- Writing ----
+
+    async def reach(self, number: int) -> None:
+        """Wait until the frames up to this one are on disk."""
+        if number <= self.synced.value:
+            return
+        if self._volume.blocking:
+            self._wanted = number
+            await self._write_frames()
+        else:
+            self.request(number)
+            await self.synced.reach(number)
 
     def request(self, number: int) -> None:
         """Have frames up to this one written. Whatever is appended while the disk is busy shares the next sync."""
         if number > self._wanted:
             self._wanted = number
-        if (self._wanted > self.synced.value or self._trim) and not self._writing:
+        if (self._wanted > self.synced.value or self._trim_bytes) and not self._writing:
             self._writing = True
             self._volume.loop.call_soon(self._commit)
-
-    @property
-    def needs_checkpoint_to_trim(self) -> bool:
-        return self.start.file != self._file or self._offset + _HEADER_BYTES > MIN_LOG_BYTES
-
-    def trim(self) -> None:
-        """Give back the space that a burst of saves took."""
-        self._trim = max(self.sizes) > MIN_LOG_BYTES
-        self.request(0)
-
-    def _close_frame(self) -> None:
-        if self._entries:
-            payload = _encode(self._entries)
-            self._frames.append((self._file, self._offset, self._number, payload))
-            self._offset += _HEADER_BYTES + len(payload)
-            self._number += 1
-            self._entries, self._entries_bytes = [], 0
 
     def _commit(self) -> None:
         """Runs after every request that arrived with the first one."""
         volume = self._volume
-        if self._wanted == self._number and not (self._frames or self._trim) and volume.is_quick():
+        if self._wanted == self._number and not (self._frames or self._trim_bytes) and volume.is_quick():
             self._close_frame()
-            file, _, number, payload = self._frames[0]
-            small = len(payload) <= MAX_INLINE_BYTES and self._offset + _HEADER_BYTES <= self.sizes[file]
-            if small and volume.write_now(self._write_frame, *self._frames[0]):
-                self._frames.clear()
+            frame = self._frames[0]
+            small = frame.end - frame.offset <= MAX_INLINE_BYTES and frame.end + BLOCK_BYTES <= self.sizes[frame.file]
+            if small and volume.write_now(self._write_frame, frame):
                 self._writing = False
-                volume.quick_save_at = volume.loop.time()
-                self.synced.advance(number)
+                volume.arm.member_at = volume.loop.time()
+                self._advance()
                 # After the waiters have replied, and before the next commit.
-                volume.loop.call_soon(volume.write_now, self._mark_end, file, self._offset, number + 1)
-                volume.loop.call_soon(self.after_replies)
+                volume.loop.call_soon(volume.write_now, self._mark_end, frame.file, frame.end, frame.number + 1)
                 return
         if not volume.failure:
-            volume.spawn(self._write_frames())
+            volume.spawn(self._write_in_turn())
 
-    async def _write_frames(self) -> None:
-        while self._wanted > self.synced.value or self._trim:
-            if self._wanted > self.synced.value:
-                if not self._frames:
-                    self._close_frame()
-                frame = self._frames.popleft()
-                self._volume.log_due = self._volume.loop.time() + 2 * QUICK_SYNC_S
-                await self._volume.write(partial(self._grow_write_and_mark, *frame))
-                if (now := self._volume.loop.time()) < self._volume.log_due:
-                    self._volume.quick_save_at = now
-                self._volume.log_due = 0.0
-                self.synced.advance(frame[2])
-                self._volume.loop.call_soon(self.after_replies)
-            else:
-                self._trim = False
-                if not self.needs_checkpoint_to_trim:
-                    await self._volume.write(self._shrink)
+    async def _write_in_turn(self) -> None:
+        urgency.set(Urgency.LOG)
+        await self._write_frames()
         self._writing = False
 
-    def _grow_write_and_mark(self, file: int, offset: int, number: int, payload: bytes) -> None:
-        end = offset + _HEADER_BYTES + len(payload)
-        if end + _HEADER_BYTES > self.sizes[file]:
-            # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
-            self._grow(file, end + min(end, MAX_GROWTH_BYTES) * (256 + self._salt[1]) // 512)
-        self._write_frame(file, offset, number, payload)
-        self._mark_end(file, end, number + 1)
+    async def _write_frames(self) -> None:
+        while self._wanted > self.synced.value or self._trim_bytes:
+            if self._wanted > self.synced.value:
+                await self._volume.write_latest(self._next_job)
+                self._volume.log_due = 0.0
+                self._advance()
+            else:
+                size, self._trim_bytes = self._trim_bytes, 0
+                if not self.needs_checkpoint_to_trim(size):
+                    await self._volume.write(partial(self._shrink, size))
 
-    def _write_frame(self, file: int, offset: int, number: int, payload: bytes) -> None:
-        # To change only a part of a block that is not cached, the kernel would first have to read it.
-        end = offset + _HEADER_BYTES + len(payload)
-        padding = bytes(min(_HEADER_BYTES + -(end + _HEADER_BYTES) % BLOCK_BYTES, self.sizes[file] - end))
-        self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, payload), payload, padding)
-        self._volume.sync(LOG_NAMES[file])
+    def _next_job(self) -> Callable[[], None]:
+        if not self._frames:
+            self._close_frame()
+        if not self._volume.blocking:
+            self._volume.log_due = self._volume.loop.time() + 2 * QUICK_SYNC_S
+        return partial(self._grow_write_and_mark, self._frames[0])
+
+    def _advance(self) -> None:
+        frame = self._frames.popleft()
+        self.synced.advance(frame.number)
+        self.synced_change.advance(frame.change)
+
+    def _grow_write_and_mark(self, frame: _Closed) -> None:
+        end = frame.end + BLOCK_BYTES
+        if end > self.sizes[frame.file]:
+            # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
+            growth = min(end, MAX_GROWTH_BYTES) * (256 + frame.number % 256) // 512
+            self._grow(frame.file, round_up(end + growth, BLOCK_BYTES))
+        self._write_frame(frame)
+        self._mark_end(frame.file, frame.end, frame.number + 1)
+
+    def _write_frame(self, frame: _Closed) -> None:
+        self._volume.disk.write(LOG_NAMES[frame.file], frame.offset, *frame.pieces)
+        self._volume.sync(LOG_NAMES[frame.file])
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:
-        self._volume.disk.write(LOG_NAMES[file], offset, _header(self._salt, number, b""))
+        # A whole block: to change a part of one that is not cached, the kernel would first have to read it.
+        self._volume.disk.write(LOG_NAMES[file], offset, frames.mark(number) * (BLOCK_BYTES // CELL_BYTES))
 
     def _grow(self, file: int, size: int) -> None:
         """Synced ahead of the frame, so that a file which ends too early can only have been cut."""
@@ -250,9 +293,19 @@ class Log:
             self._volume.sync(LOG_NAMES[file])
             self.sizes[file] = size
 
-    def _shrink(self) -> None:
+    # ---- Giving back the space that a burst of saves took ----
+
+    def needs_checkpoint_to_trim(self, size: int) -> bool:
+        return self._oldest_file != self._file or self._offset + BLOCK_BYTES > size
+
+    def trim(self, size: int) -> None:
+        if max(self.sizes) > size:
+            self._trim_bytes = size
+            self.request(0)
+
+    def _shrink(self, size: int) -> None:
         for file, name in enumerate(LOG_NAMES):
-            if self.sizes[file] > MIN_LOG_BYTES:
-                self._volume.disk.truncate(name, MIN_LOG_BYTES)
+            if self.sizes[file] > size:
+                self._volume.disk.truncate(name, size)
                 self._volume.sync(name)
-                self.sizes[file] = MIN_LOG_BYTES
+                self.sizes[file] = size

@@ -1,34 +1,18 @@
-"""The root of everything that a checkpoint wrote. Two copies are overwritten in turn, so one is always whole."""
+"""Two copies of a small file that says which format the folder is in."""
 
 import struct
 import zlib
 from functools import partial
 
-import msgspec
-
-from tenfold.store.errors import DamagedError, ForgottenError, StoreError
-from tenfold.store.log import LOG_NAMES, Position
-from tenfold.store.packs import PackRow
+from tenfold.store.errors import StoreError
 from tenfold.store.volume import Volume
 
-FORMAT = 1
+FORMAT = 2
 MANIFEST_NAMES = ("manifest-0", "manifest-1")
 
 _MAGIC = b"tenfold store\n"
 # Every later format keeps this envelope, so that a newer store can be told from a rotten one.
 _ENVELOPE = struct.Struct(f"<{len(_MAGIC)}sHII")
-
-
-class Manifest(msgspec.Struct, array_like=True):
-    number: int
-    log: Position
-    tables: msgspec.Raw
-    """An encoded `Tables`."""
-    packs: list[PackRow]
-    filling: list[int]
-    next_pack: int
-    index_keys: list[bytes]
-    index_places: list[int]
 
 
 def _checksum(version: int, body: bytes) -> int:
@@ -48,47 +32,19 @@ def unwrap(data: bytes) -> tuple[int, bytes] | None:
     return (version, body) if magic == _MAGIC and _checksum(version, body) == checksum else None
 
 
-async def _read_body(volume: Volume, name: str) -> bytes:
-    try:
-        data = await volume.read(name, 0, volume.disk.size(name))
-    except (FileNotFoundError, DamagedError):
-        return b""
-    version, body = unwrap(data) or (FORMAT, b"")
-    if version != FORMAT:
-        raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")
-    return body
+async def read_manifests(volume: Volume) -> list[tuple[int, bytes]]:
+    """The format and the body of each sound copy."""
+    copies = [unwrap(await volume.read(name, 0, volume.size(name))) for name in MANIFEST_NAMES]
+    sound = [copy for copy in copies if copy]
+    for version, _ in sound:
+        if version > FORMAT:
+            raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")
+    return sound
 
 
-async def read_manifest(volume: Volume) -> Manifest | None:
-    """The newer of the whole copies. Both equal it, durably, on return."""
-    bodies = [await _read_body(volume, name) for name in MANIFEST_NAMES]
-    manifests = {body: msgspec.msgpack.decode(body, type=Manifest) for body in dict.fromkeys(bodies) if body}
-    if not manifests:
-        return None
-    best = max(manifests, key=lambda body: manifests[body].number)
-    for name, body in sorted(zip(MANIFEST_NAMES, bodies, strict=True), key=lambda copy: copy[1] != best):
-        await volume.write(partial(volume.sync, name) if body == best else partial(_put, volume, name, wrap(best)))
-    await volume.write(partial(volume.sync, None))
-    return manifests[best]
-
-
-async def write_manifest(volume: Volume, manifest: Manifest) -> None:
-    data = wrap(msgspec.msgpack.encode(manifest))
+async def write_manifests(volume: Volume) -> None:
+    data = wrap(b"")
     for name in MANIFEST_NAMES:
-        await volume.write(partial(_put, volume, name, data))
-    if not volume.blocking:
-        await volume.write(partial(_check_names, volume))
-
-
-def _check_names(volume: Volume) -> None:
-    """Writes to a deleted file succeed, and are gone with the process."""
-    try:
-        for name in (*MANIFEST_NAMES, *LOG_NAMES):
-            volume.disk.size(name)
-    except FileNotFoundError as error:
-        raise ForgottenError("files have been removed from the data folder") from error
-
-
-def _put(volume: Volume, name: str, data: bytes) -> None:
-    volume.disk.write(name, 0, data)
-    volume.sync(name)
+        await volume.put(name, 0, data)
+        await volume.write(partial(volume.disk.truncate, name, len(data)))
+    await volume.write(partial(volume.sync, None))

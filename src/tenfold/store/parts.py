@@ -1,86 +1,93 @@
 """The parts of an open store, and the steps that requests, recovery and background jobs have in common."""
 
-import logging
 from collections.abc import Callable
-from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
-from tenfold.protocol.file.accept import without_share
-from tenfold.protocol.file.state import FileState
-from tenfold.store.delta import Delta, Extent
-from tenfold.store.errors import DamagedError, DiskFullError, ForgottenError, StoreError
-from tenfold.store.files import File, Files
-from tenfold.store.index import Index
-from tenfold.store.log import MAX_GROWTH_BYTES, Log, MetaPut, Saved
-from tenfold.store.manifest import Manifest
+from tenfold.format.tree import Node
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.store.catalog import Catalog
+from tenfold.store.delta import Delta, Extent, Run
+from tenfold.store.errors import DiskFullError
+from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version, key_of
+from tenfold.store.heads import Heads
+from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
+from tenfold.store.maps import Maps
 from tenfold.store.packs import Packs
-from tenfold.store.pages import Pages
-from tenfold.store.tables import Tables
-from tenfold.store.versions import BROKEN, Version
+from tenfold.store.reading import Reading
+from tenfold.store.regions import Regions
+from tenfold.store.trees import Block
 from tenfold.store.volume import MAX_BALLAST_BYTES, Volume
 
-logger = logging.getLogger("tenfold.store")
-
-DAMAGED = "damaged"
-"""This file's presence makes the next start check every row."""
-MAX_LOG_BYTES = 24 << 20
-MAX_DIRTY_FILES = 2048
-"""Bounds memory, and the rows that recovery has to read."""
+MAX_LOG_BYTES = 64 << 20
 RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
-STEPS_PER_SAVE = 6
+STEPS_PER_SAVE = 2
+LOST = b"\0lost/"
+"""Starts the meta key that marks a file whose last state was destroyed."""
 
 
-def weigh(state: bytes, delta: Delta | None) -> int:
-    """A little more than a save takes in the log."""
-    if not delta:
-        return len(state)
-    size = len(state) + 12 * len(delta.holes)
-    for run in delta.runs:
-        size += len(run.records) + len(run.leaves) + 24
-    return size
+class Saved(msgspec.Struct, array_like=True, gc=False):
+    """A save in the log."""
+
+    change: int
+    needs: int
+    """It builds on what only this checkpoint holds. If that never finished, it was never acknowledged."""
+    state: msgspec.Raw
+    delta: Delta | None
+    """Its runs have no records. Those follow each other in the frame's records, from `records_at`."""
+    records_at: int
+
+
+_encode = msgspec.msgpack.Encoder().encode
 
 
 class Parts:
-    def __init__(self, volume: Volume, manifest: Manifest, capacity_bytes: int | None) -> None:
+    def __init__(self, volume: Volume, capacity_bytes: int | None) -> None:
+        names = volume.disk.names()
         self.volume = volume
         self.capacity_bytes = capacity_bytes
         self.log_limit_bytes = MAX_LOG_BYTES if capacity_bytes is None else min(MAX_LOG_BYTES, capacity_bytes // 16)
-        self.tables = msgspec.msgpack.decode(manifest.tables, type=Tables)
-        self.log = Log(volume, manifest.log)
-        self.packs = Packs(volume, manifest.packs, manifest.filling, manifest.next_pack)
-        self.pages = Pages(volume, self.packs)
-        self.index = Index(self.packs, manifest.index_keys, manifest.index_places)
-        self.files = Files(self.packs, self.index, self.tables, manifest.number)
-        self.log.after_replies = self.files.count_if_many
-        self.checkpoints = volume.watermark(manifest.number)
+        self.log = Log(volume)
+        self.catalog = Catalog(volume, names)
+        self.packs = Packs(volume, names)
+        self.maps = Maps(self.packs)
+        self.heads = Heads()
+        self.files = Files(self.heads)
+        self.regions = Regions(self.files, self.packs, self.maps)
+        self.meta: dict[bytes, bytes] = {}
+        self.changed_meta: dict[bytes, bytes | None] = {}
+        """Since the last checkpoint began."""
+        self.checkpoints = volume.watermark(0)
         self.wanted_checkpoint = 0
         self.needed_checkpoint = 0
         """The last checkpoint that a change needs because it is not in the log."""
         self.staged: dict[Extent, None] = {}
         self.dirty_bytes = self.writing_bytes = 0
+        """About what changed rows and meta values will add to the catalog."""
         self.dirty_since: float | None = None
         self.saves = 0
         self._allowance_bytes = 0
         self.wake: Callable[[], None] = lambda: None
         """Tells the background jobs that there is work."""
 
-    def now(self) -> float:
-        return 0.0 if self.volume.blocking else self.volume.loop.time()
+    # ---- Space ----
 
     @property
     def used_bytes(self) -> int:
-        return self.packs.size + self.dirty_bytes + self.writing_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
+        catalog_bytes = 2 * self.catalog.size + self.dirty_bytes + self.writing_bytes
+        return self.packs.size + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
 
     @property
     def free_bytes(self) -> int:
         if self.volume.full:
             return 0
-        # A checkpoint writes pages as well as records, and the cleaner copies before it frees.
         promised = 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
-        free = self.volume.disk.free_bytes() - promised - RESERVE_BYTES - min(self.packs.size >> 6, 64 * RESERVE_BYTES)
+        # The cleaner copies before it frees, and so does a new generation of the catalog.
+        reserve = RESERVE_BYTES + min(self.packs.size >> 6, 64 * RESERVE_BYTES) + 3 * self.heads.row_bytes
+        free = self.volume.disk.free_bytes() - promised - reserve
         if self.capacity_bytes is not None:
             # The ballast and the log grow after the data that made them grow has been accepted.
             slack = min(self.capacity_bytes // 16, 2 * MAX_BALLAST_BYTES)
@@ -95,85 +102,91 @@ class Parts:
             self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
 
-    def record(self, entry: Saved | MetaPut, size: int, *, loggable: bool = True) -> int:
-        """Log a change and return its frame, or return zero and leave it to the next checkpoint."""
+    # ---- Changes ----
+
+    def _admit(self, size: int, *, loggable: bool = True) -> bool:
+        """Whether a change goes in the log. Otherwise it is left to the next checkpoint."""
         log = self.log
         if loggable and not log.fits(size):
             growth = size + 2 * MAX_GROWTH_BYTES
             loggable = log.end_after(size) <= self.log_limit_bytes and self.volume.disk.free_bytes() > growth
         if not loggable and self.volume.full:
             raise DiskFullError("the server's disk is full")
+        return loggable
+
+    def _changed(self, size: int) -> None:
         self.dirty_bytes += size
         if self.dirty_since is None:
-            self.dirty_since = self.now()
-        if not loggable:
-            self.wanted_checkpoint = self.needed_checkpoint = self.files.next_checkpoint
-        return log.append(entry, size) if loggable else 0
+            self.dirty_since = self.volume.now()
 
-    def save(self, file: File, state: FileState, delta: Delta | None) -> None:
-        files, encoded = self.files, state.encode()
-        size = weigh(encoded, delta)
-        # Recovery starts from a checkpoint's rows: it has neither staged data nor versions retired before then.
-        loggable = len(files.dirty) < MAX_DIRTY_FILES and not (delta and delta.extents)
-        for source in files.sources(file, state, delta):
-            if 0 < source.retired_in < files.next_checkpoint:
-                loggable = False
-        if delta and (delta.runs or not (delta.extents or file.held)):
-            self.require_room(size)
-        if frame := self.record(Saved(file.index, encoded, delta), size, loggable=loggable):
-            file.frame = frame
+    def touch(self, file: File) -> None:
+        self.files.touch(file)
+        self._changed(0)
+
+    def _need_checkpoint(self) -> int:
+        self.wanted_checkpoint = self.needed_checkpoint = self.files.next_checkpoint
+        return self.needed_checkpoint
+
+    def put_meta(self, key: bytes, value: bytes | None) -> None:
+        size = 2 * logged_bytes(len(key) + len(value or b""), 0)
+        logged = self._admit(size)
+        self.apply_meta(key, value)
+        if logged:
+            self.log.append_meta(key, value, size)
         else:
-            file.needs = files.next_checkpoint
-        now = self.now()
-        files.change(file, state, delta, size, now)
-        if files.over_budget:
-            files.expire(now)
+            self._need_checkpoint()
+
+    def apply_meta(self, key: bytes, value: bytes | None) -> None:
+        if key not in self.changed_meta:
+            self._changed(4 * (len(key) + len(value or b"")))
+        self.changed_meta[key] = value
+        if value is None:
+            self.meta.pop(key, None)
+        else:
+            self.meta[key] = value
+
+    def save(self, file: File, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
+        log, number = self.log, self.log.change + 1
+        loggable = not (delta and delta.extents)
+        for key in file.sources(state, delta):
+            loggable &= file.versions[key].replayable
+        records = [run.records for run in delta.runs] if delta else []
+        bare = delta and replace(delta, runs=[Run(run.first, b"", run.leaves) for run in delta.runs], extents=())
+        item = _encode(Saved(number, file.needs, msgspec.Raw(state.encode()), bare, log.record_bytes))
+        size = logged_bytes(len(item), sum(map(len, records)))
+        if delta and (delta.runs or not (delta.extents or file.state.copies)):
+            self.require_room(size)
+        logged = self._admit(size, loggable=loggable)
+        self.apply(file, number, state, delta, len(item))
+        if logged:
+            frame = log.append(file.index, item, records, size)
+            file.frame = file.frame if lazy else frame
+        elif not lazy:
+            file.needs = self._need_checkpoint()
         self.saves += 1
         self.volume.owed_steps += STEPS_PER_SAVE
         self.wake()
 
-    def break_version(self, file: File, version: Version) -> None:
-        version.root = BROKEN
-        self.doubt_broken(file)
+    def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
+        files, now = self.files, self.volume.now()
+        made = self._derive(file, state, delta) if delta else None
+        self._changed(2 * size if file.changed_in != files.next_checkpoint else 0)
+        files.change(file, number, state, made, now)
+        self.log.change = max(self.log.change, number)
+        if files.superseded_count > MAX_SUPERSEDED and not self.volume.blocking:
+            files.expire(now)
 
-    def doubt_broken(self, file: File) -> None:
-        """A copy with a rotten page cannot be served or built on. Its header stays, as a doubt."""
-        state = file.state
-        for version_id, share in file.held:
-            if file.versions[version_id, share].root == BROKEN:
-                state = without_share(state, share, version_id)
-        if state is not file.state:
-            logger.warning("a share of file %s has rotted and will be fetched again", file.index.hex()[:16])
-            with suppress(DiskFullError):
-                self.save(file, state, None)
+    def _derive(self, file: File, state: FileState, delta: Delta) -> Version | None:
+        key = delta.version, delta.share
+        copy: Copy | None = next((copy for copy in reversed(state.copies) if key_of(copy) == key), None)
+        if not copy and key not in file.versions:
+            return None  # The state has no use for it, as when a later version is known to be saved.
+        blocks: dict[Node, Block] = {}
+        for extent in delta.extents:
+            blocks |= extent.blocks
+        for run in delta.runs:
+            blocks |= run.lay_out(self.packs, self.packs.current())
+        return file.derive(copy or file.versions[key].copy, delta, blocks)
 
-    async def load(self, index: bytes, *, keep: bool = True) -> File:
-        try:
-            file = await self.files.load(index, keep=keep)
-        except DamagedError as error:
-            raise await self.forget(error) from error
-        if BROKEN in file.roots:
-            self.doubt_broken(file)
-        return file
-
-    async def indexes(self, start: bytes, stop: bytes, limit: int) -> list[bytes]:
-        """The first storage indexes in a range, whether or not a checkpoint has written them."""
-        try:
-            stored = await self.files.steadily(lambda: self.index.between(start, stop, limit))
-        except DamagedError as error:
-            raise await self.forget(error) from error
-        return sorted({*stored, *(index for index in self.files.busy if start <= index < stop)})[:limit]
-
-    async def forget(self, cause: DamagedError) -> StoreError:
-        """Stop: with a row or an index leaf gone, the store might deny a version that it had."""
-        if self.volume.blocking:
-            return self.volume.fail(StoreError(f"the store's index is damaged ({cause})"))
-        logger.error("the store's index is damaged: %s", cause)
-        with suppress(DiskFullError):
-            await self.volume.try_write(lambda: self.volume.disk.write(DAMAGED, 0, b"\n"))
-        return self.volume.fail(ForgottenError(f"the store's index is damaged ({cause})"))
-
-    async def reach_frame(self, number: int) -> None:
-        if number > self.log.synced.value:
-            self.log.request(number)
-            await self.log.synced.reach(number)
+    def reading(self, version: Version) -> Reading:
+        return Reading(self.packs, self.maps, *version.rooted, version.copy.share)

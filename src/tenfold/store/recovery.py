@@ -1,145 +1,150 @@
 """Opening a store, whatever has happened to its folder.
 
-A crash loses nothing that was durable. Rot or a cut file may. If any file's state could be among the losses, the
-store keeps what is left but drops its meta values, which makes it *fresh*: it vouches for nothing.
+A crash loses nothing that was durable. Rot loses a file's state only if it hits both mirrors of one cell, and that file
+is then marked as lost. If something is gone and nothing says what, the store keeps every file but drops its meta
+values. That makes it *fresh*: it vouches for nothing.
 """
 
 import logging
-from contextlib import suppress
 from functools import partial
 
 import msgspec
 
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file.state import FileState
-from tenfold.store.checkpoint import Checkpoint
-from tenfold.store.errors import DamagedError
-from tenfold.store.log import LOG_NAMES, MetaPut, Position, Saved
-from tenfold.store.manifest import MANIFEST_NAMES, Manifest, read_manifest
-from tenfold.store.packs import OFFSET_BITS, PACK_NAME, Stream
-from tenfold.store.parts import DAMAGED, Parts, weigh
-from tenfold.store.tables import Tables, Tally
+from tenfold.store import format1
+from tenfold.store.catalog import CATALOG_NAME
+from tenfold.store.checkpoint import checkpoint
+from tenfold.store.delta import Run
+from tenfold.store.heads import Head, decode_row
+from tenfold.store.log import LOG_NAMES, Replayed
+from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
+from tenfold.store.parts import LOST, Parts, Saved
 from tenfold.store.volume import Volume
 
 logger = logging.getLogger("tenfold.store")
 
-CHECKED_LEAVES = 4
-"""A store with no more index leaves than this has every row checked at each start."""
-CHECKED_PACKS = 64
+_decode_saved = msgspec.msgpack.Decoder(Saved).decode
 
 
 async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
-    manifest = await read_manifest(volume)
-    if manifest is None:
-        return await _create(volume, capacity_bytes)
-    parts = Parts(volume, manifest, capacity_bytes)
-    suspect = not await _tidy_packs(parts) or DAMAGED in volume.disk.names()
-    entries, log_whole = await parts.log.recover()
-    for entry in entries:
-        if isinstance(entry, Saved) and not suspect:
-            try:
-                await parts.files.load(entry.index)
-            except DamagedError:
-                suspect = True
-    rows_whole = True
-    if suspect or len(parts.index.places) <= CHECKED_LEAVES:
-        rows_whole = await _check_rows(parts)
-    for entry in entries:
-        await _replay(parts, entry)
-    if not (log_whole and rows_whole):
-        lost = "log" if rows_whole else "index"
-        logger.error("the store's %s was damaged; keeping what is left, and catching up as an empty server would", lost)
-        parts.tables.meta.clear()
-        await _begin(parts)
-    if DAMAGED in volume.disk.names():
-        await volume.write(partial(volume.disk.remove, DAMAGED))
+    manifests = await read_manifests(volume)
+    formats = [version for version, _ in manifests]
+    old_names = [name for name in volume.disk.names() if name in format1.NAMES]
+    if formats and FORMAT not in formats:
+        parts = await _migrate(volume, capacity_bytes, [body for _, body in manifests])
+    else:
+        parts = await _open(volume, capacity_bytes, new=not formats)
+    if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
+        await write_manifests(volume)
+    for name in old_names:
+        await volume.write(partial(volume.remove, name))
+    for pack in [pack for pack in parts.packs.all.values() if not (pack.live or pack in parts.packs.unsynced)]:
+        if pack is not parts.packs.filling and not parts.files.uses(pack.number):
+            await parts.packs.remove(pack)
+    if not formats:
+        await volume.fill_ballast(0)
     return parts
 
 
-async def _create(volume: Volume, capacity_bytes: int | None) -> Parts:
-    ours = [name for name in volume.disk.names() if name in (*LOG_NAMES, *MANIFEST_NAMES) or PACK_NAME.fullmatch(name)]
-    if ours:
-        logger.error("both copies of the store's manifest are missing or damaged; starting empty")
-    for name in ours:
-        await volume.write(partial(volume.disk.remove, name))
-    tables = msgspec.Raw(msgspec.msgpack.encode(Tables()))
-    parts = Parts(volume, Manifest(0, Position(b""), tables, [], [0] * len(Stream), 1, [b""], [0]), capacity_bytes)
+async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[bytes]) -> Parts:
+    """No file of the old format changes until the manifests do. After a power cut before that, it starts again."""
+    logger.info("converting the data folder to format %d", FORMAT)
+    old = format1.Folder(volume, manifests)
+    for name in volume.disk.names():
+        if name in LOG_NAMES or CATALOG_NAME.fullmatch(name) or old.is_unused_pack(name):
+            await volume.write(partial(volume.remove, name))
+    parts = Parts(volume, capacity_bytes)
+    parts.heads.arrange()
     await _begin(parts)
-    await volume.fill_ballast(0)
+    await old.convert(parts)
+    await checkpoint(parts)
+    return parts
+
+
+async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Parts:
+    parts, lost = Parts(volume, capacity_bytes), set[bytes]()
+    await _load_catalog(parts, lost)
+    catalog, log = parts.catalog, parts.log
+    frames, log_whole = await log.recover(catalog.log_start) if catalog.number else ([], False)
+    whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number, bool(lost)
+    finished = catalog.number
+    catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)
+    parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
+    parts.checkpoints.advance(catalog.number)
+    for frame in frames:
+        _replay(parts, frame, finished, lost)
+    parts.heads.arrange()
+    log.synced_change.advance(log.change)
+    if not whole:
+        if catalog.number or not new:
+            part = "catalog" if log_whole or not finished else "log"
+            logger.error("the store's %s is damaged; keeping what is left, and catching up as an empty one would", part)
+        for key in list(parts.meta):
+            parts.apply_meta(key, None)
+        await _begin(parts)
+    elif lost:
+        logger.error("the state of %d files is lost; this server will not vouch for them until it has it", len(lost))
+        for index in lost:
+            parts.apply_meta(LOST + index, b"1")
+        await checkpoint(parts, renew=mend)
+    elif not frames:
+        await log.reach(log.finish_checkpoint(catalog.number))
+    while catalog.copied is not None and (lost or not whole):
+        await checkpoint(parts)
     return parts
 
 
 async def _begin(parts: Parts) -> None:
-    """Start a new log, from a checkpoint of what is in memory. A crash on the way leaves the damage to be seen."""
+    """Start a new log and a new catalog from what is in memory. A crash on the way leaves the damage to be seen."""
     parts.log.restart()
-    await Checkpoint(parts).write()
+    await checkpoint(parts, renew=True)
     await parts.log.make_files()
 
 
-async def _tidy_packs(parts: Parts) -> bool:
-    """Drop what no checkpoint came to use. False if a pack that one does use is missing or short."""
-    disk, packs = parts.volume.disk, parts.packs
-    names = {name for name in disk.names() if PACK_NAME.fullmatch(name)}
-    for name in sorted(names - {pack.name for pack in packs.all.values()}):
-        await parts.volume.write(partial(disk.remove, name))
-    whole = True
-    for age, pack in enumerate(reversed(packs.all.values())):
-        if pack.name in names and age >= CHECKED_PACKS and pack not in packs.filling:
+async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
+    heads, rows = parts.heads, dict[bytes, bytes]()
+    async for label, frame in parts.catalog.recover():
+        parts.log.change = label.change
+        if not label.offset:  # A generation starts with every meta value.
+            parts.meta.clear()
+        for key, value in label.meta.items():
+            parts.meta.pop(key, None) if value is None else parts.meta.update({key: value})
+        for index, raw in frame.items(label):
+            if raw is None:
+                lost.add(index)
+            else:
+                lost.discard(index)
+                rows[index] = raw
+    pinned = []
+    for index, raw in rows.items():
+        if raw:
+            row = decode_row(raw)
+            heads.all[index] = Head(row.change, row.summary, b"")
+            heads.put_row(index, raw, row.loose_nodes)
+            heads.charge(row.charges, 1)
+            parts.packs.count(row.used, 1)
+            if row.pins:
+                pinned.append(index)
+    for index in pinned:
+        parts.files.get(index)
+
+
+def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]) -> None:
+    for key, value in frame.label.meta.items():
+        parts.apply_meta(key, value)
+    for index, item in frame.items:
+        if item is None:
+            lost.add(index)
             continue
-        size = disk.size(pack.name) if pack.name in names else 0
-        if size < pack.size:
-            logger.warning("%s has %d of its %d bytes", pack.name, size, pack.size)
-            packs.seal(pack)
-            whole = False
-        elif size > pack.size:
-            await parts.volume.write(partial(disk.truncate, pack.name, pack.size))
-    return whole
-
-
-async def _check_rows(parts: Parts) -> bool:
-    """Read every row. If any is gone, rebuild the index and every total from the rest, and return False."""
-    index, packs = parts.index, parts.packs
-    tables, live = Tables(), dict.fromkeys(packs.all, 0)
-    lost_rows, lost_leaves = {}, []
-    for at, place in enumerate(index.places):
-        try:
-            entries = list(await index.entries(place))
-        except DamagedError:
-            lost_leaves.append(at)
+        saved, head = _decode_saved(item), parts.heads.all.get(index)
+        if saved.needs > finished or (head and head.change >= saved.change):
             continue
-        if place:
-            live[place >> OFFSET_BITS] += index.leaf_bytes(len(entries))
-        for key, row in entries:
-            try:
-                file = await parts.files.read_row(key, row)
-            except DamagedError:
-                lost_rows[key] = 0
-                continue
-            tables.count(key, Tally(), Tally.of(file.state))
-            for number, size in (*file.packs.items(), (row >> OFFSET_BITS, file.row_bytes)):
-                live[number] += size
-    if not (lost_rows or lost_leaves):
-        return True
-    parts.tables.sums, parts.tables.wide_sums, parts.tables.usage = tables.sums, tables.wide_sums, tables.usage
-    for number, size in live.items():
-        packs.all[number].live = size
-    for at in lost_leaves:
-        index.places[at] = 0
-    await index.update(lost_rows)
-    return False
-
-
-async def _replay(parts: Parts, entry: Saved | MetaPut) -> None:
-    parts.dirty_since = 0.0
-    if isinstance(entry, MetaPut):
-        parts.tables.put_meta(entry.key, entry.value)
-        return
-    file, state, size = (
-        await parts.files.load(entry.index),
-        FileState.decode(entry.state),
-        weigh(entry.state, entry.delta),
-    )
-    # A save that builds on what only an unfinished checkpoint held was never acknowledged.
-    with suppress(KeyError):
-        parts.files.sources(file, state, entry.delta)
-        parts.files.change(file, state, entry.delta, size, 0.0)
-        parts.dirty_bytes += size
+        delta, runs, at = saved.delta, [], saved.records_at
+        for run in delta.runs if delta else ():
+            runs.append(Run(run.first, frame.records[at : at + run.count * RECORD_BYTES], run.leaves))
+            at += run.count * RECORD_BYTES
+        delta = delta and msgspec.structs.replace(delta, runs=runs)
+        parts.apply(parts.files.get(index), saved.change, FileState.decode(bytes(saved.state)), delta, len(item))
+        lost.discard(index)
+    parts.log.change = max(parts.log.change, frame.label.change)

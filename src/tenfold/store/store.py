@@ -1,44 +1,37 @@
 """What a server keeps: each file's state and copies, and a few small values of its own."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+import itertools
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
-from typing import Self, TypeVar
+from typing import Self
 
-from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES
+from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
 from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.summary import is_wanting
+from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.store.arm import Urgency, urgency
+from tenfold.store.checkpoint import LAST_INDEX
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
-from tenfold.store.editor import append_extent
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
-from tenfold.store.log import MetaPut
-from tenfold.store.pages import ROOT_KEY, Seen
-from tenfold.store.parts import Parts
+from tenfold.store.files import EMPTY_STATE, state_of
+from tenfold.store.heads import Totals, decode_row
+from tenfold.store.parts import LOST, Parts
 from tenfold.store.recovery import recover
-from tenfold.store.tables import BUCKETS, Totals
 from tenfold.store.upkeep import Upkeep
-from tenfold.store.versions import BROKEN
 from tenfold.store.volume import Volume
 
 __all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError", "Totals", "Urgency"]
 
-T = TypeVar("T")
-
 MAX_STAGED_BYTES = 64 << 20
-MAX_PIN_S = 600.0
-VIEW_BYTES = 12 << 10
-
-
-def _check_run(run: Run, chunks: int) -> None:
-    count = len(run.records) // RECORD_BYTES
-    if len(run.records) % RECORD_BYTES or len(run.leaves) != count * HASH_BYTES or not 0 <= run.first <= chunks - count:
-        raise ValueError("a run must have one leaf for each whole record, and lie inside the file")
+SHORT_PIN_S = 60.0
+"""A longer pin is worth writing its file's row for."""
 
 
 def _bucket_key(bucket: int) -> bytes:
-    return bucket.to_bytes(2) if bucket < BUCKETS else b"\xff" * (HASH_BYTES + 1)
+    return bucket.to_bytes(2) if bucket < 1 << BUCKET_BITS else LAST_INDEX
 
 
 class Store:
@@ -48,12 +41,12 @@ class Store:
         self._parts = parts
         self._volume = parts.volume
         self._files = parts.files
-        self._tables = parts.tables
+        self._heads = parts.heads
         self._upkeep = Upkeep(parts)
         self._stopped = parts.volume.watermark(0)
-        self.lost: set[bytes] = set()
-        """Files whose last state was destroyed."""
-        self.fresh = not parts.tables.meta
+        self.lost = {key.removeprefix(LOST) for key in parts.meta if key.startswith(LOST)}
+        """Files whose last state was destroyed. What the store says of them may be older than what it once said."""
+        self.fresh = len(parts.meta) == len(self.lost)
         """No meta value was found at the start: the folder is new, or has lost something. It may still hold files."""
 
     @classmethod
@@ -71,33 +64,87 @@ class Store:
             asyncio.get_running_loop().call_soon(parts.wake)
         return store
 
+    # ---- States. None of these waits for the disk. ----
+
     async def load(self, index: bytes) -> FileState:
-        """Does not suspend for a file that was used recently."""
+        """For a file that is about to be used. Never suspends."""
         self._volume.check()
-        return (self._files.cached(index) or await self._parts.load(index)).state
+        return self._files.get(index).state
+
+    def head(self, index: bytes) -> FileState:
+        """The same, for a passing look."""
+        if file := self._files.cached(index):
+            return file.state
+        head = self._heads.all.get(index)
+        return state_of(decode_row(head.row)) if head and head.row else EMPTY_STATE
+
+    def heads(self, lo: bytes, hi: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """Storage indexes from `lo` up to `hi`, in order, with their summaries."""
+        found = ((index, self._heads.all[index].summary) for index in self._heads.between(lo, hi))
+        return list(itertools.islice((entry for entry in found if entry[1]), limit))
+
+    async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
+        """Files in those buckets with an index above `after`, in order. Fewer than `limit` means no more."""
+        self._volume.check()
+        start, stop = max(_bucket_key(lo), after + b"\0"), _bucket_key(hi)
+        found: list[tuple[bytes, FileState]] = []
+        while len(found) < limit and (index := next(self._heads.between(start, stop), None)):
+            if (state := self.head(index)) != EMPTY_STATE:
+                found.append((index, state))
+            start = index + b"\0"
+            await self._volume.breathe()
+        return found
+
+    def totals(self, lo: int, hi: int) -> Totals:
+        """Of the buckets from `lo` up to `hi`."""
+        return self._heads.totals(_bucket_key(lo), _bucket_key(hi))
+
+    def incomplete(self) -> list[bytes]:
+        """Files with a copy that lacks some chunks."""
+        wanting = [index for index, head in self._heads.all.items() if is_wanting(head.summary)]
+        return [index for index in wanting if any(copy.missing for copy in self.head(index).copies)]
+
+    @property
+    def change_number(self) -> int:
+        """Rises with every save. After a crash it goes on from `durable_change`, or from above that."""
+        return self._parts.log.change
+
+    @property
+    def durable_change(self) -> int:
+        """A number below which `change_number` will never fall, unless the folder is replaced by an older one."""
+        return self._parts.log.synced_change.value
+
+    def changes(self, since: int, limit: int) -> list[tuple[int, bytes, bytes]]:
+        """The files whose last change has a higher number, oldest first: that number, the index and the summary."""
+        heads = ((index, self._heads.all[index]) for index in itertools.islice(self._heads.since(since), limit))
+        return [(head.change, index, head.summary) for index, head in heads]
+
+    def usage(self, member: bytes) -> int:
+        return self._heads.usage[member]
+
+    def regain(self, index: bytes) -> None:
+        """A lost file's state has been adopted from the other holders."""
+        self.put_meta(LOST + index, None)
+        self.lost.discard(index)
+
+    # ---- Saving ----
 
     def save(self, index: bytes, state: FileState, delta: Delta | None = None, *, lazy: bool = False) -> None:
-        """Call straight after `load`. Raises DiskFullError, or KeyError if a copy is gone, and changes nothing."""
+        """Raises DiskFullError, or KeyError if a copy is gone, and then changes nothing.
+
+        A `lazy` change causes no sync of its own, and `durable` does not wait for it.
+        """
         self._volume.check()
-        file = self._files.cached(index)
-        if file is None or len(index) != HASH_BYTES:
-            raise ValueError("a file must be loaded just before it is saved")
+        if len(index) != HASH_BYTES or (lazy and delta):
+            raise ValueError("that is not a storage index, or not a change that may be lost")
+        file = self._files.get(index)
         if delta:
-            self._check_delta(delta)
+            delta.check()
+            if not all(extent in self._parts.staged for extent in delta.extents):
+                raise ValueError("an extent must still be staged")
         elif state == file.state:
             return
-        self._parts.save(file, state, delta)
-        if delta and delta.extents:
-            self.release(delta.extents)
-
-    def _check_delta(self, delta: Delta) -> None:
-        for run in delta.runs:
-            _check_run(run, delta.chunks)
-        for extent in delta.extents:
-            if extent not in self._parts.staged or extent.first + extent.count > delta.chunks:
-                raise ValueError("an extent must be staged, and lie inside the file")
-        if delta.chunks > MAX_CHUNKS or any(not 0 <= at <= at + count <= MAX_CHUNKS for at, count in delta.holes):
-            raise ValueError("a file cannot be that large")
+        self._parts.save(file, state, delta, lazy=lazy)
 
     async def durable(self, index: bytes) -> None:
         """Wait until everything saved so far for this file would survive a power cut."""
@@ -110,25 +157,30 @@ class Store:
         self._volume.check()
         await self._reach(self._parts.log.newest, self._parts.needed_checkpoint)
 
+    async def durable_after(self, number: int) -> None:
+        """Wait until `durable_change` is above a number. Causes no sync."""
+        await self._parts.log.synced_change.reach(number + 1)
+
     async def _reach(self, frame: int, checkpoint: int) -> None:
-        await self._parts.reach_frame(frame)
+        await self._parts.log.reach(frame)
         if checkpoint > self._parts.checkpoints.value:
             await self._parts.checkpoints.reach(checkpoint)
 
     async def stage(self, first: int, records: bytes, leaves: bytes) -> Extent:
-        """Put chunks on disk ahead of the save that uses them. They stay until then, or until `release`."""
+        """Put chunks on disk ahead of the saves that use them. They can be used until `release`."""
         self._volume.check()
         parts, run = self._parts, Run(first, records, leaves)
-        _check_run(run, MAX_CHUNKS)
+        run.check(MAX_CHUNKS)
         if len(records) > MAX_STAGED_BYTES:
             raise ValueError("too much to stage at once")
         parts.require_room(len(records) + 2 * len(leaves))
         pack = parts.packs.current()
-        extent = append_extent(parts.pages, pack, run)
+        extent = Extent(first, run.count, run.lay_out(parts.packs, pack), pack.number)
         parts.staged[extent] = None
         refusals = []
 
         async def flush() -> None:
+            urgency.set(max(urgency.get(), Urgency.UPLOAD))
             try:
                 await parts.packs.flush(pack, patient=False)
             except DiskFullError as error:
@@ -145,108 +197,70 @@ class Store:
         return extent
 
     def release(self, extents: Iterable[Extent]) -> None:
-        """Give up staged chunks. Harmless for those that a save has used."""
+        """Give up staged chunks, except as saves have used them."""
         for extent in extents:
             if extent in self._parts.staged:
                 del self._parts.staged[extent]
                 self._parts.saves += 1
                 self._parts.wake()
 
+    # ---- Copies ----
+
+    def copy(self, index: bytes, version: bytes, share: int) -> Copy | None:
+        """One that can be read and built on: it is held, pinned, or has only just been superseded."""
+        found = self._files.get(index).versions.get((version, share))
+        return found.copy if found else None
+
+    def has(self, index: bytes, version: bytes, share: int) -> bool:
+        return self.copy(index, version, share) is not None
+
     async def read(self, index: bytes, version: bytes, share: int, first: int, count: int) -> bytes:
-        """Records, not validated; zeros for holes. Raises KeyError if the copy is gone, or DamagedError."""
-        return await self._use(index, version, share, lambda seen: self._parts.pages.records(seen, first, count))
+        return (await self.read_with_nodes(index, version, share, first, count, []))[0]
 
     async def nodes(self, index: bytes, version: bytes, share: int, nodes: list[Node]) -> list[bytes]:
-        """Hashes of the version's tree. Raises as `read` does."""
-        return await self._use(index, version, share, lambda seen: self._parts.pages.nodes(seen, nodes))
+        return (await self.read_with_nodes(index, version, share, 0, 0, nodes))[1]
 
     async def read_with_nodes(
         self, index: bytes, version: bytes, share: int, first: int, count: int, nodes: list[Node]
     ) -> tuple[bytes, list[bytes]]:
-        """Both, in one walk down the tree."""
-        pages = self._parts.pages
+        """Records and hashes, not validated. Holes and whatever cannot be read are zeros.
 
-        async def both(seen: Seen) -> tuple[bytes, list[bytes]]:
-            return await pages.records(seen, first, count), await pages.nodes(seen, nodes)
-
-        return await self._use(index, version, share, both)
-
-    async def _use(self, index: bytes, version_id: bytes, share: int, use: Callable[[Seen], Awaitable[T]]) -> T:
-        parts, key = self._parts, (version_id, share)
+        Raises KeyError if the copy is gone, and DamagedError for what lies under a hash with nothing beneath it.
+        """
+        if not 0 <= first <= first + count <= MAX_CHUNKS:
+            raise ValueError(f"there are no chunks {first} to {first + count}")
+        parts = self._parts
         while True:
             self._volume.check()
-            file = self._files.cached(index) or await parts.load(index)
-            version = file.versions[key]
-            removals, views_dropped = parts.packs.removals, file.views_dropped
+            found = self._files.get(index).versions[version, share]
+            packs, removals = found.packs, parts.packs.removals
             try:
-                root = await version.tree(parts.pages)
-                current = views_dropped == file.views_dropped and file.versions.get(key) is version
-                if current and version.delta and version.view is None:
-                    version.view = root
-                    version.weight += VIEW_BYTES
-                return await use({ROOT_KEY: await parts.pages.load(root)})
+                result = await parts.reading(found).read(first, count, nodes)
+                if not parts.packs.any_removed(packs, removals):
+                    return result
             except DamagedError:
-                if removals != parts.packs.removals:
-                    continue
-                # A refill could mend records, but not pages, nor a pack that no longer holds them.
-                if self._files.cached(index) is file:
-                    parts.break_version(file, version)
-                raise
+                if not parts.packs.any_removed(packs, removals):
+                    raise
 
-    def has(self, index: bytes, version: bytes, share: int) -> bool:
-        """Whether a loaded file's copy can be read and built on, as it can for a while after it leaves the state."""
-        file = self._files.cached(index)
-        copy = file.versions.get((version, share)) if file else None
-        return copy is not None and copy.root != BROKEN
-
-    def copy(self, index: bytes, version: bytes, share: int) -> Copy | None:
-        file = self._files.cached(index)
-        copies = file.state.copies if file else ()
-        return next((copy for copy in copies if copy.header.id == version and copy.share == share), None)
-
-    def regain(self, index: bytes) -> None:
-        self.lost.discard(index)
+    def pin(self, index: bytes, version: bytes, for_s: float, holder: bytes = b"") -> bool:
+        """Keep a version readable for that long from now, unless too many are pinned already."""
+        file = self._files.get(index)
+        pinned = self._files.pin(file, version, holder, self._volume.now() + for_s)
+        if pinned and for_s > SHORT_PIN_S:
+            self._parts.touch(file)
+        self._parts.wake()
+        return pinned
 
     @contextmanager
     def working_for(self, level: Urgency) -> Iterator[None]:
+        """Inside, the running task's reads and writes give way to more urgent ones."""
         token = urgency.set(level)
         try:
             yield
         finally:
             urgency.reset(token)
 
-    def pin(self, index: bytes, version: bytes, for_s: float) -> None:
-        """Keep a version readable, unless too many are pinned already. A restart forgets pins."""
-        self._files.pin(index, version, self._parts.now() + min(for_s, MAX_PIN_S))
-        self._parts.wake()
-
-    def digests(self, lo: int, hi: int) -> dict[int, int]:
-        """The sum of the fingerprints in each bucket from `lo` up to `hi`, in order, leaving out the zeros."""
-        return self._files.counted().digests(lo, hi)
-
-    def totals(self, lo: int, hi: int) -> Totals:
-        """The same buckets taken together. Cheap however many they are."""
-        return self._files.counted().totals(lo, hi)
-
-    async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
-        """Files in those buckets with an index above `after`, in order. Fewer than `limit` means no more."""
-        self._volume.check()
-        start, stop = max(_bucket_key(lo), after + b"\0"), _bucket_key(hi)
-        found: list[tuple[bytes, FileState]] = []
-        while len(found) < limit:
-            indexes = await self._parts.indexes(start, stop, limit - len(found))
-            if not indexes:
-                break
-            for index in indexes:
-                state = (await self._parts.load(index, keep=False)).state
-                if state != FileState():
-                    found.append((index, state))
-                await self._volume.breathe()
-            start = indexes[-1] + b"\0"
-        return found
-
-    def usage(self, member: bytes) -> int:
-        return self._files.counted().usage.get(member, 0)
+    # ---- The rest ----
 
     @property
     def used_bytes(self) -> int:
@@ -259,22 +273,21 @@ class Store:
         return self._parts.free_bytes
 
     def get_meta(self, key: bytes) -> bytes | None:
-        return self._tables.meta.get(key)
+        return self._parts.meta.get(key)
 
     def meta_items(self, prefix: bytes) -> list[tuple[bytes, bytes]]:
-        return sorted(item for item in self._tables.meta.items() if item[0].startswith(prefix))
+        return sorted(item for item in self._parts.meta.items() if item[0].startswith(prefix))
 
     def put_meta(self, key: bytes, value: bytes | None) -> None:
         """Set or remove a small value. Raises DiskFullError only if even the room held in reserve is gone."""
         self._volume.check()
         if value != self.get_meta(key):
-            self._parts.record(MetaPut(key, value), len(key) + len(value or b""))
-            self._tables.put_meta(key, value)
+            self._parts.put_meta(key, value)
             self._parts.wake()
 
     @property
     def stalled_s(self) -> float:
-        """How long the oldest unfinished disk write has waited."""
+        """How long the disk has been at its present job."""
         return self._volume.stalled_s
 
     async def failed(self) -> StoreError:
@@ -291,7 +304,7 @@ class Store:
         self._volume.closing = True
         try:
             with suppress(StoreError):
-                await self._parts.reach_frame(self._parts.log.newest)
+                await self._parts.log.reach(self._parts.log.newest)
                 await self._upkeep.close()
         finally:
             tasks = list(self._volume.tasks)

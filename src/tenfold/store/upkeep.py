@@ -1,18 +1,26 @@
 """When to checkpoint, forget, clean and free. With nothing left to do, no task or timer remains."""
 
 import asyncio
+import math
 from contextlib import suppress
 
 from tenfold.store import cleaner
-from tenfold.store.checkpoint import Checkpoint
-from tenfold.store.packs import Pack
-from tenfold.store.parts import MAX_DIRTY_FILES, Parts
+from tenfold.store.arm import Urgency, urgency
+from tenfold.store.cells import BLOCK_BYTES
+from tenfold.store.checkpoint import checkpoint
+from tenfold.store.log import MIN_LOG_BYTES
+from tenfold.store.packs import BUFFER_BYTES, Pack
+from tenfold.store.parts import RESERVE_BYTES, Parts
 
 TICK_S = 1.0
-CHECKPOINT_S = 4.0
-META_CHECKPOINT_S = 60.0
+CHECKPOINT_S = 60.0
 IDLE_S = 4.0
 BUSY_SAVES_PER_S = 50
+MAX_DIRTY_FILES = 4096
+"""Each stays decoded in memory until its checkpoint."""
+CATALOG_SLACK_BYTES = 1 << 20
+IDLE_CATALOG_SLACK_BYTES = 16 << 10
+LABEL_ENTRY_BYTES = 40
 
 
 class Upkeep:
@@ -22,14 +30,17 @@ class Upkeep:
         self._cleaner: asyncio.Task[None] | None = None
         self._urgent = asyncio.Event()
         # A file's ten holders see the same saves. If they checkpointed in step, no seven would be quick.
-        spread = 0.75 + parts.log.start.salt[0] / 512
+        spread = 0.75 + parts.volume.disk.random(1)[0] / 512
         self._checkpoint_s = CHECKPOINT_S * spread
-        self._tick_s = TICK_S * (0.75 + parts.log.start.salt[2] / 1024)
-        self._pressing_bytes = parts.log_limit_bytes / 3 * spread
+        self._tick_s = TICK_S * (1.5 - spread / 2) - TICK_S / 8
+        self._pressing_bytes = parts.log_limit_bytes * spread * 0.6
         self._saves = -1
         """How many saves there had been at the last tick."""
         self._last_save = 0.0
-        self._cleaned_at_saves = -1
+        self._newest_frame = 0
+        """At the last tick."""
+        self._cleaned_at = -1
+        """The checkpoint after which packs were last looked at."""
         self._tidy = False
         """Nothing has been saved since an idle store was last cleaned. Cleaning must not feed on its own garbage."""
         self._cramped = False
@@ -40,94 +51,136 @@ class Upkeep:
         parts = self._parts
         return (
             parts.wanted_checkpoint >= parts.files.next_checkpoint
-            or parts.dirty_bytes > self._pressing_bytes
-            or len(parts.files.dirty) > MAX_DIRTY_FILES // 2
+            or (parts.log.end_after(0) > self._pressing_bytes and parts.dirty_since is not None)
+            or len(parts.files.dirty) > MAX_DIRTY_FILES
         )
 
     def wake(self) -> None:
-        volume = self._parts.volume
-        if not self._task and not (volume.blocking or volume.closing or volume.failure):
-            self._task = volume.spawn(self._run())
-        if self._pressing():
+        parts, volume = self._parts, self._parts.volume
+        if volume.blocking or volume.closing or volume.failure:
+            return
+        self._task = self._task or volume.spawn(self._run())
+        if self._pressing() or parts.packs.buffered_bytes > BUFFER_BYTES:
             self._urgent.set()
+            self._hurry()
+
+    def _hurry(self) -> None:
+        parts = self._parts
+        late = parts.log.end_after(0) > self._pressing_bytes
+        waited_for = late or parts.needed_checkpoint > parts.checkpoints.value or parts.volume.closing
+        parts.volume.arm.hurry_checkpoint(waited_for, parts.volume.loop)
 
     async def _run(self) -> None:
-        parts = self._parts
-        ticked = parts.now()
+        urgency.set(Urgency.CHECKPOINT)
+        parts, now = self._parts, self._parts.volume.now
+        ticked = now()
         while not (parts.volume.closing or parts.volume.failure):
             if not self._pressing():
                 self._urgent.clear()
                 with suppress(TimeoutError):
-                    async with asyncio.timeout_at(ticked + self._tick_s):
+                    async with asyncio.timeout(ticked + self._tick_s - now()):
                         await self._urgent.wait()
-            if self._pressing() or self._overdue():
+            if self._pressing() or self._is_due():
                 await self._checkpoint()
-            if (elapsed_s := parts.now() - ticked) > TICK_S / 2:
-                ticked = parts.now()
+            await parts.packs.pace()
+            if (elapsed_s := now() - ticked) > TICK_S / 2:
+                ticked = now()
                 await self._tick(elapsed_s)
                 if self._tidy and self._saves == parts.saves and not self._waiting():
                     break
         self._task = None
 
-    def _overdue(self) -> bool:
+    def _is_idle(self) -> bool:
+        return self._saves == self._parts.saves and self._parts.volume.now() - self._last_save >= IDLE_S
+
+    def _is_due(self) -> bool:
         parts = self._parts
+        if self._is_idle() and not self._cleaner and (parts.files.dirty or parts.catalog.copied is not None):
+            return True
         if parts.dirty_since is None:
-            return bool(parts.files.dirty) and not self._cleaner
-        return parts.now() - parts.dirty_since >= (self._checkpoint_s if parts.files.dirty else META_CHECKPOINT_S)
+            return False
+        # Space comes back only with a checkpoint.
+        short_of_room = parts.files.dirty and parts.free_bytes < parts.log_limit_bytes
+        return parts.volume.now() - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
         parts = self._parts
-        changed = parts.dirty_since is not None or parts.files.dirty or self._pressing()
-        return bool(changed or parts.files.expiring or self._cleaner)
+        changed = parts.dirty_since is not None or parts.files.dirty or parts.catalog.copied is not None
+        return bool(changed or self._pressing() or parts.files.expiring or self._cleaner)
+
+    def _should_renew(self) -> bool:
+        parts, catalog = self._parts, self._parts.catalog
+        meta_bytes = sum(len(key) + len(value) for key, value in parts.meta.items())
+        live = parts.heads.row_bytes + 2 * (LABEL_ENTRY_BYTES * len(parts.heads.all) + meta_bytes)
+        slack = live // 4 + IDLE_CATALOG_SLACK_BYTES if self._is_idle() else live * 3 // 4 + CATALOG_SLACK_BYTES
+        wanted = catalog.worn or catalog.size > live + slack
+        return wanted and catalog.copied is None and parts.volume.disk.free_bytes() > 3 * live + CATALOG_SLACK_BYTES
 
     async def _checkpoint(self) -> None:
-        await Checkpoint(self._parts).write()
+        self._hurry()
+        await checkpoint(self._parts, renew=self._should_renew())
+        self._hurry()
+        if self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:  # The next checkpoint needs room too.
+            self._parts.files.expire(math.inf)
         await self._remove_dead_packs()
 
     async def _remove_dead_packs(self) -> None:
-        """Only between checkpoints, when the live counts are those of the manifest on disk."""
-        parts, packs = self._parts, self._parts.packs
-        dead = [pack for pack in packs.all.values() if not pack.live and pack not in packs.filling]
-        if dead:
-            # What is not needed now never will be: new versions start from these, or from rows.
-            needed = parts.files.packs_in_use().union(*(extent.packs for extent in parts.staged))
-            for pack in dead:
-                if pack.number not in needed:
-                    await packs.remove(pack)
-                    if self._cramped:
-                        self._cramped = self._tidy = False
+        """Only between checkpoints, when the live counts are those of the catalog on disk."""
+        packs = self._parts.packs
+        for pack in [pack for pack in packs.all.values() if not pack.live and pack is not packs.filling]:
+            if not self._is_needed(pack):
+                await packs.remove(pack)
+                if self._cramped:
+                    self._cramped = self._tidy = False
+
+    def _is_needed(self, pack: Pack) -> bool:
+        parts = self._parts
+        in_use = pack.number in parts.regions.filled or any(pack.number == extent.pack for extent in parts.staged)
+        return in_use or parts.files.uses(pack.number)
 
     async def _tick(self, elapsed_s: float) -> None:
-        parts, now = self._parts, self._parts.now()
-        parts.log.request(parts.log.newest)
+        parts, now = self._parts, self._parts.volume.now()
+        # What nobody waits for is left to the next save's sync, unless none has come.
+        parts.log.request(self._newest_frame)
+        self._newest_frame = parts.log.newest
+        if parts.files.expire_pins(now):
+            self._tidy = False
         parts.files.expire(now)
-        parts.files.expire_pins(now)
+        if not parts.files.dirty:
+            for pack in parts.packs.all.values():
+                pack.counted = pack.size
         saves, self._saves = parts.saves - self._saves, parts.saves
         if saves:
             self._last_save, self._tidy = now, False
-        idle = now - self._last_save >= IDLE_S and not parts.files.dirty
-        due = idle or self._cleaned_at_saves != parts.saves
+        idle = self._is_idle() and not parts.files.dirty
+        log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
+        due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
-            self._tidy, self._cleaned_at_saves = idle, parts.saves
-            if idle and parts.log.needs_checkpoint_to_trim:
+            self._tidy, self._cleaned_at = idle, parts.files.written
+            if idle and (self._should_renew() or parts.log.needs_checkpoint_to_trim(log_bytes)):
                 parts.wanted_checkpoint = parts.files.next_checkpoint
-            if chosen := cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s):
+            chosen = cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s)
+            if chosen or cleaner.has_too_many_nodes(parts):
                 self._cleaner = parts.volume.spawn(self._clean(chosen, idle))
             await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
         if idle:
-            parts.log.trim()
+            parts.log.trim(log_bytes)
         await self._remove_dead_packs()
 
     async def _clean(self, chosen: list[Pack], idle: bool) -> None:
+        urgency.set(Urgency.CLEANING)
         self._cramped = not await cleaner.clean(self._parts, chosen, idle=idle)
+        while cleaner.has_too_many_nodes(self._parts) and self._parts.free_bytes:
+            await cleaner.fold_oldest(self._parts)
         self._cleaner = None
 
     async def close(self) -> None:
-        """Leave everything in a checkpoint, so that the next start has no log to read."""
+        """Leave everything in a checkpoint, so that the next start has no log to replay."""
         parts = self._parts
         if self._cleaner:
             self._cleaner.cancel()
         self._urgent.set()
+        self._hurry()
         if self._task:
             await asyncio.wait([self._task])
         if not parts.volume.failure and (parts.dirty_since is not None or parts.files.dirty):

@@ -1,4 +1,7 @@
-"""The disk as the event loop sees it: nothing blocks, lack of space is waited out, and any other failure is final."""
+"""The disk as the event loop sees it.
+
+Nothing blocks. What cannot be read reads as zeros, lack of space is waited out, and any other failure is final.
+"""
 
 import asyncio
 import errno
@@ -6,11 +9,14 @@ import logging
 import math
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
+from itertools import pairwise
 from typing import Any, TypeVar
 
-from tenfold.store.disk import MAX_THREADS, Disk
-from tenfold.store.errors import DamagedError, DiskFullError, StoreError
+from tenfold.store.arm import Arm, urgency
+from tenfold.store.cells import BLOCK_BYTES
+from tenfold.store.disk import Disk
+from tenfold.store.errors import DiskFullError, StoreError
 from tenfold.store.watermark import Watermark
 
 T = TypeVar("T")
@@ -19,42 +25,47 @@ logger = logging.getLogger("tenfold.store")
 BALLAST = "ballast"
 MIN_BALLAST_BYTES = 128 << 10
 MAX_BALLAST_BYTES = 32 << 20
+JOB_BYTES = 1 << 20
+"""The most that background work moves in one turn at the arm: about as long as a seek takes."""
 RETRY_S = 1.0
-RECENT_S = 1.0
 GIVE_WAY_S = 0.001
 STEPS_PER_TURN = 4
-MAX_READS = MAX_THREADS - 2
-"""Further reads wait here. In the threads' queue they would stand before the log, and every acknowledgement."""
 
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
-_BAD_SECTOR = (errno.ENOENT, errno.EIO, errno.EBADMSG)
+_BAD_SECTOR = (errno.EIO, errno.EBADMSG)
 
 
 class Volume:
     def __init__(self, disk: Disk) -> None:
         self.disk = disk
+        self.arm = Arm()
         self.blocking = True
         """While the store is being opened, every coroutine runs to its end without suspending."""
         self.closing = False
         self._full_at = -math.inf
         self.failure: StoreError | None = None
-        self.ballast_bytes = disk.size(BALLAST) if BALLAST in disk.names() else 0
+        self.ballast_bytes = self.size(BALLAST)
         self.owed_steps = 0
         """Background work that saves have caused since it last had a turn."""
         self.log_due = 0.0
         """While a thread writes the log, when a quick disk would have finished."""
-        self.quick_save_at = -math.inf
         self.tasks: dict[asyncio.Task[None], None] = {}
         self._marks: list[Watermark] = []
-        self._writes_since: list[float] = []
         self._steps = 0
-        self._reads = asyncio.Semaphore(MAX_READS)
 
     @cached_property
     def loop(self) -> asyncio.AbstractEventLoop:
         """Kept, because asking for it is a system call."""
         return asyncio.get_running_loop()
+
+    @cached_property
+    def _opened_at(self) -> float:
+        return self.loop.time()
+
+    def now(self) -> float:
+        """Seconds since the store was opened."""
+        return 0.0 if self.blocking else -self._opened_at + self.loop.time()
 
     def finish(self, work: Coroutine[Any, Any, T]) -> T:
         try:
@@ -105,30 +116,67 @@ class Volume:
 
     @property
     def stalled_s(self) -> float:
-        return self.loop.time() - self._writes_since[0] if self._writes_since else 0.0
+        return 0.0 if self.arm.holder is None else self.loop.time() - self.arm.taken_at
+
+    @property
+    def has_members(self) -> bool:
+        """Whether members have lately waited for the disk."""
+        return not self.blocking and self.arm.has_members(self.loop.time())
+
+    async def _run(self, prepare: Callable[[], Callable[[], T]]) -> T:
+        """`prepare` is called once the arm is free, and gives the blocking work."""
+        self.check()
+        if self.blocking:
+            return prepare()()
+        await self.arm.take(urgency.get(), self.loop)
+        try:
+            self.check()
+            return await self.disk.run(prepare())
+        finally:
+            self.arm.give_back(self.loop)
+
+    def size(self, name: str) -> int:
+        try:
+            return self.disk.size(name)
+        except FileNotFoundError:
+            return 0
 
     async def read(self, name: str, offset: int, length: int) -> bytes:
+        """Always `length` bytes."""
         while True:
             try:
-                if self.blocking:
-                    data = self.disk.read(name, offset, length)
-                else:
-                    async with self._reads:
-                        self.check()
-                        data = await self.disk.run(lambda: self.disk.read(name, offset, length))
+                return await self._run(lambda: partial(self._read, name, offset, length))
             except OSError as error:
-                if error.errno in _BAD_SECTOR:
-                    raise DamagedError(f"cannot read {name}: {error.strerror}") from error
                 if error.errno not in _NO_DESCRIPTOR or self.blocking:
                     raise self.fail(StoreError(f"cannot read {name}: {error.strerror}")) from error
                 await asyncio.sleep(RETRY_S)
-            else:
-                return data
+
+    def _read(self, name: str, offset: int, length: int) -> bytes:
+        try:
+            return self.disk.read(name, offset, length).ljust(length, b"\0")
+        except FileNotFoundError:
+            return bytes(length)
+        except OSError as error:
+            if error.errno not in _BAD_SECTOR:
+                raise
+        stop = offset + length
+        edges = [offset, *range(offset - offset % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop]
+        if len(edges) == 2:
+            return bytes(length)
+        return b"".join([self._read(name, start, end - start) for start, end in pairwise(edges)])
 
     def sync(self, name: str | None) -> None:
-        """Sync a file, or the folder, from inside `write`. A failure is never retried: the kernel has dropped data."""
+        """Sync a file, or the folder, from inside `write`."""
+        self._once(name, partial(self.disk.sync, name) if name else self.disk.sync_folder)
+
+    def write_back(self, name: str) -> None:
+        """From inside `write`: move a file's new bytes now, so that the arm is not asked for them at a worse time."""
+        self._once(name, partial(self.disk.write_back, name))
+
+    def _once(self, name: str | None, work: Callable[[], None]) -> None:
+        """A failure is never retried: the kernel has dropped the data, and would report success the second time."""
         try:
-            self.disk.sync(name) if name else self.disk.sync_folder()
+            work()
         except OSError as error:
             if error.errno in _NO_DESCRIPTOR:
                 raise
@@ -136,17 +184,11 @@ class Volume:
 
     async def try_write(self, work: Callable[[], object]) -> None:
         """Run blocking writes once. DiskFullError means that they may be tried again."""
-        self.check()
+        await self._try_write(lambda: work)
+
+    async def _try_write(self, prepare: Callable[[], Callable[[], object]]) -> None:
         try:
-            if self.blocking:
-                work()
-                return
-            started = self.loop.time()
-            self._writes_since.append(started)
-            try:
-                await self.disk.run(work)
-            finally:
-                self._writes_since.remove(started)
+            await self._run(prepare)
         except (StoreError, OSError) as error:
             raise self._judge(error) from error
         self.check()
@@ -160,12 +202,7 @@ class Volume:
 
     def is_quick(self) -> bool:
         """Whether a small write and its sync would cost the event loop less than a hand-off to a thread."""
-        return not self._writes_since and self.disk.is_quick()
-
-    @property
-    def has_quick_saves(self) -> bool:
-        """Whether there are members whose saves a long sync would slow down noticeably."""
-        return self.loop.time() < self.quick_save_at + RECENT_S
+        return self.arm.holder is None and self.disk.is_quick()
 
     def write_now(self, work: Callable[..., object], *args: object) -> bool:
         """Run blocking writes on the event loop. False if they failed."""
@@ -180,17 +217,36 @@ class Volume:
 
     async def write(self, work: Callable[[], object]) -> None:
         """Run blocking writes that must not fail, again and again if there is no room."""
+        await self.write_latest(lambda: work)
+
+    async def write_latest(self, prepare: Callable[[], Callable[[], object]]) -> None:
+        """The same, for work that is only decided once the arm is free."""
         while True:
             try:
-                return await self.try_write(work)
+                return await self._try_write(prepare)
             except DiskFullError as error:
                 if self.ballast_bytes:
                     self.ballast_bytes = 0
-                    await self.try_write(self._drop_ballast)
+                    await self.try_write(partial(self.remove, BALLAST))
                 elif self.blocking or self.closing:
                     raise self.fail(StoreError(str(error))) from error
                 else:
                     await self._wait_for_room(error)
+
+    async def put(self, name: str, offset: int, data: bytes) -> None:
+        """Write and sync, in turns that are short enough to let saves in between."""
+
+        def work(start: int) -> None:
+            self.disk.write(name, offset + start, data[start : start + JOB_BYTES])
+            self.write_back(name) if start + JOB_BYTES < len(data) else self.sync(name)
+
+        for start in range(0, len(data), JOB_BYTES):
+            await self.write(partial(work, start))
+
+    def remove(self, name: str) -> None:
+        """From inside `write`."""
+        with suppress(FileNotFoundError):
+            self.disk.remove(name)
 
     async def _wait_for_room(self, error: DiskFullError) -> None:
         if self.loop.time() > self._full_at + 2 * RETRY_S:
@@ -203,25 +259,24 @@ class Volume:
         """Whether some write is waiting for room."""
         return self._full_at > -math.inf and self.loop.time() < self._full_at + 2 * RETRY_S
 
-    def _write_ballast(self, start: int, stop: int) -> None:
-        for offset in range(start, stop, MIN_BALLAST_BYTES):
-            self.disk.write(BALLAST, offset, bytes(min(MIN_BALLAST_BYTES, stop - offset)))
-        self.sync(BALLAST)
-        self.sync(None)
-
-    def _drop_ballast(self) -> None:
-        with suppress(FileNotFoundError):
-            self.disk.remove(BALLAST)
+    def _write_ballast(self, offset: int, stop: int) -> None:
+        self.disk.write(BALLAST, offset, bytes(min(JOB_BYTES, stop - offset)))
+        self.write_back(BALLAST)
+        if offset + JOB_BYTES >= stop:
+            self.sync(BALLAST)
+            self.sync(None)
 
     async def fill_ballast(self, live_bytes: int) -> None:
         """Hold room for recording deletions after some other program has filled the disk."""
         wanted = min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
         held = self.ballast_bytes
-        if held * 2 <= wanted and self.disk.free_bytes() > 4 * wanted:
-            self.ballast_bytes = wanted
+        if held * 2 <= wanted and max(held * 2, MIN_BALLAST_BYTES) <= (room := self.disk.free_bytes() // 4):
+            self.ballast_bytes = wanted = min(wanted, room)
             with suppress(DiskFullError):
-                await self.try_write(lambda: self._write_ballast(held, wanted))
-        elif held > 4 * wanted:
+                for offset in range(held, wanted, JOB_BYTES):
+                    if self.ballast_bytes:
+                        await self.try_write(partial(self._write_ballast, offset, wanted))
+        elif held > 2 * wanted:
             self.ballast_bytes = 0
-            await self.try_write(self._drop_ballast)
+            await self.try_write(partial(self.remove, BALLAST))
             await self.fill_ballast(live_bytes)

@@ -1,6 +1,5 @@
 """What one server knows about one file. `accept.py` has the rules that change it."""
 
-import hashlib
 from collections.abc import Iterator
 from typing import Self
 
@@ -14,14 +13,6 @@ from tenfold.format.tree import Span
 
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
-GIST_BYTES = 16
-FINGERPRINT_BYTES = 128
-"""The digest of some files is the sum of their fingerprints. With short ones, files could be crafted to cancel out."""
-DIGEST_BYTES = FINGERPRINT_BYTES + 4
-
-
-def fingerprint_of(gist: bytes) -> int:
-    return int.from_bytes(hashlib.shake_128(gist).digest(FINGERPRINT_BYTES)) if gist else 0
 
 
 class Copy(msgspec.Struct, frozen=True, gc=False):
@@ -107,19 +98,6 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     def held(self, share: int) -> Header | None:
         """The newest version of which this share number is held."""
         return next((copy.header for copy in reversed(self.copies) if copy.share == share), None)
-
-    def fingerprint(self) -> int:
-        return fingerprint_of(self.gist())
-
-    def gist(self) -> bytes:
-        """A hash that is equal on two holders with nothing to learn from each other, and empty for an unknown file."""
-        if not (self.copies or self.doubts or self.claim or self.notice):
-            return b""
-        floor = self.floor()
-        parts = [floor.id, self.claim.id if self.claim else b""]
-        parts += [b"c" + copy.header.id for copy in self.copies if copy.header.version >= floor]
-        parts += [b"d" + header.id for header in self.doubts]
-        return hashlib.sha256(b"".join(dict.fromkeys(parts))).digest()[:GIST_BYTES]
 
     def charges(self) -> dict[bytes, int]:
         """Bytes of this server's disk, by the member who pays: the oldest copy in full, and what later ones added.

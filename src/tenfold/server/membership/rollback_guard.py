@@ -17,7 +17,6 @@ from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Age, Missing, Point, Progress, SignedPoint, age_of
 from tenfold.server.membership.key_notes import Changed, Joined, KeyNotes
-from tenfold.server.membership.stopgap import Counted
 from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError
 
@@ -38,10 +37,9 @@ class RollbackGuard:
         self._signer = signer
         self._boot = boot
         self._store = store
-        self._counted = Counted(store)
         self._notes = KeyNotes(keys)
         self._views = msgspec.msgpack.decode(raw, type=Point) if (raw := store.get_meta(_VIEWS)) else Point()
-        self._found = Progress(Point(self._views.run, self._counted.durable_change), self._views)
+        self._found = Progress(Point(self._views.run, self._store.durable_change), self._views)
         """The data folder as it was at the start."""
         self._known = self._found.files
         """The latest change of an earlier run that this one has taken into account."""
@@ -98,7 +96,7 @@ class RollbackGuard:
     async def overtake(self) -> None:
         """The same after `shows_old`: go on from above what the neighbours remember."""
         run = await self._next_run()
-        self._note(files=Point(run, self._counted.durable_change), views=Point(run))
+        self._note(files=Point(run, self._store.durable_change), views=Point(run))
 
     async def _next_run(self) -> int:
         """The clock only keeps two folders from getting the same number, if a crash comes before the note."""
@@ -136,7 +134,7 @@ class RollbackGuard:
     async def run(self) -> None:
         """Call it after `begin_run`."""
         with suppress(StoreError):
-            change = self._counted.change_number
+            change = self._store.change_number
             await self._log_groups()
             followers = self._follow_files(change), self._follow_views(), self._keep_neighbours(), self._keep_notes()
             await together(followers, len(followers))
@@ -144,9 +142,9 @@ class RollbackGuard:
     async def _follow_files(self, logged: int) -> None:
         store, change = self._store, self._found.files.changes
         while True:
-            await self._counted.durable_after(change)
-            change = self._counted.durable_change
-            while self._is_logging and (page := self._counted.changes(logged, _PAGE)):
+            await self._store.durable_after(change)
+            change = self._store.durable_change
+            while self._is_logging and (page := self._store.changes(logged, _PAGE)):
                 for _, index, _ in page:
                     self._log(index, await store.load(index))
                 logged = page[-1][0]

@@ -158,11 +158,8 @@ class Shares:
 
     async def readable(self, index: bytes, version: bytes, share: int) -> Copy:
         """A copy that can be read: one that is held, pinned or only just superseded."""
-        copy = (await self.store.load(index)).copy(version, share)
-        if not copy and self.store.has(index, version, share):
-            remembered = self._superseded.get(version)
-            header = remembered[0] if remembered else self._pins.header(version)
-            copy = Copy(header, share, 0) if header else None
+        await self.store.load(index)
+        copy = self.store.copy(index, version, share)
         if not copy:
             raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
         return copy

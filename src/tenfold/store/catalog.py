@@ -1,0 +1,128 @@
+"""Every file's row and every meta value, kept as changes: each checkpoint appends one frame to two mirror files.
+
+To keep it short, a new *generation* of those files is begun now and then. Each checkpoint copies some unchanged rows
+into it as well, and once it has them all the older generation is removed.
+"""
+
+import re
+from collections.abc import AsyncIterator
+from functools import partial
+
+from tenfold.store import cells, frames
+from tenfold.store.frames import Frame, Label
+from tenfold.store.volume import Volume
+
+CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
+READ_BYTES = 8 << 20
+
+
+def _names(generation: int) -> tuple[str, str]:
+    return f"catalog-{generation:012x}-a", f"catalog-{generation:012x}-b"
+
+
+class Catalog:
+    def __init__(self, volume: Volume, names: list[str]) -> None:
+        self._volume = volume
+        found = sorted({int(match[1], 16) for name in names if (match := CATALOG_NAME.fullmatch(name))})
+        self._sizes = {generation: max(map(volume.size, _names(generation))) for generation in found}
+        """By generation, which is the number of its first frame."""
+        self.number = 0
+        """Of the newest frame, and so of the newest checkpoint."""
+        self.log_start = 0
+        self._oldest = 0
+        """The first frame that is still needed."""
+        self.copied: bytes | None = None
+        """While a generation lacks some rows, the storage index from which they do."""
+        self.whole = True
+        """No frame that is needed has been lost, or has lost its label."""
+        self.worn = False
+        """A mirror is damaged, and a new generation would mend it."""
+
+    @property
+    def size(self) -> int:
+        """Of one mirror."""
+        return sum(self._sizes.values())
+
+    async def recover(self) -> AsyncIterator[tuple[Label, Frame]]:
+        """Each frame that can be read, oldest first."""
+        volume, gap, last = self._volume, 0, None
+        for generation in list(self._sizes):
+            end = 0
+            async for frame, mended in self._frames(generation):
+                label = frame.label()
+                # The second mirror is only written once the first is on disk. Without it, a bad frame was torn.
+                if label and (frame.whole or volume.size(_names(generation)[1]) > label.offset):
+                    if frame.number != self.number + 1:
+                        gap = frame.number
+                    self.worn |= mended
+                    self.number, (self.log_start, self._oldest) = frame.number, label.own
+                    end, last = label.offset + frame.mirror_bytes(label), (generation, label, frame)
+                    yield label, frame
+            self.worn |= min(map(volume.size, _names(generation))) < (last[1].offset if last and end else 0)
+            self._sizes[generation] = end
+        self.whole = last is not None and gap <= self._oldest
+        for generation in [generation for generation in self._sizes if not last or generation > last[0]]:
+            await self._remove(generation)
+        if last:
+            await self._vouch(*last)
+            await self.remove_old()
+
+    async def _frames(self, generation: int) -> AsyncIterator[tuple[Frame, bool]]:
+        """With whether the first mirror was found damaged on the way."""
+        first, second = _names(generation)
+        size, frame, mended = self._sizes[generation], None, False
+        for offset in range(0, size, READ_BYTES):
+            length = min(READ_BYTES, size - offset)
+            found = list(cells.scan(await self._volume.read(first, offset, length)))
+            spares = list(cells.scan(await self._volume.read(second, offset, length))) if None in found else found
+            for cell, spare in zip(found, spares, strict=True):
+                if sound := cell or spare:
+                    if frame and frame.number != frames.number_of(sound):
+                        yield frame, mended
+                    if not frame or frame.number != frames.number_of(sound):
+                        frame = Frame(frames.number_of(sound))
+                    frame.add(sound)
+                mended |= not cell
+        if frame:
+            yield frame, mended
+
+    async def _vouch(self, generation: int, label: Label, frame: Frame) -> None:
+        """Write the last frame again: it may be in one mirror only, or only in the page cache. Drop what follows it."""
+        volume, end = self._volume, self._sizes[generation]
+        for name in _names(generation):
+            if volume.size(name) > end:
+                await volume.write(partial(volume.disk.truncate, name, end))
+            if frame.whole:
+                items = [(index, item or b"") for index, item in frame.items(label)]
+                await volume.put(name, label.offset, frames.encode(frame.number, label, items))
+        await volume.write(partial(volume.sync, None))
+        if self._oldest < generation:
+            self.copied = b""
+
+    def begin_generation(self) -> None:
+        """The next frame must then have every meta value."""
+        self._sizes[self.number + 1] = 0
+        self.copied, self.worn = b"", False
+
+    async def append(
+        self, change: int, log_start: int, meta: dict[bytes, bytes | None], rows: list[tuple[bytes, bytes]]
+    ) -> None:
+        volume, generation = self._volume, max(self._sizes)
+        offset, oldest = self._sizes[generation], generation if self.copied is None else self._oldest or generation
+        data = frames.encode(self.number + 1, Label(offset, change, meta, (log_start, oldest)), rows)
+        for name in _names(generation):
+            await volume.put(name, offset, data)
+            if not offset:
+                await volume.write(partial(volume.sync, None))
+        self._sizes[generation] += len(data)
+        self.number, self.log_start, self._oldest = self.number + 1, log_start, oldest
+
+    async def remove_old(self) -> None:
+        for generation in [generation for generation in self._sizes if generation < self._oldest]:
+            await self._remove(generation)
+
+    async def _remove(self, generation: int) -> None:
+        for name in _names(generation):
+            await self._volume.write(partial(self._volume.remove, name))
+        await self._volume.write(partial(self._volume.sync, None))
+        del self._sizes[generation]

@@ -1,0 +1,66 @@
+"""Bytes cut into cells that each fill one disk sector and carry their own checksum.
+
+A checksum over a whole structure only says that something in it is wrong. With cells, two damaged copies still give
+the whole, unless both have lost the same cell.
+"""
+
+import struct
+import zlib
+from collections.abc import Iterator
+
+CELL_BYTES = 512
+BLOCK_BYTES = 4096
+"""What a modern disk loses at once. Mirrors lie at least this far apart."""
+
+_CHECKSUM_BYTES = 4
+_FIELDS = struct.Struct("<QII")
+_HEAD = struct.Struct("<IQII")
+PAYLOAD_BYTES = CELL_BYTES - _HEAD.size
+
+Cell = tuple[int, int, int, bytes]
+"""The tag of the text that it belongs to, its position in that text, the text's length, and its payload."""
+
+
+def round_up(size: int, unit: int) -> int:
+    return size + -size % unit
+
+
+def encoded_bytes(length: int) -> int:
+    return max(1, -(-length // PAYLOAD_BYTES)) * CELL_BYTES
+
+
+def encode(tag: int, data: bytes) -> bytes:
+    pieces: list[bytes] = []
+    for position, at in enumerate(range(0, len(data) or 1, PAYLOAD_BYTES)):
+        cell = _FIELDS.pack(tag, position, len(data)) + data[at : at + PAYLOAD_BYTES].ljust(PAYLOAD_BYTES, b"\0")
+        pieces += zlib.crc32(cell).to_bytes(_CHECKSUM_BYTES, "little"), cell
+    return b"".join(pieces)
+
+
+def scan(data: bytes) -> Iterator[Cell | None]:
+    """Each sector's cell, or None where it holds no sound one."""
+    view = memoryview(data)
+    for at in range(0, len(data) - CELL_BYTES + 1, CELL_BYTES):
+        checksum, tag, position, length = _HEAD.unpack_from(data, at)
+        sound = checksum == zlib.crc32(view[at + _CHECKSUM_BYTES : at + CELL_BYTES])
+        yield (tag, position, length, data[at + _HEAD.size : at + CELL_BYTES]) if sound else None
+
+
+class Text:
+    """The cells that have been found of one text."""
+
+    def __init__(self, length: int) -> None:
+        self.length = length
+        self.cells: dict[int, bytes] = {}
+
+    def has(self, start: int, stop: int) -> bool:
+        return all(position in self.cells for position in range(start // PAYLOAD_BYTES, -(-stop // PAYLOAD_BYTES)))
+
+    @property
+    def whole(self) -> bool:
+        return len(self.cells) * CELL_BYTES == encoded_bytes(self.length)
+
+    def data(self) -> bytes:
+        """With zeros for the missing cells."""
+        gap = bytes(PAYLOAD_BYTES)
+        return b"".join([self.cells.get(at, gap) for at in range(-(-self.length // PAYLOAD_BYTES))])[: self.length]

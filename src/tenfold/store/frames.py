@@ -1,0 +1,86 @@
+"""A frame is what one sync adds to the log or the catalog: an item for each of some files, under a label.
+
+Both keep two mirrors of every frame, and each mirror has the label twice. So when an item is lost, the label almost
+surely survives to say whose it was, and the loss costs only that file.
+"""
+
+from collections.abc import Iterator
+
+import msgspec
+
+from tenfold.store import cells
+from tenfold.store.cells import Cell, Text
+
+_PART_BITS = 2
+_LABEL, _ITEMS, _MARK = range(3)
+MAX_NUMBER = 1 << 64 - _PART_BITS
+
+
+class Label(msgspec.Struct, array_like=True, gc=False):
+    offset: int
+    """Where the frame starts in its file."""
+    change: int
+    """The store's change number."""
+    meta: dict[bytes, bytes | None]
+    own: tuple[int, ...]
+    """Numbers that the log or the catalog has a use for."""
+    indexes: list[bytes] = []
+    sizes: list[int] = []
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Label).decode
+
+
+def encode(number: int, label: Label, items: list[tuple[bytes, bytes]]) -> bytes:
+    """One mirror. Enters the items in the label."""
+    label.indexes, label.sizes = [index for index, _ in items], [len(item) for _, item in items]
+    head = cells.encode(number << _PART_BITS | _LABEL, _encode(label))
+    return b"".join([head, cells.encode(number << _PART_BITS | _ITEMS, b"".join([item for _, item in items])), head])
+
+
+def mark(number: int) -> bytes:
+    """A cell that only shows that the frames before this one were finished."""
+    return cells.encode(number << _PART_BITS | _MARK, b"")
+
+
+def number_of(cell: Cell) -> int:
+    return cell[0] >> _PART_BITS
+
+
+class Frame:
+    """What has been found of one frame."""
+
+    def __init__(self, number: int) -> None:
+        self.number = number
+        self._texts: dict[int, Text] = {}
+
+    def add(self, cell: Cell) -> None:
+        tag, position, length, payload = cell
+        part = tag % (1 << _PART_BITS)
+        if part not in self._texts:
+            self._texts[part] = Text(length)
+        self._texts[part].cells[position] = payload
+
+    @property
+    def is_mark(self) -> bool:
+        return list(self._texts) == [_MARK]
+
+    def label(self) -> Label | None:
+        text = self._texts.get(_LABEL)
+        return _decode(text.data()) if text and text.whole else None
+
+    @property
+    def whole(self) -> bool:
+        return all(part in self._texts and self._texts[part].whole for part in (_LABEL, _ITEMS))
+
+    def mirror_bytes(self, label: Label) -> int:
+        return 2 * cells.encoded_bytes(self._texts[_LABEL].length) + cells.encoded_bytes(sum(label.sizes))
+
+    def items(self, label: Label) -> Iterator[tuple[bytes, bytes | None]]:
+        """By storage index. None for an item that is lost."""
+        text = self._texts.get(_ITEMS) or Text(sum(label.sizes))
+        data, whole, at = text.data(), text.whole, 0
+        for index, size in zip(label.indexes, label.sizes, strict=True):
+            yield index, data[at : at + size] if whole or text.has(at, at + size) else None
+            at += size

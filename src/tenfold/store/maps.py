@@ -1,0 +1,71 @@
+"""Parts of trees that are kept on disk, each in two mirrors, and a cache of those used lately."""
+
+from collections import OrderedDict
+
+from tenfold.store import cells, trees
+from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, Text
+from tenfold.store.packs import Packs
+from tenfold.store.trees import Map, Mapped, Rooted, Tree
+
+CACHED_NODES = 300_000
+
+Loaded = dict[int, list[Rooted]]
+"""Maps' trees by place. A map that is lost has none."""
+
+
+def beneath(tip: Mapped, level: int, index: int, loaded: Loaded) -> Tree:
+    """What a tip stands for. `index` may count from any chunk at which a map could start."""
+    found = loaded[tip.map.place]
+    if not found:
+        return trees.Block(tip.hash)
+    tree, top = found[tip.tree]
+    return trees.with_hash(trees.descend(tree, top, level, index % (1 << top - level)), tip.hash)
+
+
+def _stride(length: int) -> int:
+    return max(cells.encoded_bytes(length), BLOCK_BYTES)
+
+
+class Maps:
+    def __init__(self, packs: Packs) -> None:
+        self._packs = packs
+        self._cache: OrderedDict[int, tuple[list[Rooted], int]] = OrderedDict()
+        self._cached_nodes = 0
+
+    def cached(self, map_: Map) -> list[Rooted] | None:
+        if found := self._cache.get(map_.place):
+            self._cache.move_to_end(map_.place)
+        return found[0] if found else None
+
+    async def load(self, map_: Map) -> list[Rooted]:
+        if cached := self.cached(map_):
+            return cached
+        text = Text(map_.length)
+        for place in map_.place, map_.place + _stride(map_.length):
+            for cell in cells.scan(await self._packs.read(place, cells.encoded_bytes(map_.length))):
+                if cell and cell[0] == map_.place:
+                    text.cells[cell[1]] = cell[3]
+            if text.whole:
+                return self.cached(map_) or self._remember(map_, trees.decode(text.data()))
+        return []
+
+    def append(self, found: list[Rooted], chunks: int) -> Map:
+        packs = self._packs
+        data, nodes, used = trees.encode(found)
+        pack = packs.current()
+        padding = -pack.size % CELL_BYTES
+        place = pack.end + padding
+        mirror = cells.encode(place, data)
+        both = b"".join([bytes(padding), mirror.ljust(_stride(len(data)), b"\0"), mirror])
+        packs.append(pack, both)
+        used[pack.number] += len(both)
+        map_ = Map(place, len(data), nodes, chunks, dict(used))
+        self._remember(map_, found)
+        return map_
+
+    def _remember(self, map_: Map, found: list[Rooted]) -> list[Rooted]:
+        self._cache[map_.place] = found, map_.nodes
+        self._cached_nodes += map_.nodes
+        while self._cached_nodes > CACHED_NODES:
+            self._cached_nodes -= self._cache.popitem(last=False)[1][1]
+        return found

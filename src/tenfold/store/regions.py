@@ -1,0 +1,165 @@
+"""Keeping rows small: a file's trees are cut into regions of 32 MiB, and a region's nodes are moved into a map.
+
+Edits split a region's tip into *loose* nodes, which stay in the row. They are folded into a new map only once there
+are enough of them to be worth reading the old one. So saves cost no read of their own, even later.
+"""
+
+import bisect
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from tenfold.store import trees
+from tenfold.store.files import File, Files, Version
+from tenfold.store.maps import Loaded, Maps, beneath
+from tenfold.store.packs import OFFSET_BITS, Packs, joined
+from tenfold.store.trees import Block, Fork, Map, Mapped, Rooted, Tree
+from tenfold.store.volume import JOB_BYTES
+
+REGION_LEVEL = 13
+ROW_NODES = 24
+"""A region with no more nodes than this stays in the row, so that a small file is read in one seek."""
+WORTH_A_READ_NODES = 512
+MAX_LOOSE_NODES = 2048
+WASTED_CHUNKS = 64
+
+
+def regions_of(file: File) -> list[int]:
+    """Those that have more than holes."""
+    found = set()
+    stack = [(*version.rooted, 0) for version in file.lasting()]
+    while stack:
+        tree, level, number = stack.pop()
+        if level <= REGION_LEVEL and tree:
+            found.add(number)
+        elif isinstance(tree, Fork):
+            stack += (tree.left, level - 1, 2 * number), (tree.right, level - 1, 2 * number + 1)
+    return sorted(found)
+
+
+def _stored_chunks(found: list[Rooted]) -> int:
+    return sum(1 << level for tip, level, _ in trees.tips(found) if isinstance(tip, Block) and tip.records)
+
+
+class Region:
+    """One region in all of a file's lasting versions, as they are at this instant."""
+
+    def __init__(self, file: File, number: int) -> None:
+        self.file = file
+        self._number = number
+        users: dict[Rooted, list[Version]] = {}
+        for version in file.lasting():
+            tree, top = version.rooted
+            level = min(top, REGION_LEVEL)
+            if subtree := trees.descend(tree, top, level, number):
+                users.setdefault((subtree, level), []).append(version)
+        self.trees = list(users)
+        self._users = list(users.values())
+        first = number << REGION_LEVEL
+        self._chunks = [min(1 << REGION_LEVEL, some[0].copy.header.chunks - first) for some in self._users]
+
+    def survey(self) -> tuple[int, dict[Map, int]]:
+        """About how many nodes there are, and how many chunks of each map they point to."""
+        nodes, maps, chunks = -len(self.trees), dict[Map, int](), max(self._chunks, default=0)
+        for tip, level, index in trees.tips(self.trees):
+            nodes += 2
+            if isinstance(tip, Mapped):
+                maps[tip.map] = maps.get(tip.map, 0) + max(0, min(1 << level, chunks - (index << level)))
+        return nodes, maps
+
+    def put(self, found: list[Rooted], packs: set[int]) -> None:
+        """Swap the trees for equal ones that may use these packs too."""
+        for versions, (subtree, level) in zip(self._users, found, strict=True):
+            for version in versions:
+                version.tree = trees.with_subtree(*version.rooted, level, self._number, subtree)
+                version.packs |= packs
+        self.trees = found
+
+    def unfold(self, loaded: Loaded) -> None:
+        def expand(tip: Block | Mapped, level: int, index: int) -> Tree:
+            return beneath(tip, level, index, loaded) if isinstance(tip, Mapped) and tip.map.place in loaded else tip
+
+        if loaded:
+            self.put(trees.with_tips(self.trees, expand), set())
+
+    def fold(self, maps: Maps) -> None:
+        chunks = max(self._chunks)
+        if len(self.trees) > 1:
+            chunks += _stored_chunks(self.trees) - _stored_chunks(self.trees[-1:])
+        map_ = maps.append(self.trees, chunks)
+        tips = [(tree and Mapped(tree.hash, map_, at), level) for at, (tree, level) in enumerate(self.trees)]
+        self.put(list(tips), {map_.place >> OFFSET_BITS})
+
+
+class Regions:
+    def __init__(self, files: Files, packs: Packs, maps: Maps) -> None:
+        self._files = files
+        self._packs = packs
+        self._maps = maps
+        self.filled: set[int] = set()
+        """Packs to which records have been copied that no tree points to yet."""
+
+    async def _unfolded(self, index: bytes, number: int, wanted: Callable[[Map], bool]) -> Region:
+        """Saves go on while maps are read, so it looks again afterwards."""
+        loaded: Loaded = {}
+        while True:
+            region = Region(self._files.get(index), number)
+            unread = [map_ for map_ in region.survey()[1] if wanted(map_) and map_.place not in loaded]
+            if not unread:
+                region.unfold(loaded)
+                return region
+            for map_ in unread:
+                loaded[map_.place] = await self._maps.load(map_)
+
+    def _is_due(self, nodes: int, maps: dict[Map, int]) -> bool:
+        if any(map_.chunks - used > max(WASTED_CHUNKS, map_.chunks // 8) for map_, used in maps.items()):
+            return True
+        if nodes <= max(ROW_NODES, min(sum(map_.nodes for map_ in maps) // 4, MAX_LOOSE_NODES)):
+            return False
+        return nodes > WORTH_A_READ_NODES or all(map(self._maps.cached, maps))
+
+    async def fold(self, index: bytes, number: int, *, only_if_due: bool) -> int:
+        """Returns how many loose nodes are left. The caller sees to it that the file's row is written."""
+        nodes, maps = Region(self._files.get(index), number).survey()
+        if not (self._is_due(nodes, maps) or (nodes > ROW_NODES and not only_if_due)):
+            return nodes if nodes > ROW_NODES else 0
+        region = await self._unfolded(index, number, lambda map_: True)
+        if region.survey()[0] > ROW_NODES:
+            region.fold(self._maps)
+        return 0
+
+    async def move(self, index: bytes, number: int, victims: set[int]) -> None:
+        """Copy what a region has in these packs to the current one, in the order in which it lay."""
+
+        def is_hit(map_: Map) -> bool:
+            return not victims.isdisjoint(map_.used)
+
+        packs = self._packs
+        region = await self._unfolded(index, number, is_hit)
+        self._files.touch(region.file)
+        blocks = ((tip, level) for tip, level, _ in trees.tips(region.trees) if isinstance(tip, Block))
+        ranges = [found for tip, level in blocks for found in tip.ranges(level) if found[0] >> OFFSET_BITS in victims]
+        spans, starts, moved = joined(ranges, 0, JOB_BYTES), [], []
+        for place, length in spans:
+            data = await packs.read(place, length)
+            starts.append(place)
+            moved.append(packs.append(packs.current(), data))
+            self.filled.add(moved[-1] >> OFFSET_BITS)
+            await packs.pace()
+
+        def new_place(place: int) -> int:
+            at = bisect.bisect(starts, place) - 1
+            return moved[at] + place - starts[at] if at >= 0 and place < sum(spans[at]) else place
+
+        def shift(tip: Block | Mapped, level: int, index: int) -> Tree:
+            if isinstance(tip, Block) and not victims.isdisjoint(
+                (tip.records >> OFFSET_BITS, tip.leaves >> OFFSET_BITS)
+            ):
+                return replace(tip, records=new_place(tip.records), leaves=new_place(tip.leaves))
+            return tip
+
+        if spans:
+            region = await self._unfolded(index, number, is_hit)
+            region.put(trees.with_tips(region.trees, shift), self.filled)
+            self.filled = set()
+            self._files.touch(region.file)
