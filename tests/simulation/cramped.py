@@ -17,11 +17,11 @@ LIMITS = (
     {"protocol.file.editors.ALWAYS_KEPT": 1, "protocol.file.editors.RECENT_US": 0},
     {"client.cache.contents.MAX_CHUNKS": 1, "peers.known_tree.MAX_NODES": 4},
     {"client.cache.device.MAX_MEMORY_BYTES": 8192},
-    {"store.files.CACHED_FILES": 1, "store.pages.CACHED_PAGES": 2},
-    {"store.files.RETIRED_S": 0.01},
+    {"store.files.CACHED_BYTES": 0, "store.maps.CACHED_NODES": 4},
+    {"store.files.GRACE_S": 0.01},
     {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},
     {"store.upkeep.CHECKPOINT_S": 0.05, "store.upkeep.TICK_S": 0.05, "store.upkeep.IDLE_S": 0.1},
-    {"store.index.MAX_LEAF_ENTRIES": 2},
+    {"store.regions.REGION_LEVEL": 5, "store.regions.ROW_NODES": 2, "store.checkpoint.COPIED_BYTES": 0},
 )
 
 
