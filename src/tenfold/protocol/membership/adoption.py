@@ -15,16 +15,18 @@ from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.quorum import ROLLBACKS
 
+_UNKNOWN = FileState()
 
-def adopt(own: FileState, index: bytes, sources: Sequence[FileState]) -> FileState:
-    """`sources` are what the holders say that they know of the file. No signature in them has been checked."""
+
+def adopt(own: FileState, index: bytes, sources: Sequence[FileState], *, all_verified: bool = False) -> FileState:
+    """`sources` are what the holders say that they know of the file. Unless `all_verified`, some may be forged."""
     # Nothing was ever saved or claimed of a file that seven have never heard of. A liar could invent any number.
-    if sources.count(FileState()) >= WRITE_QUORUM:
+    if sources.count(_UNKNOWN) >= WRITE_QUORUM:
         return own
     verified: set[bytes] = set()
 
     def genuine(statement: Statement) -> bool:
-        if statement.raw not in verified:
+        if not all_verified and statement.raw not in verified:
             try:
                 statement.verify(index)
             except Refusal:

@@ -2,11 +2,11 @@
 
 import asyncio
 from collections.abc import Collection
+from functools import partial
 
 import msgspec
 
 from tenfold.format.refusal import Refusal
-from tenfold.format.statements import Statement
 from tenfold.peers.polls import Answers
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import GIST_BYTES, LOST, summarize
@@ -97,7 +97,7 @@ class Adoption:
 
         def adopt(before: FileState) -> FileState:
             sources = told + [before] * counts
-            after = adoption.adopt(before, difference.file, sources)
+            after = adoption.adopt(before, difference.file, sources, all_verified=True)
             for header in adoption.unsettled(before, after, sources):
                 doubts.open_case(self._seat, header)
             return after
@@ -111,16 +111,13 @@ class Adoption:
             reply = await self._sources.ask(key, GetStates(wanted), States)
             if not reply:
                 return {}
-            for number, (index, raw) in enumerate(zip(wanted, reply.states, strict=False)):
-                if not number % _FILES_BETWEEN_PAUSES:
-                    await asyncio.sleep(0)
-                try:
-                    state = FileState.decode(raw)
-                    for statement in _statements(state):
-                        statement.verify(index)
-                except (Refusal, ValueError, msgspec.DecodeError, RecursionError):
-                    self._sources.drop(key)
-                    return {}
+            try:
+                states = {index: FileState.decode(raw) for index, raw in zip(wanted, reply.states, strict=False)}
+                await self._local.host.offload(partial(_verify, states))
+            except (Refusal, ValueError, msgspec.DecodeError, RecursionError):
+                self._sources.drop(key)
+                return {}
+            for index, state in states.items():
                 fetched[index] = state, _gist(summarize(state)) if _is_settled(state) else None
         return fetched
 
@@ -129,8 +126,10 @@ def _gist(summary: bytes) -> bytes:
     return b"" if summary == LOST else summary[:GIST_BYTES]
 
 
-def _statements(state: FileState) -> list[Statement]:
-    return [statement for statement in (*state.headers(), state.claim, state.notice) if statement]
+def _verify(states: dict[bytes, FileState]) -> None:
+    for index, state in states.items():
+        for statement in filter(None, (*state.headers(), state.claim, state.notice)):
+            statement.verify(index)
 
 
 def _is_settled(state: FileState) -> bool:

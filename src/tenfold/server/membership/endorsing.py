@@ -1,5 +1,6 @@
 """When a server signs a certificate. It relies on what it sees itself, never on the word of the one who asks."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 from tenfold.format.refusal import Reason, Refusal
@@ -13,7 +14,7 @@ from tenfold.server.membership.seat import Seat
 PROBE_S = 2.0
 
 
-async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
+async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callable[[bytes], bool]) -> Endorsed:
     council = Council.of(seat.local.book.roster, seat.group)
     if request.slot == NO_SLOT:
         subject = certificates.about_council(council)
@@ -28,7 +29,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse) -> Endorsed:
         agreed = is_next and (
             asker == seat.view.servers[request.slot]
             or (asker == bid.server and (tenure.era > bid.era or tenure.generation > bid.generation))
-            or (asker in council.members and await _may_take(seat, asker, request.slot))
+            or (asker in council.members and await _may_take(seat, asker, request.slot, is_absent))
         )
     if not agreed:
         raise Refusal(Reason.STALE, "this server sees no need for that")
@@ -72,7 +73,7 @@ async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:
     return False
 
 
-async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
+async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[bytes], bool]) -> bool:
     local, view = seat.local, seat.view
     if asker in (*view.servers, *view.bidders):
         return False
@@ -81,6 +82,8 @@ async def _may_take(seat: Seat, asker: bytes, slot: int) -> bool:
     if incumbent not in order[: len(view.servers)] and (
         incumbent not in order or asker in order[: order.index(incumbent)]
     ):
+        return True
+    if is_absent(incumbent):  # Its heartbeats have been tried already.
         return True
     seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
     return not seen or seen.leaving or (view.servers.count(incumbent) > 1 and seen.kept != slot)

@@ -1,4 +1,4 @@
-"""Noticing which fellow holders are away. A wrong guess costs some copying, never a right answer."""
+"""Noticing which fellow holders are away. A wrong guess costs some traffic, never a right answer."""
 
 import asyncio
 from collections.abc import Callable
@@ -13,7 +13,7 @@ from tenfold.server.membership.seat import Seat
 
 TICK_S = 1.0
 BEAT_TICKS = 3
-ABSENT_TICKS = 9
+ABSENT_TICKS = 7
 RETRY_TICKS = 4
 GREETING_S = (0.1, 2.0)
 

@@ -306,7 +306,7 @@ class Membership:
             case asked.AskHistory():
                 return await doubts.history(self.seat(request.index), request)
             case asked.Endorse() if request.group.bits == self._bits:
-                return await endorsing.endorse(self._seat(request.group), server, request)
+                return await endorsing.endorse(self._seat(request.group), server, request, self.is_absent)
             case asked.Invite() if request.group.bits == self._bits and server in self._seat(request.group).holders:
                 self._staff(self._seat(request.group), always=True)
                 if self._room() >= min(request.room, AMPLE_ROOM):

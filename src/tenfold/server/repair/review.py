@@ -5,7 +5,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from tenfold.base.tasks import Tasks
 from tenfold.format.chunks import NEEDED_SHARES
@@ -39,10 +39,11 @@ class _Progress:
     """How far this run has got with one group."""
 
     slot: int
+    strangers: set[bytes]
+    """Holders that it has yet to compare with. Those that come later are not added, since they compare with it."""
     present: Sequence[bytes] = ()
     """The holders that were present at the last review."""
-    compared: set[bytes] = field(default_factory=set)
-    """Those with which a review has been finished since this server took the slot, or started."""
+    reviewed: bool = False
     due_at: float = 0.0
     rested_at: float = 0.0
     failing_since: float = math.inf
@@ -71,7 +72,9 @@ class Reviews:
         for seat in self._membership.seats():
             if seat.slot != NO_SLOT:
                 known = before.get(seat.group)
-                self._progress[seat.group] = known if known and known.slot == seat.slot else _Progress(seat.slot)
+                self._progress[seat.group] = (
+                    known if known and known.slot == seat.slot else _Progress(seat.slot, set(seat.holders))
+                )
                 if self._is_due(seat, self._progress[seat.group]):
                     self._tasks.start(seat.group, self._review(seat, self._progress[seat.group]))
         self._notice_own_wants()
@@ -116,13 +119,13 @@ class Reviews:
 
     def _will_compare(self, group: Group, key: bytes) -> bool:
         progress = self._progress.get(group)
-        return not progress or (key not in progress.compared and group not in self._tasks)
+        return not progress or (key in progress.strangers and group not in self._tasks)
 
     def _notice_own_wants(self) -> None:
         """A notice, rot or a freed copy can leave this server wanting, with no change anywhere else."""
         since = self._store.change_number if self._seen_up_to is None else self._seen_up_to
         self._seen_up_to = self._store.change_number
-        groups = [group for group, progress in self._progress.items() if progress.compared]
+        groups = [group for group, progress in self._progress.items() if progress.reviewed]
         while changes := self._store.changes(since, MAX_CHANGED):
             since = changes[-1][0]
             for _, index, summary in changes:
@@ -155,11 +158,11 @@ class Reviews:
         now, present = self._now(), list(self._membership.present(seat.holders).values())
         if now < progress.rested_at or not self.is_under_way(seat):
             return False
-        if not progress.compared.issuperset(present):
+        if progress.strangers.intersection(present):
             return True
         if present != progress.present:
             tally = tally_of(self._store, seat.group)
-            if tally.current < tally.files:  # The ranks of its jobs are out of date.
+            if tally.files - tally.current > danger.FEW_FILES:  # The ranks of its jobs are out of date.
                 return True
             progress.present = present
         return now >= progress.due_at and len(self._jobs.jobs) < MAX_JOBS // 2
@@ -174,16 +177,17 @@ class Reviews:
                 self.repeat(seat.group)
             # This server's feed began at its start, so they may not have heard what it took just before that.
             for key in progress.present:
-                if key not in progress.compared and key not in untold and not await self._tell(key, differences):
+                if key in progress.strangers and key not in untold and not await self._tell(key, differences):
                     untold.add(key)
 
         with suppress(StoreError):
             answered = set(await self.compare(seat.group, progress.present, take)) - untold
-            progress.compared = progress.compared.difference(progress.present) | answered
+            progress.strangers = progress.strangers.union(progress.present) - answered
+            progress.reviewed = True
             async for index, summary in table.scan(self._store, seat.group):
                 if is_wanting(summary) and (index, progress.slot) not in self._jobs.jobs:
                     self._jobs.want(index, progress.slot, danger.ROUTINE)
-        failed = not progress.compared.issuperset(progress.present)
+        failed = progress.strangers.intersection(progress.present)
         progress.failing_since = min(progress.failing_since, started_at) if failed else math.inf
         progress.rested_at = self._now() + min(GAP_S + max(0, self._now() - progress.failing_since) / 4, REVIEW_S)
 
