@@ -87,7 +87,7 @@ def plan_files(rng: random.Random, mix: Mix, households: range) -> list[File]:
         ordinary = between(rng, 128 << 10, mix.largest if rng.random() < 0.1 else 512 << 10)
         sizes = {"large": ordinary, "ledger": between(rng, 1000, 200_000), "document": between(rng, 1000, 64_000)}
         writers = rng.sample(households, 2 if rng.random() < mix.two_writers else 1)
-        maker = writers[0] if rng.random() < 0.5 else rng.choice(households)
+        maker = rng.choice(households)  # Its writer would have all of a scaled-down file in its cache.
         files.append(File(kind, sizes.get(kind) or between(rng, 1, 60), writers, maker))
     return files
 
