@@ -1,6 +1,6 @@
 """Where the slowest saves of `peak --keep FILE` spent their time, and a plot of all waits beside the floor's.
 
-    python -m bench.field.plot new=FILE [old=FILE ...] [--png PICTURE]
+python -m bench.field.plot new=FILE [old=FILE ...] [--png PICTURE]
 """
 
 import argparse

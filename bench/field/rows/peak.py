@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from bench.contents import WrongAnswerError
 from bench.field import floor, load
 from bench.field.site import field
 from bench.field.workload import Mix, plan_files, plan_operations
@@ -76,14 +77,19 @@ def measure(options):
         operations = load.run(made, files, planned, count_disks)
         for server in away:
             server.send_signal(signal.SIGCONT)
-        load.check(made, files, operations)
+        try:
+            load.check(made, files, operations)
+            wrong = None
+        except WrongAnswerError as error:  # The first release can show an edit that is later dropped.
+            wrong = str(error)
         hard = [n for n in made.servers if made.disk_kinds[n] == "h"] or made.servers
     for operation in operations:
         operation.answer = None
     if options.keep:
         options.keep.write_bytes(pickle.dumps((floor_waits, files, operations)))
     floor_figures = summary(floor_waits)
-    results = {"errors": Counter(operation.error for operation in operations if operation.error).most_common(3)}
+    errors = Counter(operation.error for operation in operations if operation.error)
+    results = {"wrong answer": wrong, "errors": errors.most_common(3)}
     for part, name in enumerate(("hard disks, ordinary", "hard disks, doubled")):
         results[name] = {
             what: round(statistics.mean(disks[part + 1][n][at] - disks[part][n][at] for n in hard) / third, 2)
