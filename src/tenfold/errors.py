@@ -24,12 +24,12 @@ class NotFoundError(UnavailableError):
 
 
 class BygoneError(UnavailableError):
-    """The file is of an earlier era of its group. Waiting does not help."""
+    """The file is of an earlier era of its group. Only the lost disks can end that."""
 
     def __init__(self, what: str = "the file", command: str = "'tenfold revive'") -> None:
         super().__init__(
             f"{what} is unavailable: seven of its servers lost their disks, and what is left may be old;"
-            f" {command} saves it anew"
+            f" unless they are put back, {command} saves it anew"
         )
 
 

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold.errors import UnavailableError
 from tenfold.protocol.wire.messages import Report
@@ -131,3 +132,15 @@ async def test_a_disk_whose_substitute_served_in_the_same_era_is_old(world):
     world.calm(dead=holders[4:7])
     await asyncio.sleep(30)
     assert await read_from(world, file, holders) is None
+
+
+@simulated()
+async def test_one_holder_that_denies_having_its_disk_back_hides_no_file(world):
+    file, _, disks = await unmounted(world)
+    await put_back(world, disks)
+    liar = world.holders(file)[0]
+    seat = liar.server.membership.seat(file.cap.index)
+    seat.standing = seat.standing_with_view = replace(seat.standing_with_view, since=1)
+    for server in world.holders(file)[7:]:
+        server.latency_s = 0.1
+    assert await read_from(world, file, world.servers) == b"v2"

@@ -12,7 +12,7 @@ from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
 
 from tenfold.cli.ends import End, GridEnd, Item, LocalEnd
-from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
@@ -20,7 +20,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
 from tenfold.client.local.source import WINDOW_BYTES, Progress
-from tenfold.errors import BadInputError, NotFoundError, TenfoldError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
 
 FILES_AT_ONCE = 64
 LARGE_AT_ONCE = 1
@@ -33,16 +33,19 @@ def add_cp(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("sources", metavar="SOURCE", nargs="+", help=f"a local path, or {PLACE}")
     parser.add_argument("target", metavar="TARGET", help="the copy's name, or a directory to copy into")
     parser.add_argument("-r", "-R", "--recursive", action="store_true", help="copy directories and all that is in them")
+    parser.add_argument("--salvage", action="store_true", help=SALVAGE)
     on_grid(parser, _cp)
 
 
 async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
-    async def end(text: str) -> End:
-        return await GridEnd.at(grid.path(text)) if is_location(text) else LocalEnd(text, named=True)
+    async def end(text: str, *, salvage: bool = arguments.salvage) -> End:
+        if not is_location(text):
+            return LocalEnd(text, named=True)
+        return await GridEnd.at(await source_at(grid, text, salvage=salvage))
 
     if not (is_location(arguments.target) or all(map(is_location, arguments.sources))):
         raise BadInputError("either the source or the target must be on the grid: a cap, or an alias with its colon")
-    target = await end(arguments.target)
+    target = await end(arguments.target, salvage=False)
     sources = await each(arguments.sources, end)
     for source, text in zip(sources, arguments.sources, strict=True):
         if isinstance(source, GridEnd) and text.rstrip("/").endswith("/."):
@@ -53,7 +56,9 @@ async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
     if inside and isinstance(target, GridEnd):
         await target.load([source.name for source in sources])
     with progress_bar() as progress:
-        await Copy(progress, recursive=arguments.recursive).run(sources, target, inside=inside)
+        await Copy(progress, recursive=arguments.recursive, salvage=arguments.salvage).run(
+            sources, target, inside=inside
+        )
 
 
 class Job(NamedTuple):
@@ -68,9 +73,10 @@ class Job(NamedTuple):
 class Copy:
     """Works level by level. What is wrong with one file does not stop the others."""
 
-    def __init__(self, progress: Progress, *, recursive: bool) -> None:
+    def __init__(self, progress: Progress, *, recursive: bool, salvage: bool = False) -> None:
         self._progress = progress
         self._recursive = recursive
+        self._of_one_file = (BadInputError, NotFoundError, OSError, *([UnavailableError] if salvage else []))
         self._done_bytes = self._total_bytes = 0
         self._large = asyncio.Semaphore(LARGE_AT_ONCE)
         self._symlinks: list[tuple[Job, Item]] = []
@@ -98,7 +104,10 @@ class Copy:
         if self._skipped:
             first = self._skipped[:SKIPPED_SHOWN]
             listed = "; ".join(f"{shown(end.label)} ({getattr(why, 'strerror', None) or why})" for end, why in first)
-            raise BadInputError(f"all was copied but {len(self._skipped)}: {listed}")
+            unavailable = any(isinstance(why, UnavailableError) for _, why in self._skipped)
+            raise (UnavailableError if unavailable else BadInputError)(
+                f"all was copied but {len(self._skipped)}: {listed}"
+            )
 
     async def _copy(self, job: Job) -> list[Job]:
         with self._skipping(job.source):
@@ -153,7 +162,7 @@ class Copy:
     def _skipping(self, source: End) -> Iterator[None]:
         try:
             yield
-        except (BadInputError, NotFoundError, OSError) as error:
+        except self._of_one_file as error:
             if isinstance(error, OSError) and error.errno in PROBLEMS_OF_ALL_FILES:
                 raise
             self._skipped.append((source, error))

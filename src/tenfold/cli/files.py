@@ -9,7 +9,7 @@ from typing import BinaryIO
 
 from tenfold.base.tasks import stop
 from tenfold.cli.options import add_home
-from tenfold.cli.places import PLACE, on_grid
+from tenfold.cli.places import PLACE, SALVAGE, on_grid, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.cli.unprinted import create_and_print
 from tenfold.client.api.grid import Grid, connect
@@ -50,21 +50,17 @@ def add_get(parser: argparse.ArgumentParser) -> None:
     ending = parser.add_mutually_exclusive_group()
     ending.add_argument("--length", type=_amount, metavar="N", help="read at most this many bytes")
     ending.add_argument("--follow", action="store_true", help="go on with whatever is appended, until interrupted")
-    ending.add_argument("--salvage", action="store_true", help="take what any three servers have, even if it is old")
+    ending.add_argument("--salvage", action="store_true", help=SALVAGE)
     on_grid(parser, _get)
 
 
 async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
-    file = await grid.path(arguments.cap).open()
+    file = await (await source_at(grid, arguments.cap, salvage=arguments.salvage)).open()
     if arguments.follow:
         await file.read(0, 0)  # OUT is emptied only once the file is known to be readable.
     with open_output(arguments.out, in_place=arguments.follow) as out, progress_bar() as progress:
         if arguments.follow:
             parts = file.follow(arguments.offset)
-        elif arguments.salvage:
-            from tenfold.client.api.health import salvage
-
-            parts = (await salvage(grid.peers, file.cap.read_cap())).stream(arguments.offset)
         else:
             parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
         await (_while_read(out, pour(parts, out)) if arguments.follow else pour(parts, out))

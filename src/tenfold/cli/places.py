@@ -11,8 +11,10 @@ from tenfold.errors import TenfoldError
 
 if TYPE_CHECKING:
     from tenfold.client.api.grid import Grid
+    from tenfold.client.directory.path import GridPath
 
 PLACE = "a cap, CAP/sub/name, or alias:sub/name"
+SALVAGE = "take what any three servers have, even if it is old"
 
 Command = Callable[["Grid", argparse.Namespace], Awaitable[int | None]]
 
@@ -59,6 +61,14 @@ def _stopping_cleanly() -> Iterator[None]:
     finally:
         for number in numbers:
             signal.signal(number, signal.SIG_DFL)
+
+
+async def source_at(grid: "Grid", place: str, *, salvage: bool) -> "GridPath":
+    if not salvage:
+        return grid.path(place)
+    from tenfold.client.api.salvage import salvaged
+
+    return await salvaged(grid, place)
 
 
 def shown(name: str) -> str:

@@ -61,7 +61,7 @@ class Inquiry(Survey):
         await self.signal.until(
             lambda: not denials() < WRITE_QUORUM <= denials() + len(self.pending) or not self.expects_more(), LATE_S
         )
-        return denials() >= WRITE_QUORUM
+        return denials() >= WRITE_QUORUM and header.sequence >= self.least_sequence
 
     def floor_statement(self) -> Header | Notice | None:
         """The signed statement that shows the newest version to be saved."""

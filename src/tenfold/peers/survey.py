@@ -13,6 +13,7 @@ from tenfold.peers.suppliers import Suppliers
 from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import READ_QUORUM, Answer, Choice, Source, Verdict
+from tenfold.protocol.membership import eras
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Message, Report
 
@@ -84,6 +85,8 @@ class Survey(Round):
                 self.choice = choose(overdue=overdue, unconfirmed=unconfirmed)
                 if self.choice.verdict is Verdict.ASK_AGAIN and self.choice.header:
                     self.choice = choose(overdue=True) if self.choice.header.version == returned else self.choice
+                if more and reading.within_era(self.choice, self.least_sequence).verdict is Verdict.BYGONE:
+                    self.choice = Choice(Verdict.WAIT)  # Late answers may yet make seven that vouch for its era.
             return self.choice.verdict
 
         while True:
@@ -157,8 +160,9 @@ class Survey(Round):
         return answer
 
     def _heard(self) -> list[Answer]:
+        least = self.least_sequence
         for key, answer in self.answers.items():
-            answer.counts = key in self.counted
+            answer.counts = key in self.counted and eras.reaches_back(self.counted[key], least)
         return [*self.answers.values(), *self._later]
 
     def _ask_again(self) -> None:

@@ -39,7 +39,7 @@ class Grid:
         self.folder = folder
         self.chores = Chores()
         self.guesses = Guesses()
-        self._secret = secret
+        self.secret = secret
         self.cache = DeviceCache(folder)
         self._announcer = Announcer(peers)
         self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
@@ -72,15 +72,18 @@ class Grid:
 
     @property
     def aliases(self) -> Aliases:
-        return Aliases(self, self._secret)
+        return Aliases(self, self.secret)
 
     def file(self, cap: Cap) -> File:
         """Opening a cap again gives the same object, so its edits batch."""
         file = self._files.get(cap)
         if not file:
-            file = self._files[cap] = File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder)
+            file = self._files[cap] = self._open(cap)
         self._recent.append(file)
         return file
+
+    def _open(self, cap: Cap) -> File:
+        return File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder)
 
     async def close(self) -> None:
         try:

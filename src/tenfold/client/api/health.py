@@ -63,7 +63,7 @@ class Health(msgspec.Struct, frozen=True):
         if self.shares < NEEDED_SHARES:
             text += f": the file cannot be read or repaired until {NEEDED_SHARES} are within reach"
         elif self.bygone:
-            text += ": a later save may have been lost, so the file cannot be read until 'tenfold revive'"
+            text += ": a later save may have been lost, so it needs its disks back, or 'tenfold revive'"
         elif self.shares < WRITE_QUORUM:
             text += f": a save needs {WRITE_QUORUM} servers"
         if self.damaged:
@@ -102,7 +102,9 @@ class _Inspection:
             return Health(0, servers, damaged=damaged)
         chosen = self.header
         shares = min(len(recovery.placed(sources)) for sources in recovery.by_chunk(chosen, self.gaps))
-        bygone = not chosen.deleted and chosen.sequence < least_sequence(groups.view(inquiry.index))
+        bygone = not chosen.deleted and chosen.sequence < least_sequence(
+            groups.view(inquiry.index), inquiry.counted.values()
+        )
         return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
 
     async def choose(self, headers: list[Header]) -> None:

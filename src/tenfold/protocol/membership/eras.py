@@ -45,6 +45,11 @@ def least_sequence(asked_with: View, counted: Collection[Standing] = ()) -> int:
 
     Their views may be too new to believe, so liars have to be outvoted.
     """
-    eras = sorted(standing.view.era for standing in counted if standing.view)
+    eras = sorted([standing.view.era for standing in counted if standing.view])
     present = max([asked_with.era, *eras[:-LIARS]])
     return present and vouched_since(present, (standing.since for standing in counted)) * ERA_SEQUENCES
+
+
+def reaches_back(witness: Standing, least: int) -> bool:
+    """Whether its denials mean anything, now that versions from that number on are read."""
+    return witness.since * ERA_SEQUENCES <= least
