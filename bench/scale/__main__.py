@@ -92,7 +92,8 @@ def _load_jobs(machine: Machine, options: argparse.Namespace) -> list[Job]:
 
 
 def _faults(grid: LocalGrid, plan: Plan, options: argparse.Namespace) -> Faults:
-    schedule = Faults(grid, Roster.verify(plan.roster, plan.members[0].cooperative), _phases(options))
+    roster = Roster.verify(plan.roster, plan.members[0].cooperative)
+    schedule = Faults(grid, roster, _phases(options), getattr(options, "plan", grid.folder))
     schedule.prepare()
     return schedule
 

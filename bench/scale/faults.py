@@ -11,9 +11,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.localgrid import LocalGrid, memory_mib
+from msgspec.structs import replace
+
+from bench.localgrid import LocalGrid, memory_mib, tenfold
 from bench.scale.scenarios import Phase
 from bench.scale.tally import Tally
+from tenfold.config.cooperative import ROSTER_FILE, Cooperative
+from tenfold.grid.layout import Layout
 from tenfold.protocol.membership.roster import Roster
 
 VANISHING_SHARE = 0.15
@@ -35,7 +39,8 @@ def sleep_until(at: float) -> None:
 
 
 class Faults:
-    def __init__(self, grid: LocalGrid, roster: Roster, phases: list[Phase]) -> None:
+    def __init__(self, grid: LocalGrid, roster: Roster, phases: list[Phase], plan: Path) -> None:
+        self._cooperative = Layout(plan).cooperative
         self.tally = Tally()
         self._grid, self._roster, self._phases = grid, roster, phases
         self._indexes = {bytes.fromhex(server["id"]): server["index"] for server in grid.servers}
@@ -72,6 +77,14 @@ class Faults:
         for index in self._fated("old"):
             self._data[index].with_suffix(".old").replace(self._data[index])
         self._start(returning)
+
+    def revoke(self, phase: Phase) -> None:
+        """The keeper gives up on those that have not returned. The machine of one survivor does it for all."""
+        if self._here(shuffled(self._roster)[-1:]):
+            gone = [key for n, key in enumerate(victims(self._roster)) if FATES[n % len(FATES)] == "gone"]
+            with Cooperative.open(self._cooperative) as cooperative:
+                cooperative.change_servers([replace(self._roster.by_key[key], retired=True) for key in gone], gone)
+            tenfold("publish", self._cooperative / ROSTER_FILE, "--home", self._grid.home)
 
     def roll(self, phase: Phase) -> None:
         """Restart every server, a sixtieth of the grid at a time, without waiting for any to catch up."""

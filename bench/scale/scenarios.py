@@ -34,14 +34,13 @@ SCENARIOS = {
         Phase("storm", 150),
         Phase("return", 60, fault="come_back"),
     ),
-    # Where a file lacks only one or two shares, absent servers are given a quarter of an hour.
+    # Where a file lacks only one or two shares, stand-ins wait 18 hours before they copy, or until a revocation.
     "long-storm": (
         *_START,
         Phase("first_30_s", 30, fault="vanish"),
         Phase("storm", 150),
         Phase("return", 60, fault="come_back"),
-        Phase("waiting", 640, PEAK / 10, PEAK / 10),
-        Phase("replacing", 140),
+        Phase("replacing", 240, fault="revoke"),
     ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
     # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.

@@ -16,7 +16,7 @@ _ANSWER_S = 1.5
 
 
 async def shares_of(grid: Grid, cap: Cap) -> int:
-    """Distinct shares on the holders that answer, of the newest version that is not still being saved."""
+    """Distinct complete shares on the holders that answer, of the newest version that is not still being saved."""
     while True:
         survey = Survey(grid.peers, cap.index)
         survey.look()
@@ -26,8 +26,8 @@ async def shares_of(grid: Grid, cap: Cap) -> int:
         elif grid.peers.groups.holders(cap.index).servers == survey.holders.servers:
             break
     shares = defaultdict(set)
-    for answer in survey.answers.values():
-        for header, share in answer.copies:
+    for key, answer in survey.answers.items():
+        for header, share in () if survey.replies[key].incomplete else answer.copies:
             shares[header.version].add(share)
     recoverable = [version for version in shares if len(shares[version]) >= NEEDED_SHARES]
     if not recoverable:
