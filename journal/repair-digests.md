@@ -1,5 +1,7 @@
 # Finding missing shares without visiting files
 
+This was the design of release 0.1.0. [One reconciler](reconciler.md) replaced it.
+
 ## The problem
 
 A holder that misses a save must have it within 20 s, even if the writer has gone. A full server has 222,000 shares,
