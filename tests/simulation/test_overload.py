@@ -1,12 +1,16 @@
 """Past their capacity servers refuse new work quickly, finish what they let in, and recover."""
 
 import asyncio
+import random
 from collections import Counter
+from types import SimpleNamespace
 
 from tenfold.errors import OverloadedError
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.refusal import Refusal
 from tenfold.protocol.wire.messages import Look, Write
 from tenfold.protocol.wire.sync_messages import GetDigests
-from tenfold.server.limits.overload import CROWD
+from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
@@ -17,7 +21,8 @@ def slow_disks(world, latency_s):
 
 
 def arcs(world):
-    return [server.server.connections.overload.arc for server in world.servers]
+    overloads = [server.server.connections.overload for server in world.servers]
+    return [min(overload.arc, overload.disk_arc) for overload in overloads]
 
 
 async def append_for(world, file, length_s, outcomes):
@@ -39,29 +44,61 @@ async def test_a_few_devices_are_never_refused_however_slow_the_servers_are(worl
 
 
 @simulated(servers=10)
-async def test_a_crowd_is_refused_quickly_and_served_again_soon_after(world):
-    files = [await world.device().create(b"first") for _ in range(2 * CROWD)]
-    slow_disks(world, 0.15)
-    refused_after_s = []
+async def test_past_the_disks_capacity_most_of_it_is_still_served_and_no_save_is_refused(world):
+    """A chunk takes about five reads, counting spares, and each disk does twenty a second."""
+    rng, writer, outcomes = world.random, world.device(), Counter()
+    caps = [(await writer.create(rng.randbytes(16 * CHUNK_BYTES))).cap.read_cap() for _ in range(60)]
+    unread = rng.sample([(cap, chunk * CHUNK_BYTES) for cap in caps for chunk in range(16)], 60 * 16)
+    ledger = await writer.create(b"first")
+    await asyncio.sleep(10)
+    readers = [world.device() for _ in range(CROWD)]
+    for server in world.servers:
+        server.drive.spin()
+        server.drive.seek_s = 0.05
 
-    async def use(file):
-        stop_s = world.clock() + 8
-        while (began_s := world.clock()) < stop_s:
-            results = await asyncio.gather(outcome(file.append(b"entry")), outcome(file.read()))
-            failures = [result for result in results if isinstance(result, Exception)]
-            assert all(isinstance(failure, OverloadedError) for failure in failures)
-            if failures:
-                refused_after_s.append(world.clock() - began_s)
-                await asyncio.sleep(0.3)
+    async def read():
+        device, began_s = rng.choice(readers), world.clock()
+        cap, offset = unread.pop()
+        result = await outcome((await device.open(cap)).read(offset, 100))
+        assert isinstance(result, bytes | OverloadedError)
+        outcomes[type(result), world.clock() - began_s < 2] += 1
 
-    await asyncio.gather(*map(use, files))
-    assert len(refused_after_s) > len(files)
-    assert sorted(refused_after_s)[len(refused_after_s) // 2] < 0.5
-    slow_disks(world, 0.001)
-    await asyncio.sleep(5)
-    for file in files:
-        await file.append(b"afterwards")
-    assert arcs(world) == [1.0] * 10
+    async def read_for(length_s, rate):
+        outcomes.clear()
+        async with asyncio.TaskGroup() as group:
+            for _ in range(length_s * rate):
+                group.create_task(read())
+                await asyncio.sleep(rng.expovariate(rate))
+
+    async def save():
+        for _ in range(10):
+            await asyncio.sleep(0.5)
+            await ledger.append(b"entry")
+
+    capacity = 10 / 0.05 / 5
+    await asyncio.gather(read_for(6, round(2 * capacity)), save())
+    assert outcomes[bytes, True] > 0.8 * 6 * capacity
+    await asyncio.sleep(1)
+    await read_for(2, round(capacity / 3))
+    assert list(outcomes) == [(bytes, True)] and arcs(world) == [1.0] * 10
+    for server in world.servers:
+        server.drive.seek_s = 0
+
+
+def test_a_crowd_that_waits_for_the_processor_is_refused_and_soon_served_again():
+    host, store = SimpleNamespace(now=lambda: clock, wall_us=lambda: int(clock * 1e6)), SimpleNamespace(backlog=(0, 0))
+    clock, rng = 0.0, random.Random(0)
+    overload = Overload(host, store)
+    for devices, waited_s, least, most in (CROWD - 1, 0.3, 0, 0), (2 * CROWD, 0.3, 0.5, 1), (2 * CROWD, 0, 0, 0.5):
+        refused = 0
+        for step in range(5000):
+            clock += 0.001
+            try:
+                overload.admit(Look(0, rng.randbytes(32)), step % devices, clock - waited_s)
+            except Refusal:
+                refused += 1
+        assert least <= refused / 5000 <= most
+    assert overload.arc == 1.0
 
 
 @simulated(servers=10)

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import UnavailableError
+from tenfold.protocol.wire.messages import PIN_S, Pin
 from tests.simulation.world import simulated
 
 MIB = 1 << 20
@@ -20,11 +21,9 @@ async def overtaken_stream(world, *edited_at):
     for offset in edited_at:
         content[offset : offset + 3] = b"new"
         await file.write(offset, b"new")
-    await asyncio.sleep(10)
-    for server in world.servers:
-        server.kill()  # They forget their pins.
-        server.start()
-    await world.until(lambda: all(server.server and server.server.membership.ready for server in world.servers))
+    no_renewal = world.hold(Pin)
+    await asyncio.sleep(2 * PIN_S)
+    no_renewal.lift()
 
     async def whole():
         return b"".join([first, *[part async for part in parts]])

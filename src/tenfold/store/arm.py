@@ -18,10 +18,11 @@ from typing import NamedTuple
 class Urgency(enum.IntEnum):
     LOG = 0
     MEMBER = 1
-    UPLOAD = 2
+    BULK = 2
+    """Members' uploads and large reads."""
     REPAIR = 3
     CHECKPOINT = 4
-    """Hurried along as an upload is, while a save waits for it."""
+    """Hurried along as bulk is, while a save waits for it."""
     CLEANING = 5
     SCRUB = 6
 
@@ -34,15 +35,16 @@ class _Terms(NamedTuple):
 
 
 _TERMS = {
-    Urgency.UPLOAD: _Terms(0, 0.1),
+    Urgency.BULK: _Terms(0, 0.1),
     Urgency.REPAIR: _Terms(3, 0.5),
     Urgency.CHECKPOINT: _Terms(3, 0.2),
     Urgency.CLEANING: _Terms(3, 0.5),
     Urgency.SCRUB: _Terms(30, 5.0),
 }
 RECENT_S = 1.0
+CROWDED_READS = 3
 READS_PER_SYNC = 1.5
-"""Waiting reads get this many times as long as the last sync took before the next. Saves then share fewer syncs."""
+"""A crowd of reads gets this many times as long as a sync took before the next, which more saves then share."""
 MAX_READS_S = 0.03
 
 urgency = ContextVar("urgency", default=Urgency.MEMBER)
@@ -55,8 +57,6 @@ class Arm:
         self.taken_at = 0.0
         self.member_at = -math.inf
         """When a save or a member's read last used the disk."""
-        self.read_s = 0.0
-        """How long members' reads have lately taken."""
         self._hurried = False
         self._queues: list[deque[tuple[asyncio.Future[None], float]]] = [deque() for _ in Urgency]
         self._ready_at = dict.fromkeys(_TERMS, -math.inf)
@@ -66,8 +66,9 @@ class Arm:
     def has_members(self, now: float) -> bool:
         return now < self.member_at + RECENT_S
 
-    def waiting(self, level: Urgency) -> int:
-        return len(self._queues[level])
+    def backlog(self, now: float) -> tuple[int, float]:
+        queue = self._queues[Urgency.MEMBER]
+        return len(queue), now - queue[0][1] if queue else 0.0
 
     def hurry_checkpoint(self, hurried: bool, loop: asyncio.AbstractEventLoop) -> None:
         if hurried != self._hurried:
@@ -96,7 +97,7 @@ class Arm:
         if level == Urgency.LOG:
             self.member_at, self._reads_until = now, now + min(READS_PER_SYNC * took_s, MAX_READS_S)
         elif level == Urgency.MEMBER:
-            self.member_at, self.read_s = now, self.read_s + (min(took_s, RECENT_S) - self.read_s) / 16
+            self.member_at = now
         elif level is not None:
             for other, terms in _TERMS.items():
                 if other >= level and not (other == Urgency.CHECKPOINT and self._hurried):
@@ -117,7 +118,7 @@ class Arm:
         for level in background:
             if now >= max(queues[level][0][1], self._ready_at[level]) + _TERMS[level].patience_s:
                 return level
-        if queues[Urgency.LOG] and not (queues[Urgency.MEMBER] and now < self._reads_until):
+        if queues[Urgency.LOG] and not (len(queues[Urgency.MEMBER]) >= CROWDED_READS and now < self._reads_until):
             return Urgency.LOG
         if queues[Urgency.MEMBER]:
             return Urgency.MEMBER

@@ -22,3 +22,7 @@ class DamagedError(TenfoldError):
 
 class DiskFullError(RefusedError):
     """The disk, or the part of it that the volunteer gave, is full. Nothing was changed."""
+
+
+class NoDescriptorsError(DiskFullError):
+    """The process may open no more files. It passes as a full disk does, but has another cure."""

@@ -9,7 +9,6 @@ from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
-from tenfold.store.errors import DiskFullError
 from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version, key_of
 from tenfold.store.heads import Heads
 from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
@@ -98,7 +97,7 @@ class Parts:
         if size > self._allowance_bytes:
             free = self.free_bytes
             if size > free:
-                raise DiskFullError("the server's disk is full")
+                raise self.volume.refusal()
             self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
 
@@ -111,7 +110,7 @@ class Parts:
             growth = size + 2 * MAX_GROWTH_BYTES
             loggable = log.end_after(size) <= self.log_limit_bytes and self.volume.disk.free_bytes() > growth
         if not loggable and self.volume.full:
-            raise DiskFullError("the server's disk is full")
+            raise self.volume.refusal()
         return loggable
 
     def _changed(self, size: int) -> None:

@@ -180,7 +180,7 @@ class Store:
         refusals = []
 
         async def flush() -> None:
-            urgency.set(max(urgency.get(), Urgency.UPLOAD))
+            urgency.set(max(urgency.get(), Urgency.BULK))
             try:
                 await parts.packs.flush(pack, patient=False)
             except DiskFullError as error:
@@ -289,6 +289,11 @@ class Store:
     def stalled_s(self) -> float:
         """How long the disk has been at its present job."""
         return self._volume.stalled_s
+
+    @property
+    def backlog(self) -> tuple[int, float]:
+        """How many of members' small reads are waiting for the disk, and how long the first has."""
+        return self._volume.arm.backlog(self._volume.loop.time())
 
     async def failed(self) -> StoreError:
         """Wait until the store has stopped, or is closed. Every call raises that error from then on."""

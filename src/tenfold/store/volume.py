@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 from tenfold.store.arm import Arm, urgency
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.disk import Disk
-from tenfold.store.errors import DiskFullError, StoreError
+from tenfold.store.errors import DiskFullError, NoDescriptorsError, StoreError
 from tenfold.store.watermark import Watermark
 
 T = TypeVar("T")
@@ -44,6 +44,7 @@ class Volume:
         """While the store is being opened, every coroutine runs to its end without suspending."""
         self.closing = False
         self._full_at = -math.inf
+        self._full: DiskFullError | None = None
         self.failure: StoreError | None = None
         self.ballast_bytes = self.size(BALLAST)
         self.owed_steps = 0
@@ -196,7 +197,9 @@ class Volume:
     def _judge(self, error: StoreError | OSError) -> StoreError | DiskFullError:
         if isinstance(error, StoreError):
             return self.fail(type(error)(*error.args))
-        if error.errno in NO_SPACE or error.errno in _NO_DESCRIPTOR:
+        if error.errno in _NO_DESCRIPTOR:
+            return NoDescriptorsError("this server has run out of file descriptors")
+        if error.errno in NO_SPACE:
             return DiskFullError(f"the server cannot write to its disk: {error.strerror}")
         return self.fail(StoreError(f"cannot write to the data folder: {error.strerror}"))
 
@@ -225,7 +228,7 @@ class Volume:
             try:
                 return await self._try_write(prepare)
             except DiskFullError as error:
-                if self.ballast_bytes:
+                if self.ballast_bytes and not isinstance(error, NoDescriptorsError):
                     self.ballast_bytes = 0
                     await self.try_write(partial(self.remove, BALLAST))
                 elif self.blocking or self.closing:
@@ -251,13 +254,16 @@ class Volume:
     async def _wait_for_room(self, error: DiskFullError) -> None:
         if self.loop.time() > self._full_at + 2 * RETRY_S:
             logger.warning("%s; waiting for room", error)
-        self._full_at = self.loop.time()
+        self._full_at, self._full = self.loop.time(), error
         await asyncio.sleep(RETRY_S)
 
     @property
-    def full(self) -> bool:
-        """Whether some write is waiting for room."""
-        return self._full_at > -math.inf and self.loop.time() < self._full_at + 2 * RETRY_S
+    def full(self) -> DiskFullError | None:
+        """While some write is waiting for room, why."""
+        return self._full if self._full and self.loop.time() < self._full_at + 2 * RETRY_S else None
+
+    def refusal(self) -> DiskFullError:
+        return type(self.full)(*self.full.args) if self.full else DiskFullError("the server's disk is full")
 
     def _write_ballast(self, offset: int, stop: int) -> None:
         self.disk.write(BALLAST, offset, bytes(min(JOB_BYTES, stop - offset)))

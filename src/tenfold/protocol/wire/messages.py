@@ -27,6 +27,8 @@ MAX_NODES = 8192
 MAX_SPANS = 1 << 16
 MAX_TURN_MS = 60_000
 MAX_REQUESTS_PER_CONNECTION = 1024
+PIN_S = 30
+LONGEST_PIN_S = 12 * 3600
 WATCH_S = 25.0
 """The longest that a server sits on a `Watch`."""
 
@@ -147,6 +149,10 @@ class Pin(Message):
 
     index: Hash
     version: Hash
+    holder: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
+    """Tells apart the pins of one member's open files."""
+    for_s: Annotated[int, msgspec.Meta(ge=0, le=LONGEST_PIN_S)] = PIN_S
+    """From now, in place of what this holder asked before. Zero ends its pin."""
 
 
 class Watch(Message):

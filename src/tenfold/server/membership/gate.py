@@ -21,7 +21,6 @@ class Gate:
     def before(self, handler: Handler) -> Handler:
         async def hold(peer: Connection, request: Any) -> Message:
             await self.opened.wait()
-            peer.waited()
             return await handler(peer, request)
 
         def handle(peer: Connection, request: Any) -> Awaitable[Message]:

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 from tenfold.base.tasks import stop
@@ -18,12 +18,12 @@ from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Message, Refused
 from tenfold.protocol.wire.tunnel_messages import Carried, Onward, decode_first
-from tenfold.server.limits.overload import Overload, is_small
+from tenfold.server.limits.overload import Overload, is_reading, urgency_of
 from tenfold.server.limits.pacing import Pacer
 from tenfold.server.limits.pool import Pool
-from tenfold.server.serving.eager import Eager
 from tenfold.server.serving.relay import Relay
-from tenfold.store.errors import DamagedError, DiskFullError, StoreError
+from tenfold.store.errors import DamagedError, DiskFullError, NoDescriptorsError, StoreError
+from tenfold.store.store import Store
 
 log = logging.getLogger(__name__)
 
@@ -45,22 +45,13 @@ _HELLO_BYTES = 1024
 _FAREWELL_S = 1.0
 
 
-@dataclass(slots=True)
-class _Turn:
-    """The requests that one turn of the event loop has read."""
-
-    began_at: float
-    """They had all arrived by about then. Serving the first ones is part of the others' wait."""
-    has_tasks: bool = False
-    """Some have yet to start, and later ones must not overtake them."""
-
-
 class Connections:
     """Every open connection, and the limits that they share."""
 
-    def __init__(self, host: Host, key: bytes, roster: Callable[[], Roster], relay: Relay) -> None:
+    def __init__(self, host: Host, store: Store, key: bytes, roster: Callable[[], Roster], relay: Relay) -> None:
         self.now = host.now
-        self.overload = Overload(host)
+        self.overload = Overload(host, store)
+        self.store = store
         self.pacer = Pacer(host.now)
         self.key = key
         self.roster = roster
@@ -69,8 +60,8 @@ class Connections:
         self.admitted: dict[Connection, None] = {}
         self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
-        self.eager = Eager()
-        self.turn: _Turn | None = None
+        self.turn_at: float | None = None
+        """When this turn of the event loop read its first request. The others had all arrived by about then."""
         self.places = Pool(MAX_CONNECTIONS)
         self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
@@ -98,7 +89,6 @@ class Connections:
         for connection in (*self.admitted, *self.strangers):
             connection.channel.close()
         await stop(self.tasks)
-        await self.eager.close()
 
 
 class Connection:
@@ -115,15 +105,15 @@ class Connection:
         self._tunnel: Receiver | None = None
         """Takes every frame of a connection that carries another."""
         self._requests = 0
-        self._waited_until = -math.inf
+        self._reading: dict[asyncio.Task[None], None] = {}
+        """Requests that change nothing, and so are dropped once nobody waits for the answer."""
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(HELLO_S, channel.close)
         channel.limit_frames(_HELLO_BYTES)
 
     def waited(self) -> None:
-        """A request has been waiting for this server to catch up, which is no sign of overload."""
-        self._waited_until = self._all.now()
+        pass
 
     def on_frame(self, number: int, body: bytes) -> None:
         everyone = self._all
@@ -153,24 +143,29 @@ class Connection:
         everyone.request_bytes.take(self.admission.key, len(body))
         if self.admission.role == Role.MEMBER:
             everyone.member_request_at = self._loop.time()
-        turn = everyone.turn
-        if not turn:
-            turn = everyone.turn = _Turn(everyone.now())
-            self._loop.call_soon(setattr, everyone, "turn", None)
-        work = self._serve(number, request, len(body), turn.began_at)
-        if is_small(request):
-            everyone.eager.start(work, at_once=not turn.has_tasks)
-        else:
-            turn.has_tasks = True
-            task = self._loop.create_task(work)
-            everyone.tasks[task] = None
-            task.add_done_callback(everyone.tasks.pop)
+        if everyone.turn_at is None:
+            everyone.turn_at = everyone.now()
+            self._loop.call_soon(setattr, everyone, "turn_at", None)
+        task = self._loop.create_task(self._serve(number, request, everyone.turn_at))
+        everyone.tasks[task] = None
+        task.add_done_callback(partial(self._ended, len(body)))
+        if is_reading(request):
+            self._reading[task] = None
+
+    def _ended(self, request_bytes: int, task: asyncio.Task[None]) -> None:
+        del self._all.tasks[task]
+        self._reading.pop(task, None)
+        self._requests -= 1
+        self._all.requests.take(self.admission.key, -1)
+        self._all.request_bytes.take(self.admission.key, -request_bytes)
 
     def on_close(self) -> None:
         self.closed = True
         self._timer.cancel()
         self._all.admitted.pop(self, None)
         self._all.strangers.pop(self, None)
+        for task in self._reading:
+            task.cancel()
         while self.when_closed:
             self.when_closed.popitem()[1]()
 
@@ -245,20 +240,22 @@ class Connection:
         roster.check_admitted(admission, device_key)
         return admission, device_key
 
-    async def _serve(self, number: int, request: Message, request_bytes: int, arrived_at: float) -> None:
+    async def _serve(self, number: int, request: Message, arrived_at: float) -> None:
         reply: Message
         try:
             handler = self._all.handlers.get(type(request))
             if not handler:
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
             if self.admission.role == Role.MEMBER:
-                self._all.overload.admit(request, self)
+                request = self._all.overload.admit(request, self, arrived_at)
                 if delay_s := self._all.pacer.delay_s(request, self):
                     await asyncio.sleep(delay_s)
-            reply = await handler(self, request)
-            self._all.overload.answered(request, self, max(arrived_at, self._waited_until))
+            with self._all.store.working_for(urgency_of(request, self.admission.role)):
+                reply = await handler(self, request)
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail, missing=refusal.missing)
+        except NoDescriptorsError as error:
+            reply = Refused(Reason.BUSY, str(error))
         except DiskFullError as error:
             reply = Refused(Reason.DISK_FULL, str(error))
         except DamagedError:
@@ -268,10 +265,6 @@ class Connection:
         except Exception:
             log.exception("a request failed")
             reply = Refused(Reason.FAILED)
-        finally:
-            self._requests -= 1
-            self._all.requests.take(self.admission.key, -1)
-            self._all.request_bytes.take(self.admission.key, -request_bytes)
         self._reply(number, reply)
 
     def _reply(self, number: int, reply: Message) -> None:

@@ -1,63 +1,61 @@
 """Versions kept for long reads. Nobody is charged for a superseded one, so each reader may keep only so much."""
 
+from collections import Counter
 from typing import NamedTuple
 
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.statements import Header
+from tenfold.protocol.wire.messages import LONGEST_PIN_S, PIN_S, Pin
 from tenfold.server.limits.pool import Pool
 from tenfold.store.files import MAX_PINS
+from tenfold.store.store import Store
 
-PIN_S = 30.0
 MAX_KEPT_CHUNKS = 4 * MAX_CHUNKS
-"""Of the superseded versions whose pins one reader renews."""
-_LONGEST_S = 12 * 3600.0
+"""For one reader, in versions that are superseded or that it has pinned for long."""
+_SWEEP_S = 1.0
 
 
-class _Pin(NamedTuple):
-    header: Header
-    reader: bytes
+class _Taken(NamedTuple):
     kept_chunks: int
-    since: float
     until: float
 
 
 class Pins:
-    def __init__(self) -> None:
-        self._pins: dict[bytes, _Pin] = {}
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._pins: dict[tuple[bytes, bytes, bytes], _Taken] = {}
+        """By version, reader and holder."""
+        self._since: dict[bytes, float] = {}
+        """When each version was first pinned after it had been superseded."""
         self._places = Pool(MAX_PINS)
-        self._kept: dict[bytes, int] = {}
+        self._kept: Counter[bytes] = Counter()
+        self._swept_at = 0.0
 
-    def header(self, version: bytes) -> Header | None:
-        pin = self._pins.get(version)
-        return pin.header if pin else None
+    def take(self, request: Pin, header: Header, reader: bytes, now: float, *, superseded: bool) -> None:
+        """Keep the version for as long as is asked, if the reader's bounds allow it."""
+        self._sweep(now)
+        key = header.id, reader, request.holder
+        since = self._since.setdefault(header.id, now) if superseded else now
+        for_s = min(request.for_s, since + LONGEST_PIN_S - now)
+        kept_chunks = header.chunks if superseded or for_s > PIN_S else 0
+        old = self._pins.get(key)
+        more_chunks = kept_chunks - (old.kept_chunks if old else 0)
+        fits = self._kept[reader] + more_chunks <= MAX_KEPT_CHUNKS and (old or self._places.has_room(reader))
+        if (fits or for_s <= 0) and self._store.pin(header.index, header.id, for_s, reader + request.holder):
+            if old:
+                self._count(reader, self._pins.pop(key), -1)
+            if for_s > 0:
+                self._pins[key] = _Taken(kept_chunks, now + for_s)
+                self._count(reader, self._pins[key], 1)
 
-    def take(self, header: Header, reader: bytes, now: float, *, outlived: bool) -> bool:
-        """Whether the version is to be kept for PIN_S from now. It is `outlived` if only a pin could still keep it."""
-        while self._pins and (oldest := next(iter(self._pins.values()))).until < now:
-            self._remove(oldest)
-        old = self._pins.get(header.id)
-        since = old.since if old else now
-        kept_chunks = header.chunks if outlived else 0
-        own = old if old and old.reader == reader else None
-        more_chunks = kept_chunks - (own.kept_chunks if own else 0)
-        if (
-            (outlived and not old)
-            or now - since > _LONGEST_S
-            or self._kept.get(reader, 0) + more_chunks > MAX_KEPT_CHUNKS
-            or not (own or self._places.has_room(reader))
-        ):
-            return False
-        if old:
-            self._remove(old)
-        pin = self._pins[header.id] = _Pin(header, reader, kept_chunks, since, now + PIN_S)
-        self._count(pin, 1)
-        return True
+    def _sweep(self, now: float) -> None:
+        if now >= self._swept_at + _SWEEP_S:
+            self._swept_at = now
+            for key in [key for key, pin in self._pins.items() if pin.until < now]:
+                self._count(key[1], self._pins.pop(key), -1)
+            self._since = {version: self._since[version] for version, _, _ in self._pins if version in self._since}
 
-    def _remove(self, pin: _Pin) -> None:
-        del self._pins[pin.header.id]
-        self._count(pin, -1)
-
-    def _count(self, pin: _Pin, sign: int) -> None:
-        self._places.take(pin.reader, sign)
-        if kept_chunks := self._kept.pop(pin.reader, 0) + sign * pin.kept_chunks:
-            self._kept[pin.reader] = kept_chunks
+    def _count(self, reader: bytes, pin: _Taken, sign: int) -> None:
+        self._places.take(reader, sign)
+        if kept_chunks := self._kept.pop(reader, 0) + sign * pin.kept_chunks:
+            self._kept[reader] = kept_chunks

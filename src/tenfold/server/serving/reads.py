@@ -23,6 +23,7 @@ from tenfold.protocol.wire.messages import (
     Watch,
 )
 from tenfold.server.serving.connection import Connection
+from tenfold.server.serving.pins import Pins
 from tenfold.server.serving.shares import Shares
 
 StandingOf = Callable[[bytes, int], Standing]
@@ -39,6 +40,7 @@ class Reads:
         self._shares = shares
         self._store = shares.store
         self._standing = standing
+        self._pins = Pins(shares.store)
 
     async def look(self, peer: Connection, request: Look) -> Report:
         state = await self._store.load(request.index)
@@ -87,12 +89,14 @@ class Reads:
 
     async def pin(self, peer: Connection, request: Pin) -> Pinned:
         state = await self._store.load(request.index)
-        shares = [share for share in range(TOTAL_SHARES) if self._store.has(request.index, request.version, share)]
-        copies = [await self._shares.readable(request.index, request.version, share) for share in shares]
+        found = (self._store.copy(request.index, request.version, share) for share in range(TOTAL_SHARES))
+        copies = [copy for copy in found if copy]
         if copies:
-            self._shares.pin(copies[0].header, peer.admission.key, state)
+            header, now = copies[0].header, self._shares.peers.host.now()
+            superseded = not any(copy in state.copies for copy in copies)
+            self._pins.take(request, header, peer.admission.key, now, superseded=superseded)
             await self._store.durable(request.index)
-        return Pinned(shares, [list(copy.missing) for copy in copies])
+        return Pinned([copy.share for copy in copies], [list(copy.missing) for copy in copies])
 
     async def watch(self, peer: Connection, request: Watch) -> Done:
         index, now = request.index, self._shares.peers.host.now

@@ -3,14 +3,12 @@
 import asyncio
 import contextlib
 import logging
-from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import cached_property, partial
 from typing import TypeVar
 
 import msgspec
 
-from tenfold.errors import TenfoldError
 from tenfold.format import tree, validate
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import verify_deed
@@ -24,8 +22,6 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.serving import rot
-from tenfold.server.serving.eager import Eager
-from tenfold.server.serving.pins import PIN_S, Pins
 from tenfold.store.errors import DamagedError, DiskFullError
 from tenfold.store.store import Delta, Store
 
@@ -37,8 +33,6 @@ Step = FileState | tuple[FileState, Delta]
 """A file's next state, and the records that come with it, if any."""
 Rule = Callable[[FileState], Step]
 """It cannot wait for anything, so the state that it is given is still the file's when its result is saved."""
-
-_GRACE_S = 6.0
 
 
 class Need(msgspec.Struct, frozen=True):
@@ -75,12 +69,6 @@ class Shares:
         """How many have been found since the start."""
         self._mark = mark
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
-        self._superseded: OrderedDict[bytes, tuple[Header, float]] = OrderedDict()
-        """A plain dict would find its oldest entry only by stepping over all those deleted before it."""
-        self._fetched: deque[bytes] = deque(maxlen=16)
-        self._preparing = False
-        self.eager = Eager()
-        self._pins = Pins()
 
     @cached_property
     def _loop(self) -> asyncio.AbstractEventLoop:
@@ -128,13 +116,6 @@ class Shares:
         if new is old and not delta:
             return
         self.store.save(index, new, delta, lazy=lazy)
-        now = self.peers.host.now()
-        superseded = self._superseded
-        for copy in old.copies:
-            if not new.copy(copy.header.id, copy.share):
-                superseded[copy.header.id] = copy.header, now
-        while superseded and (oldest := next(iter(superseded.values())))[1] < now - _GRACE_S:
-            del superseded[oldest[0].id]
         for waiter in self._waiters.pop(index, ()):
             _wake(waiter)
 
@@ -164,13 +145,6 @@ class Shares:
             raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
         return copy
 
-    def pin(self, header: Header, reader: bytes, state: FileState) -> None:
-        now, superseded = self.peers.host.now(), self._superseded.get(header.id)
-        held = any(copy.header.id == header.id for copy in state.copies)
-        outlived = not held and not (superseded and now - superseded[1] < _GRACE_S)
-        if self._pins.take(header, reader, now, outlived=outlived):
-            self.store.pin(header.index, header.id, PIN_S)
-
     def check_present(self, copy: Copy, first: int, count: int) -> None:
         validate.check_spans([(first, count)], copy.header.chunks)
         if copy.missing and tree.clip(copy.missing, first, count):
@@ -180,7 +154,6 @@ class Shares:
         """Records and their proof, validated again because disks rot."""
         header = copy.header
         self.check_present(copy, first, count)
-        self._fetched.append(header.id)
         try:
             records, proof = await rot.read(self.store, copy, first, count)
             check = partial(validate.check_records, header, copy.share, first, records, proof)
@@ -226,18 +199,7 @@ class Shares:
             self.needs.put_nowait(Need(index, rotten_share=copy.share))
 
     def prepare(self, header: Header, share: int) -> None:
-        """A writer that fetched from this version's parent will fetch from it too, so build its tree meanwhile."""
-
-        if header.parent in self._fetched and not self._preparing:
-            self._preparing = True
-            self._loop.call_soon(lambda: self.eager.start(self._build_tree(header, share), at_once=True))
-
-    async def _build_tree(self, header: Header, share: int) -> None:
-        try:
-            with contextlib.suppress(KeyError, TenfoldError):
-                await self.store.nodes(header.index, header.id, share, [])
-        finally:
-            self._preparing = False
+        pass
 
     async def hashes(self, copy: Copy, nodes: Sequence[Node]) -> list[bytes]:
         """Not validated. Those inside a span that the copy lacks may be wrong."""
