@@ -59,7 +59,7 @@ def add(made, count, beside=None):
     for n in by_server:
         made.start_server(n)
     for n in by_server:
-        made.wait_for_server(n)
+        assert made.wait_for_server(n)
     return [cap for cap, *_ in files]
 
 

@@ -32,8 +32,8 @@ def measure(options):
             outage.sleep_until(start + CALM_S)
             before = made.traffic()[server]
             made.start_server(server)
-            made.wait_for_server(server)
-            results["counts_again_s"] = round(time.monotonic() - start - CALM_S, 1)
+            counts = made.wait_for_server(server, options.seconds)
+            results["counts_again_s"] = round(time.monotonic() - start - CALM_S, 1) if counts else None
             results["its_bytes_sent_and_received"] = [
                 now - then for now, then in zip(made.traffic()[server], before, strict=True)
             ]

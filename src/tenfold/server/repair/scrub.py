@@ -6,9 +6,10 @@ from contextlib import suppress
 import msgspec
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.protocol.membership.placement import BUCKET_BITS
-from tenfold.server.repair import rot, stock
+from tenfold.protocol.membership.placement import Group
+from tenfold.server.repair import rot
 from tenfold.server.serving.shares import Shares
+from tenfold.server.sync import table
 from tenfold.store.store import DiskFullError, StoreError, Urgency
 
 PASS_S = 14 * 86400.0
@@ -52,8 +53,8 @@ class Scrubber:
                 rest_s = min(max(_REST_PER_PASS * (self._host.now() - started_at), REST_S[0]), REST_S[1])
 
     async def _pass(self) -> None:
-        async for index, state in stock.scan(self._store, 0, 1 << BUCKET_BITS, self._place.after):
-            shares = sorted({copy.share for copy in state.copies})
+        async for index, _ in table.scan(self._store, Group(0, 0), self._place.after):
+            shares = sorted({copy.share for copy in self._store.head(index).copies})
             for share in shares:
                 async for first, count in rot.walk(self._shares, index, share, self._place.chunk):
                     self.scrubbed_bytes += count * RECORD_BYTES

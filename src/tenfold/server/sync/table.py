@@ -55,9 +55,10 @@ def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
     return len(heads), [pack(heads[start:stop]) for start, stop in pairwise(cuts)]
 
 
-async def scan(store: Store, group: Group) -> AsyncIterator[Head]:
-    """All of a group's heads, with pauses for other work."""
+async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[Head]:
+    """A group's heads above an index, with pauses for other work."""
     lo, hi = Range(group.bits, group.prefix).edges()
+    lo = max(lo, after + b"\0")
     while page := store.heads(lo, hi, _SCAN_FILES):
         for head in page:
             yield head
