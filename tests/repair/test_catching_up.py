@@ -9,7 +9,7 @@ from tenfold.protocol.wire.messages import Announce, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.pace import NARROWEST_BYTES
-from tests.repair.scripts import KIB, MIB, Traffic, budget, head, restored
+from tests.repair.scripts import KIB, MIB, Traffic, budget, head, offers, restored
 from tests.simulation.world import simulated
 
 CHUNK_COST = 3 * RECORD_BYTES
@@ -44,6 +44,7 @@ async def test_laggards_that_a_save_needs_fetch_only_what_they_missed(world):
     for server in holders[3:6]:
         server.kill()
     await file.write(200 * CHUNK_BYTES, b"needs the laggards")
+    await restored(world, file, shares=7)
     assert all(CHUNK_COST <= traffic.records_in[server] <= 2 * CHUNK_COST for server in holders[:3])
 
 
@@ -100,9 +101,7 @@ async def test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time(wor
     server.start()
     traffic = Traffic(world)
     edits = 0
-    while not (
-        server.server and (held := await head(server, file)) and held == await head(world.holders(file)[1], file)
-    ):
+    while (server, 0) not in await offers(world, file):
         await file.write(world.random.randrange(2 * MIB - 1), b"x")
         await asyncio.sleep(0.1)
         edits += 1
@@ -191,7 +190,7 @@ async def test_a_rebuild_keeps_little_in_flight_while_members_use_the_server(wor
         world.hold(Supply, sources=[server], where=lambda request: asked.append(request.count * RECORD_BYTES))
         server.start()
         most = 0
-        while not (server.server and await head(server, large)):
+        while not any(holder is server for holder, _ in await offers(world, large)):
             await work()
             most = max(most, sum(asked) - traffic.records_in[server])
         return most

@@ -4,6 +4,7 @@ import pytest
 
 from tests.repair import test_catching_up as catching_up
 from tests.repair import test_handing_over as handing_over
+from tests.repair import test_incomplete as incomplete
 from tests.repair import test_rot as rot
 from tests.repair import test_rules as rules
 from tests.repair import test_stand_ins as stand_ins
@@ -13,6 +14,11 @@ from tests.simulation.planted import agree, edit, nothing, swap, together
 
 ANY_EMPTY_VERSION = edit("protocol.file.recovery.is_recoverable", " and header.version == floor_of(answers)", "")
 ALWAYS_DUE = swap("server.repair.mender.Mender._is_due", agree)
+
+
+async def no_chunks(*_):
+    return []
+
 
 BUGS = {
     "free before the successor proves it": (
@@ -43,13 +49,33 @@ BUGS = {
         swap("server.repair.supply.Intake.pieces", lambda intake, span: [span]),
         rot.test_a_rebuild_gets_round_rot_in_different_chunks_of_its_sources,
     ),
-    "never pin": (
-        swap("server.repair.pull.Pull._hold", nothing),
-        catching_up.test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time,
+    "take an unsaved base by its header": (
+        edit("protocol.file.accept.with_empty_copy", "header.version != state.floor() or ", ""),
+        incomplete.test_a_reader_cannot_have_a_version_kept_without_its_change,
     ),
-    "drop what is staged": (
-        edit("server.repair.mender.Mender._pull", "job.patch or ", ""),
-        catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
+    "believe what a write says of its base": (
+        swap("format.validate.Change.check_kept", lambda change, base, hashes: hashes[: 32 * len(change.kept)]),
+        incomplete.test_a_reader_cannot_have_a_version_kept_without_its_change,
+    ),
+    "list a version before fetching its change": (
+        swap("server.repair.pull.unsaved_chunks", no_chunks),
+        incomplete.test_a_stand_in_fetches_what_an_unsaved_version_changed_before_it_lists_that,
+    ),
+    "free an older copy for an incomplete one": (
+        swap("protocol.file.accept._replaces", lambda saved, older: saved is not None),
+        incomplete.test_servers_that_have_all_missed_different_edits_put_the_file_together,
+    ),
+    "free an older copy for an unsaved one": (
+        swap("protocol.file.accept._is_floor", lambda header, floor: header.version >= floor),
+        incomplete.test_an_older_copy_stays_until_the_saved_version_has_its_chunks_here,
+    ),
+    "fetch under one version only": (
+        swap("server.repair.mender._OTHERS", 0),
+        incomplete.test_a_chunk_is_put_together_from_servers_that_have_it_under_different_versions,
+    ),
+    "never wait for a late base": (
+        swap("server.serving.writes._IN_FLIGHT_S", 0.0),
+        incomplete.test_on_a_busy_file_a_holder_waits_for_a_base_that_is_only_late,
     ),
     "compare only at the start": (
         swap("server.sync.feed.Feed.tick", nothing),

@@ -1,11 +1,14 @@
 """Rot is found by readers, by `check` and by scrubbing, and only the rotten chunks are fetched again."""
 
 import asyncio
+from functools import partial
 
-from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.protocol.file import accept
+from tenfold.protocol.wire.messages import Part
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.convergence import eventually
-from tests.repair.scripts import MIB, Traffic, check, head, record, repair, restored, rot
+from tests.repair.scripts import MIB, Traffic, check, head, offers, record, repair, restored, rot
 from tests.simulation.world import simulated
 
 
@@ -45,14 +48,15 @@ async def test_scrubbing_refills_a_record_that_nobody_reads(world):
 
 
 @simulated()
-async def test_scrubbing_finds_rot_in_the_stored_tree(world):
+async def test_rot_in_the_stored_tree_costs_no_record(world):
     file = await world.device().create(world.random.randbytes(2 * MIB))
     await restored(world, file)
     server = world.holders(file)[3]
     header, good = await head(server, file), await record(server, file, 77)
     [leaf] = await server.run(server.server.store.nodes(header.index, header.id, 3, [(0, 77)]))
     await rot(world, server, leaf)
-    await world.until(lambda: server.server.repair.stats().done)
+    await world.until(lambda: server.server.repair.scrubber.passes)
+    assert not server.server.repair.stats().fetched_bytes
     assert await server.run(server.server.store.nodes(header.index, header.id, 3, [(0, 77)])) == [leaf]
     assert await record(server, file, 77) == good
 
@@ -69,7 +73,8 @@ async def test_a_rebuild_gets_round_rot_in_different_chunks_of_its_sources(world
         source.kill()
     server.wipe()
     server.start()
-    await restored(world, file, shares=5)
+    await asyncio.sleep(20)
+    assert (server, 0) in await offers(world, file)
 
 
 @simulated()
@@ -108,3 +113,73 @@ async def test_scrubbing_is_slow_and_resumes_after_a_restart(world):
     server.start()
     await world.until(lambda: server.server and server.server.repair.scrubber.passes, 120)
     assert 200 <= before + server.server.repair.stats().scrubbed_bytes // RECORD_BYTES < 260
+
+
+async def rot_chunks(world, file, chunks_of):
+    """Damage these chunks of these servers while repair is held back. Returns the rule that holds it."""
+    no_repair = world.hold(Supply)
+    await asyncio.sleep(15)
+    for server, chunks in chunks_of.items():
+        records = [await record(server, file, chunk) for chunk in chunks]
+        server.kill()
+        for good in records:
+            server.rot(good[100:140])
+        server.start()
+        await world.until(lambda server=server: server.server and server.standing(file).witness)
+    return no_repair
+
+
+@simulated(seeds=range(2))
+async def test_any_three_sound_records_of_each_chunk_are_enough_for_everything(world):
+    """Seven of ten records of some chunks are rotten, and no server has any long stretch whole."""
+    content = bytearray(world.random.randbytes(300 * CHUNK_BYTES))
+    file = await world.device().create(bytes(content))
+    await restored(world, file)
+    holders = world.holders(file)
+    rotten = {chunk: world.random.sample(holders, 7) for chunk in world.random.sample(range(300), 30)}
+    no_repair = await rot_chunks(world, file, {s: [c for c in rotten if s in rotten[c]] for s in holders})
+    other = await world.device().open(file.cap)
+    assert await other.read() == content
+    health = await check(world, file)
+    assert (health.shares, len(health.damaged)) == (3, 10)
+    sent = world.hold(Part)
+    content[min(rotten) * CHUNK_BYTES] ^= 1
+    await other.replace(bytes(content))
+    assert not sent.caught, "only the changed chunk is sent"
+    sent.lift()
+    traffic = Traffic(world)
+    no_repair.release()
+    assert (await repair(world, file)).shares == 10
+    assert sum(traffic.records_in.values()) <= 1.1 * 30 * 7 * 3 * RECORD_BYTES
+    assert await other.read() == content
+
+
+@simulated(converges=False)
+async def test_a_chunk_that_is_lost_costs_a_rebuild_only_that_chunk(world):
+    file = await world.device().create(world.random.randbytes(MIB))
+    await restored(world, file)
+    emptied, *others = world.holders(file)
+    no_repair = await rot_chunks(world, file, {server: [77] for server in others[:7]})
+    emptied.wipe()
+    emptied.start()
+    no_repair.release()
+    await asyncio.sleep(40)
+    assert [copy.missing for copy in (await emptied.state(file.cap.index)).copies] == [((77, 1),)]
+    assert (await check(world, file)).shares == 2
+    await file.write(77 * CHUNK_BYTES, bytes(CHUNK_BYTES))
+    await restored(world, file)
+
+
+@simulated(converges=False)
+async def test_records_that_the_disks_only_failed_to_read_for_a_while_come_back(world):
+    content = world.random.randbytes(MIB)
+    file = await world.device().create(content)
+    await restored(world, file)
+    holders = world.holders(file)
+    index, share_of = file.cap.index, {server: share for share, server in enumerate(holders)}
+    version = (await head(holders[0], file)).id
+    for server in holders:
+        rule = partial(accept.with_rot, version_id=version, share=share_of[server], spans=[(3, 70)])
+        await server.run(server.server.shares.learn(index, rule))
+    await restored(world, file, limit_s=40)
+    assert await (await world.device().open(file.cap)).read() == content

@@ -28,7 +28,7 @@ async def test_a_short_failure_while_saves_wait_does_not_put_repair_off_for_long
         await file.append(b"x" * 50_000)
         await asyncio.sleep(0.5)
     await asyncio.sleep(15)
-    assert (await full.state(file.cap.index)).head.size < 500_000
+    assert not any(holder is full for holder, _ in await offers(world, file))
 
 
 @simulated()

@@ -3,13 +3,14 @@
 from collections.abc import Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from tenfold.format import tree
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Refusal
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.store.packs import Pack, Packs
-from tenfold.store.trees import Block
+from tenfold.store.trees import Block, descend
 
 
 class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -54,6 +55,19 @@ class Extent(msgspec.Struct, frozen=True, eq=False, gc=False):
     count: int
     blocks: dict[Node, Block]
     pack: int
+    whole: "Extent | None" = None
+    """What was staged, if this is only a part of it."""
+
+    def under(self, node: Node, hashed: bytes) -> "Extent":
+        """The part that lies under a node with this hash."""
+        (level, index), (first, count) = node, tree.span_of(node)
+        blocks = {at: block for at, block in self.blocks.items() if first <= at[1] << at[0] < first + count}
+        for (top, number), block in self.blocks.items():
+            if top > level and index >> top - level == number:
+                inner = descend(block, top, level, index - (number << top - level))
+                assert isinstance(inner, Block)
+                blocks = {node: replace(inner, hash=hashed)}
+        return Extent(first, count, blocks, self.pack, self.whole or self)
 
 
 class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):

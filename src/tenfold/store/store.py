@@ -140,7 +140,7 @@ class Store:
         file = self._files.get(index)
         if delta:
             delta.check()
-            if not all(extent in self._parts.staged for extent in delta.extents):
+            if not all((extent.whole or extent) in self._parts.staged for extent in delta.extents):
                 raise ValueError("an extent must still be staged")
         elif state == file.state:
             return

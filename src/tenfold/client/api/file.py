@@ -151,7 +151,7 @@ class File(Reader):
         """If the file is unavailable, save it anew: with `data`, or else with the newest version that has three shares.
 
         That gives up whatever was saved since, even if its servers return. Returns False if the file needed nothing.
-        The whole file is read first. With `data`, one chunk that has rotted beyond repair is reason enough.
+        The whole file is read first. One chunk that is lost beyond repair is reason enough.
         """
         from tenfold.client.api.health import salvage
         from tenfold.client.read.rot import has_lost_chunk
@@ -179,10 +179,10 @@ class File(Reader):
             check_size(source.size)
 
             async def apply(draft: Draft) -> None:
-                if draft.snapshot and (data is None or not await is_rotten(draft.snapshot.header)):
+                if draft.snapshot and not await is_rotten(draft.snapshot.header):
                     raise FileExistsError
+                await draft.truncate(0)
                 if data is not None:
-                    await draft.truncate(0)
                     return await source.write_to(draft.write, 0)
                 snapshot = await salvage(self._peers, self.cap.read_cap())
                 with self.pinned(snapshot):

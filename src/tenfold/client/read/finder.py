@@ -4,6 +4,7 @@ from collections.abc import AsyncGenerator
 
 from tenfold.client.cache.contents import Contents
 from tenfold.client.cache.device import DeviceCache
+from tenfold.client.read.rot import check_changes
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
@@ -85,10 +86,9 @@ class Finder:
         self.let_down |= {(key, version) for key, version in self._passed_over if version != failed}
 
     async def check_readable(self, snapshot: Snapshot) -> None:
-        """Raise FetchError if a version that few servers have cannot be fetched whole. Nothing can be saved on it."""
+        """Raise FetchError if what a version on few servers has changed cannot be fetched. No save can build on it."""
         if snapshot.header.version > self.floor and not recovery.outlasts_liars(snapshot.fetcher.sources):
-            async for _ in Snapshot(snapshot.fetcher, Contents(self.read_key)).stream():
-                pass
+            await check_changes(snapshot.fetcher)
 
     def survey(self) -> Survey:
         return Survey(self.peers, self.index, self.take_let_down())

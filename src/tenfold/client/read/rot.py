@@ -1,7 +1,7 @@
 """Telling a version that has rotted beyond repair from one that is only out of reach.
 
 Servers check every record before they send it, and say so if one fails. A chunk is lost when it has fewer than three
-shares even if every server that is silent, or that still has an older version, has one more.
+shares, counting those under other versions that have the same chunk, even if every silent server has one more.
 """
 
 import asyncio
@@ -9,13 +9,13 @@ import asyncio
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
-from tenfold.peers.diff import unsaved_chunks
+from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM, Source
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
 
 
@@ -41,20 +41,28 @@ async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: boo
     unlisted = sum(share not in answers.get(key, ()) for share, key in enumerate(holders))
     inquiry = Inquiry(peers, index)
     await inquiry.take(answers)
-    behind = sum(any(held.version < header.version for held, _ in answer.copies) for answer in inquiry.heard)
+    others = {held.id: held for answer in inquiry.heard for held, _ in answer.copies if held.id != header.id}
     silent = len(keys) - len(answers)
-    hoped_for = silent + behind if saved else max(silent, unlisted)
+    hoped_for = silent if saved else max(silent, unlisted)
+
+    async def not_damaged(version: Header, sources: list[Source], first: int, count: int) -> list[int]:
+        requests = ((key, Fetch(index, version.id, share, first, count, salts=True)) for key, share in sources)
+        replies = await asyncio.gather(*(peers.ask(key, request, peers.timeout_s) for key, request in requests))
+        damaged = (isinstance(reply, Refused) and reply.reason == Reason.DAMAGED for reply in replies)
+        return [share for (_, share), is_damaged in zip(sources, damaged, strict=True) if not is_damaged]
 
     async def is_lost(first: int, count: int) -> bool:
         """One rotten chunk spoils a whole reply, so shares that are rotten in different places must be told apart."""
-        requests = ((key, Fetch(index, header.id, share, first, count, salts=True)) for key, share in sources)
-        replies = await asyncio.gather(*(peers.ask(key, request, peers.timeout_s) for key, request in requests))
-        rotten = [isinstance(reply, Refused) and reply.reason == Reason.DAMAGED for reply in replies]
-        left = {share for (_, share), is_rotten in zip(sources, rotten, strict=True) if not is_rotten}
-        if not any(rotten) or len(left) + hoped_for >= NEEDED_SHARES:
+        left = await not_damaged(header, sources, first, count)
+        if len(left) == len(sources) or len(set(left)) + hoped_for >= NEEDED_SHARES:
             return False
-        half = count // 2
-        return not half or await is_lost(first, half) or await is_lost(first + half, count - half)
+        if half := count // 2:
+            return await is_lost(first, half) or await is_lost(first + half, count - half)
+        own = Side.of(Fetcher(peers, header, sources))
+        for other in map(inquiry.fetcher, others.values()):
+            if not await difference(own, Side.of(other), [(first, 1)]):
+                left += await not_damaged(other.header, other.sources, first, 1)
+        return len(set(left)) + hoped_for < NEEDED_SHARES
 
     for first in range(start, header.chunks, MAX_RUN_CHUNKS):
         if await is_lost(first, min(MAX_RUN_CHUNKS, header.chunks - first)):

@@ -6,9 +6,10 @@ import itertools
 import logging
 from collections import deque
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenfold.base.tasks import stop
+from tenfold.base.waiting import Signal
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
 from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
@@ -25,7 +26,7 @@ EXPRESS_WORKERS = 128
 RETRY_S = (0.5, 900.0)
 REVIEW_S = 3600.0
 """Every difference between holders is listed again this often, whatever was concluded about it."""
-_LATE_BASE_S = 0.02
+LATE_BASE_S = 0.02
 """A base that another device sent may be only a moment behind the write that builds on it."""
 _EXPRESS_GAP_S = 0.5
 _FAILURES_WITH_PARTS = 10
@@ -68,6 +69,7 @@ class Job:
     """It was ranked from the holders' lists, and not by a guess."""
     again: bool = False
     """There has been news since this run began."""
+    news: Signal = field(default_factory=Signal)
     due_at: float = _FAR
     express_at: float = -_FAR
     patch: Patch | None = None
@@ -104,6 +106,7 @@ class Jobs:
         job.rank, sooner = min(rank, job.rank), rank < job.rank
         if job.running:
             job.again = True
+            job.news.check()
         elif after_s and not job.queued:
             self._rest(job, after_s)
         elif not job.queued or sooner:
@@ -118,8 +121,9 @@ class Jobs:
             self.jobs[index, share] = job
             job.waited_at = self._now()
             job.again = True
+            job.news.check()
             if not job.running:
-                self._rest(job, max(_LATE_BASE_S, job.express_at - self._now()))
+                self._rest(job, max(LATE_BASE_S, job.express_at - self._now()))
         return job
 
     async def outcome(self, job: Job) -> Refusal | None:
@@ -244,7 +248,7 @@ class Jobs:
         if not (failure or job.again or job.verify):
             del self.jobs[job.index, job.share]
             return
-        rest_s = _LATE_BASE_S * 2 ** min(job.failures + job.in_vain, 5)
+        rest_s = LATE_BASE_S * 2 ** min(job.failures + job.in_vain, 5)
         job.express_at = self._now() + rest_s
         if failure and not job.is_awaited(self._now()):
             # Tries come thick while a member waits, so their number alone would overstate how long this has failed.

@@ -1,9 +1,10 @@
 """Bringing one share of one file up to the newest version that can be recovered."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import closing, suppress
 
+from tenfold.base.tasks import stop
 from tenfold.format import tree
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
@@ -15,10 +16,10 @@ from tenfold.protocol.file import accept, danger, recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import Report
-from tenfold.protocol.wire.repair_messages import Mend, Mending
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.membership import Membership
 from tenfold.server.repair import rot
-from tenfold.server.repair.jobs import REVIEW_S, Job, Jobs
+from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Patch
@@ -34,8 +35,12 @@ _PRESSING_S = 120.0
 _UPLOAD_QUIET_S = 3.0
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
-_OTHER_VERSIONS = 4
+_OTHERS = 4
 """How many more versions are searched for a chunk that too few have under the one that needs it."""
+
+
+def _never(chunks: int) -> bool:
+    return False
 
 
 class _Turn:
@@ -82,26 +87,20 @@ class Mender:
             raise Refusal(Reason.NOT_HELD, "this server's own copy was dropped meanwhile") from None
 
     async def _mend(self, job: Job) -> None:
-        """A large share is filled a window at a time. Newer versions come first, since writes may wait for them."""
+        """First the newest version, which is quick. Then whatever the copies lack, a window at a time."""
         start, rebuilt = 0, self.rebuilt
         while self._is_wanted(job):
             if job.verify:
                 job.verify = False
                 async for _ in rot.walk(self._shares, job.index, job.share):
                     await asyncio.sleep(0)
-            inquiry, failure = await self._inquiry(job), None
-            try:
-                await self._catch_up(job, inquiry)
-            except (FetchError, Refusal) as error:
-                failure = error
+            inquiry = await self._inquiry(job)
+            failure = await self._update(job, inquiry)
             if window := await self._window(job, start):
-                again, job.again = job.again, False
-                await self._fill(job, inquiry, window, merge=not start)
-                start = 0 if job.again else sum(window[-1])
+                failure = await self._keep_up_while(job, self._fill(job, inquiry, window), failure)
+                start = sum(window[-1])
                 if await self._window(job, start):
-                    job.again = False
                     continue
-                job.again |= again
                 self.rebuilt += self.rebuilt == rebuilt
             state = await self._store.load(job.index)
             job.rotten = any(accept.has_lost_change(state, copy) for copy in accept.to_fill(state, job.share))
@@ -111,6 +110,39 @@ class Mender:
                 raise Refusal(Reason.DAMAGED, "some chunks have fewer than three shares within reach")
             return
         job.verify = job.again = False
+
+    async def _update(self, job: Job, inquiry: Inquiry) -> Exception | None:
+        """Get the newest version's copy, and all that older copies have of it. A failure must not stop the filling."""
+        failure: Exception | None = None
+        try:
+            await self._catch_up(job, inquiry)
+        except (FetchError, Refusal) as error:
+            failure = error
+        try:
+            for copy in reversed(accept.to_fill(await self._store.load(job.index), job.share)):
+                await self._pull(job, inquiry, Patch(self._shares), _never).merge(inquiry.fetcher(copy.header))
+        except FetchError as error:
+            failure = failure or error
+        return failure
+
+    async def _keep_up_while(
+        self, job: Job, work: Coroutine[None, None, None], failure: Exception | None
+    ) -> Exception | None:
+        """Filling can wait long for its turn, and a write that needs a newer version must not. Returns as `_update`."""
+        filling = asyncio.create_task(work)
+        filling.add_done_callback(lambda _: job.news.check())
+        try:
+            while await job.news.until(lambda: job.again or filling.done(), None) and not filling.done():
+                await asyncio.wait([filling], timeout=LATE_BASE_S * 2 ** min(job.in_vain, 5))
+                if not filling.done():
+                    job.again = False
+                    failure = await self._update(job, await self._inquiry(job))
+                    job.in_vain += bool(failure)
+                    job.again |= bool(failure) and job.is_awaited(self._now())
+            await filling
+        finally:
+            await stop([filling])
+        return failure
 
     def _is_wanted(self, job: Job) -> bool:
         own = self._membership.seat(job.index).share == job.share
@@ -126,22 +158,23 @@ class Mender:
         missing = tree.merge(span for copy in await self._to_fill(job) for span in copy.missing)
         return window_of(tree.clip(missing, start, MAX_CHUNKS))
 
-    async def _fill(self, job: Job, inquiry: Inquiry, window: list[Span], *, merge: bool) -> None:
+    async def _fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
         """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
-        pull = self._pull(job, inquiry, lambda chunks: chunks <= SEGMENT_CHUNKS and job.is_awaited(self._now()))
         listed = {held.version: held for answer in inquiry.heard for held, _ in answer.copies}
         failure = None
-        for header in [copy.header for copy in reversed(await self._to_fill(job))]:
-            others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
-            fetcher = inquiry.fetcher(header)
-            try:
-                if merge:
-                    await pull.merge(fetcher)
-                with condemning(self._store, header):
-                    spares = list(map(inquiry.fetcher, others[:_OTHER_VERSIONS]))
-                    await pull.fill(fetcher, spares, window, lambda: job.again)
-            except FetchError as error:
-                failure = error
+
+        def is_needed(chunks: int) -> bool:
+            return chunks <= SEGMENT_CHUNKS and job.is_awaited(self._now())
+
+        with closing(Patch(self._shares)) as patch:
+            pull = self._pull(job, inquiry, patch, is_needed)
+            for header in [copy.header for copy in reversed(await self._to_fill(job))]:
+                others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
+                try:
+                    with condemning(self._store, header):
+                        await pull.fill(inquiry.fetcher(header), [*map(inquiry.fetcher, others[:_OTHERS])], window)
+                except FetchError as error:
+                    failure = error
         if failure and await self._window(job, window[0][0]) == window:
             raise failure
 
@@ -282,18 +315,18 @@ class Mender:
             able = [key for key in witnesses if not (self._membership.is_absent(key) or self._peers.link(key).down)]
             return len(able) < WRITE_QUORUM or chunks <= SEGMENT_CHUNKS
 
-        saved = None
-        fetcher = inquiry.fetcher(header)
+        saved = None if job.spare else recovery.saved_header(inquiry.heard)
+        at_once = SEGMENT_CHUNKS if job.is_awaited(self._now()) else MAX_SUPPLY_CHUNKS
+        job.patch = job.patch or Patch(self._shares)
+        pull = self._pull(job, inquiry, job.patch, is_needed)
         with condemning(self._store, header):
-            await self._pull(job, inquiry, is_needed).begin(
-                fetcher, saved, lambda: not job.spare and job.is_awaited(self._now())
-            )
+            await pull.begin(inquiry.fetcher(header), inquiry.fetcher(saved) if saved else None, at_once)
         job.in_vain = 0
         self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
         job.again |= header.version < state.floor()
 
-    def _pull(self, job: Job, inquiry: Inquiry, is_needed: Callable[[int], bool]) -> Pull:
+    def _pull(self, job: Job, inquiry: Inquiry, patch: Patch, is_needed: Callable[[int], bool]) -> Pull:
         if not job.listed and (header := inquiry.newest_recoverable()):
             complete = (
                 key for key, reply in inquiry.replies.items() if isinstance(reply, Report) and not reply.incomplete
@@ -301,8 +334,7 @@ class Mender:
             answers = (inquiry.answers.get(key) for key in complete if key != self._key)
             live = sum(recovery.is_current(answer, header) for answer in answers if answer)
             job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
-        job.patch = job.patch or Patch(self._shares)
-        return Pull(self._shares, self._pace, job.patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
+        return Pull(self._shares, self._pace, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""

@@ -8,18 +8,20 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tenfold.format import tree
+from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import any_hashes
 from tenfold.protocol.file.state import Copy
+from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import Delta, Extent, Run
 
-Hashed = tuple[Node, bytes]
+_PART_LEVELS = tree.height(MAX_SUPPLY_CHUNKS)
 
 
 class _Part(NamedTuple):
-    cover: dict[Node, bytes]
+    leaves: bytes
     data: Run | Extent
 
 
@@ -42,10 +44,11 @@ def _span_in(header: Header, node: Node) -> Span:
 class Patch:
     def __init__(self, shares: Shares) -> None:
         self._shares = shares
-        self._below: dict[Hashed, tuple[bytes, bytes]] = {}
+        self._below: dict[tuple[Node, bytes], tuple[bytes, bytes]] = {}
         """The two hashes under each that has been opened."""
-        self._parts: dict[Hashed, _Part] = {}
+        self._parts: dict[Node, _Part] = {}
         """Each under every node that covers it."""
+        self._staged: list[Extent] = []
 
     @property
     def is_empty(self) -> bool:
@@ -60,11 +63,9 @@ class Patch:
     async def add(self, run: Run, *, in_memory: bool) -> None:
         """Keep validated records, whose proof has been learnt."""
         data = run if in_memory else await self._shares.store.stage(run.first, run.records, run.leaves)
-        part = _Part(tree.cover_hashes(run.first, run.leaves), data)
-        for hashed in part.cover.items():
-            if hashed in self._parts:
-                self._drop(self._parts[hashed])
-            self._parts[hashed] = part
+        if isinstance(data, Extent):
+            self._staged.append(data)
+        self._parts |= dict.fromkeys(tree.cover(run.first, run.count), _Part(run.leaves, data))
 
     async def fit(self, header: Header, share: int, sources: Sequence[Copy], wanted: Sequence[Span]) -> Fit:
         """Walk down a version's tree toward the `wanted` chunks, and take all of them that are at hand.
@@ -74,7 +75,8 @@ class Patch:
         kept: dict[Node, bytes] = {}
         grafts: list[tuple[bytes, Node]] = []
         holes: list[Span] = []
-        filled: set[Node] = set()
+        filled: list[Node] = []
+        fetched: list[Run | Extent] = []
         nodes = {(tree.height(header.chunks), 0): header.root} if header.chunks else {}
         while nodes:
             unfilled = {node: hashed for node, hashed in nodes.items() if tree.clip(wanted, *_span_in(header, node))}
@@ -82,52 +84,53 @@ class Patch:
             for source in sources:
                 for node in await self._whole_in(source, unfilled):
                     kept[node] = unfilled.pop(node)
-                    filled.add(node)
+                    filled.append(node)
                     grafts += [] if source is sources[0] else [(source.header.id, node)]
             nodes = {}
             for node, hashed in unfilled.items():
                 if hashed == EMPTY:
                     holes.append(_span_in(header, node))
-                elif (node, hashed) in self._below and (node, hashed) not in self._parts:
-                    halves = zip(_halves(node), self._below[node, hashed], strict=True)
-                    nodes |= {half: below for half, below in halves if _span_in(header, half)[1]}
+                elif data := self._fetched(header, node, hashed):
+                    fetched.append(data)
+                    filled.append(node)
+                elif below := self._below.get((node, hashed)):
+                    halves = zip(_halves(node), below, strict=True)
+                    nodes |= {half: known for half, known in halves if _span_in(header, half)[1]}
                 else:
                     kept[node] = hashed
-        data = []
-        for part in self._all_parts():
-            if part.cover.items() <= kept.items() and filled.isdisjoint(part.cover):
-                data.append(part.data)
-                for node in part.cover:
-                    del kept[node]
-                    filled.add(node)
-        runs = [run for run in data if isinstance(run, Run)]
-        extents = [extent for extent in data if isinstance(extent, Extent)]
+        runs = [run for run in fetched if isinstance(run, Run)]
+        extents = [extent for extent in fetched if isinstance(extent, Extent)]
         base = sources[0].header.id if sources else None
         delta = Delta(header.id, share, header.chunks, base, runs, extents, tree.merge(holes), kept, grafts)
         return Fit(delta, tree.intersect(tree.merge([*holes, *(_span_in(header, node) for node in filled)]), wanted))
 
     def close(self) -> None:
         """Start afresh. Records that a copy has taken stay with it."""
-        for part in self._all_parts():
-            self._drop(part)
-        self._below = {}
+        self._shares.store.release(self._staged)
+        self._parts, self._below, self._staged = {}, {}, []
+
+    def _fetched(self, header: Header, node: Node, hashed: bytes) -> Run | Extent | None:
+        """The records under a node, if one part has them. An edit that came after a part spoils no more than itself."""
+        (level, index), (first, count) = node, tree.span_of(node)
+        for up in range(_PART_LEVELS - level + 1 if first + count <= header.chunks else 0):
+            if part := self._parts.get((level + up, index >> up)):
+                start = first - part.data.first
+                leaves = part.leaves[start * HASH_BYTES : (start + count) * HASH_BYTES]
+                if tree.cover_hashes(first, leaves)[node] != hashed:
+                    continue
+                if isinstance(part.data, Extent):
+                    return part.data.under(node, hashed)
+                return Run(first, part.data.records[start * RECORD_BYTES : (start + count) * RECORD_BYTES], leaves)
+        return None
 
     async def _whole_in(self, source: Copy, nodes: dict[Node, bytes]) -> list[Node]:
-        """The nodes that a copy has in full. Where it has only a part, learn from it how to go on down."""
+        """The nodes that a copy has in full. Where it has only a part, or ends lower, learn how to go on down."""
         side = self._shares.side(source)
         spans = {node: _span_in(source.header, node) for node in nodes}
         lacking = {node: tree.total(tree.clip(source.missing, *span)) for node, span in spans.items()}
         held = await any_hashes(side, [node for node in nodes if lacking[node] < spans[node][1]])
         same = {node: hashed for node, hashed in held.items() if nodes[node] == hashed}
-        if halves := [half for node in same if lacking[node] for half in _halves(node)]:
+        whole = {node: None for node in same if not lacking[node] and node[0] <= tree.height(source.header.chunks)}
+        if halves := [half for node in same if node not in whole for half in _halves(node)]:
             self.learn(source.header, same | await any_hashes(side, halves))
-        return [node for node in same if not lacking[node]]
-
-    def _all_parts(self) -> list[_Part]:
-        return list({id(part): part for part in self._parts.values()}.values())
-
-    def _drop(self, part: _Part) -> None:
-        for hashed in part.cover.items():
-            self._parts.pop(hashed, None)
-        if isinstance(part.data, Extent):
-            self._shares.store.release([part.data])
+        return list(whole)

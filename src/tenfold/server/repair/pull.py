@@ -1,6 +1,6 @@
 """Getting one share of one file from other servers' shares: a version's first copy, or the chunks that one lacks."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
@@ -27,6 +27,7 @@ _PORTIONS_AT_ONCE = 6
 _PIN_AFTER_S = 1.0
 """A superseded version stays readable for a few seconds anyway."""
 _MAX_SOURCES = 16
+_MAX_ROUNDS = 8
 
 
 class Turn(Protocol):
@@ -62,19 +63,19 @@ class Pull:
         self._started_at = shares.peers.host.now()
         self._fetched_chunks = 0
 
-    async def begin(self, fetcher: Fetcher, saved: Fetcher | None, pressed: Callable[[], bool]) -> None:
-        """Keep a copy of a version. A large one, or one that a write waits for, may lack what the `saved` one has."""
+    async def begin(self, fetcher: Fetcher, saved: Fetcher | None, at_once: int) -> None:
+        """Keep a copy of a version. If it takes more chunks than `at_once`, it may lack what the `saved` one has."""
         header = fetcher.header
         everything = tree.merge([(0, header.chunks)])
-        if header.chunks <= WINDOW_CHUNKS or await self._sources(header):
+        if header.chunks <= at_once or await self._sources(header):
             wanted = await self._plan(fetcher, everything)
-            if tree.total(wanted) <= WINDOW_CHUNKS:
-                await self._fetch(fetcher, wanted, bool if tree.total(wanted) <= SEGMENT_CHUNKS else pressed)
+            if tree.total(wanted) <= at_once:
+                await self._fetch(fetcher, wanted)
         fit = await self._fit(header, everything)
         if missing := tree.subtract(everything, fit.filled):
             needed = left = tree.intersect(missing, await unsaved_chunks(self._thrifty(fetcher), saved))
             while window := window_of(left):
-                if await self._fetch(fetcher, await self._plan(fetcher, window), bool):
+                if await self._fetch(fetcher, await self._plan(fetcher, window)):
                     break
                 left = tree.subtract(left, window)
             fit = await self._fit(header, everything)
@@ -89,8 +90,7 @@ class Pull:
             return accept.with_copy(state, copy), fit.delta
 
         await self._shares.learn(self._index, keep)
-        if not copy.missing:
-            self._patch.close()
+        self._patch.close()
 
     async def merge(self, fetcher: Fetcher) -> None:
         """Fill a copy from this server's other copies. Only hashes are fetched, to tell where they are the same."""
@@ -99,22 +99,20 @@ class Pull:
             await self._compare(fetcher, sources[1:], sources[0].missing)
             await self.commit()
 
-    async def fill(
-        self, fetcher: Fetcher, others: Sequence[Fetcher], window: Sequence[Span], pressed: Callable[[], bool]
-    ) -> None:
+    async def fill(self, fetcher: Fetcher, others: Sequence[Fetcher], window: Sequence[Span]) -> None:
         """Fetch what a copy lacks in a window. Servers that have only `others` of the versions may have it too."""
         copy = (await self._store.load(self._index)).copy(fetcher.header.id, self._share)
         if not (copy and (wanted := tree.intersect(copy.missing, window))):
             return
         try:
-            lost = await self._fetch(fetcher, await self._plan(fetcher, wanted), pressed, at_least_some=True)
+            lost = await self._fetch(fetcher, await self._plan(fetcher, wanted))
             if lost and others:
                 same = []
                 for other in others:
                     with suppress(FetchError):
                         same.append((other, await difference(self._side(fetcher), self._side(other), lost)))
                 self._patch.learn(fetcher.header, fetcher.nodes)
-                lost = await self._fetch(fetcher, lost, pressed, others=same)
+                lost = await self._fetch(fetcher, lost, same)
         except Exception:
             await self.commit()
             raise
@@ -124,11 +122,15 @@ class Pull:
                 await self._shares.examine(self._index, self._share, (at, min(MAX_SUPPLY_CHUNKS, first + count - at)))
 
     async def commit(self) -> None:
-        """Put what is at hand into every copy that lacks it."""
-        for copy in accept.to_fill(await self._store.load(self._index), self._share):
-            fit = await self._fit(copy.header, copy.missing)
-            if fit.filled and fit.delta.base == copy.header.id:
-                await self._shares.learn(self._index, partial(self._filled, fit))
+        """Put what is at hand into every copy that lacks it, including those that writes have made meanwhile."""
+        done: set[bytes] = set()
+        for _ in range(_MAX_ROUNDS):
+            copies = accept.to_fill(await self._store.load(self._index), self._share)
+            for copy in [copy for copy in copies if copy.header.id not in done]:
+                done.add(copy.header.id)
+                fit = await self._fit(copy.header, copy.missing)
+                if fit.filled and fit.delta.base == copy.header.id:
+                    await self._shares.learn(self._index, partial(self._filled, fit))
         self._patch.close()
 
     def _filled(self, fit: Fit, state: FileState) -> Step:
@@ -197,16 +199,10 @@ class Pull:
             fetcher.keep_pinned()
 
     async def _fetch(
-        self,
-        fetcher: Fetcher,
-        wanted: Sequence[Span],
-        pressed: Callable[[], bool],
-        *,
-        at_least_some: bool = False,
-        others: Sequence[tuple[Fetcher, list[Span]]] = (),
+        self, fetcher: Fetcher, wanted: Sequence[Span], others: Sequence[tuple[Fetcher, list[Span]]] = ()
     ) -> list[Span]:
-        """Add chunks to the patch, until something more `pressed` comes up. Returns those that could not be had."""
-        if not wanted or (pressed() and not at_least_some):
+        """Add chunks to the patch. Returns those that could not be had."""
+        if not wanted:
             return []
         self._turn.start(tree.total(wanted))
         intake = Intake(fetcher, others, self._share, self._pace, self._turn.rank)
@@ -217,7 +213,7 @@ class Pull:
             """Aligned, so that their proofs are short."""
             for first, count in wanted:
                 stop = first + count
-                while first < stop and not (pressed() and self._fetched_chunks):
+                while first < stop:
                     size = intake.portion_chunks()
                     count = min(stop - first, size - first % size)
                     yield first, count

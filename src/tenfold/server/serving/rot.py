@@ -55,7 +55,11 @@ async def _invalid(host: Host, store: Store, copy: Copy, first: int, count: int)
             lost += await _invalid(host, store, copy, *piece)
         return tree.merge(lost)
     if not _leads_to_root(copy, first, b"".join(stored), proof):
-        return [(first, count)]
+        # Some stored hashes are wrong too. Under chunks that the copy is known to lack, they all may be.
+        if count == 1 or tree.clip(copy.missing, first, count):
+            return [(first, count)]
+        halves = (first, count // 2), (first + count // 2, count - count // 2)
+        return tree.merge([span for half in halves for span in await _invalid(host, store, copy, *half)])
     return tree.merge((first + at, 1) for at in range(count) if not leaves.startswith(stored[at], at * HASH_BYTES))
 
 

@@ -268,7 +268,7 @@ class Writes:
     def _begun(self, request: Write | Commit, header: Header, state: FileState) -> Step:
         """The state with an empty copy of the base, if that is saved and its header is at hand."""
         base = self._base_header(request, header, state)
-        if not base or base.chunks or accept.is_stale(state, header):
+        if not base or accept.is_stale(state, header):
             return state
         noticed = accept.with_notice(state, header)
         begun = accept.with_empty_copy(noticed, base, request.share)
