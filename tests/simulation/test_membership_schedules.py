@@ -11,7 +11,7 @@ from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.protocol.wire.messages import Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
-from tests.simulation.planted import edit, swap
+from tests.simulation.planted import edit, swap, together
 from tests.simulation.world import simulated
 
 
@@ -62,8 +62,8 @@ async def _late_acknowledgements(world, lose):
     world.isolate(*ignorant)
     late.release()
     await asyncio.sleep(1)
-    assert await read_from(world, file, ignorant) in (b"v1", None)
     assert not saving.done()
+    assert await read_from(world, file, ignorant) in (b"v1", None)
     world.calm()
     await saving
 
@@ -117,10 +117,29 @@ async def a_councillor_forgets_a_replacement(world):
     await file.replace(b"v2")
     (forgetful,) = set(others[6:]) - set(world.holders(file))
     forgetful.restore(disks[forgetful])
+    forgetful.key_drive.restore({})  # So it cannot tell.
     world.network.cut.clear()
     world.isolate(forgetful, *unaware)
     forgetful.start()
     assert await read_from(world, file, [forgetful, *unaware]) is None
+
+
+async def four_councillors_forget_a_replacement(world):
+    """With the ten that never heard they are fourteen, which would outvote three old disks."""
+    file, holders = await stored_everywhere(world, b"v1")
+    others = [server for server in world.servers if server not in holders]
+    unaware, forgetful = holders[:4] + others[:6], holders[4:8]
+    world.isolate(*unaware)
+    await world.until(lambda: not set(world.holders(file)) & set(unaware))
+    await file.replace(b"v2")
+    await asyncio.sleep(5)
+    for server in forgetful:
+        server.wipe()
+    world.network.cut.clear()
+    world.isolate(*forgetful, *unaware)
+    for server in forgetful:
+        server.start()
+    assert await read_from(world, file, [*forgetful, *unaware]) is None
 
 
 async def power_fails_while_two_hold_an_unsaved_version(world):
@@ -264,7 +283,12 @@ SCHEDULES = [
     (
         a_councillor_forgets_a_replacement,
         21,
-        edit("protocol.membership.quorum:is_polled", "sum(answers) < needed", "len(answers) < needed"),
+        swap("protocol.membership.quorum.ROLLBACKS", 0),
+    ),
+    (
+        four_councillors_forget_a_replacement,
+        21,
+        edit("protocol.membership.quorum:is_answered", "informed, emptied,", "informed, (),"),
     ),
     (
         power_fails_while_two_hold_an_unsaved_version,
@@ -285,7 +309,9 @@ SCHEDULES = [
     (
         three_laggards_and_four_empty_disks,
         10,
-        swap("protocol.membership.quorum.may_adopt_from", lambda *_: True),
+        together(
+            *(swap(f"protocol.membership.quorum.{rule}", lambda *_: True) for rule in ("may_adopt_from", "is_polled"))
+        ),
     ),
     (
         a_claim_hides_behind_an_unsaved_version,

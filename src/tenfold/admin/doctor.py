@@ -132,7 +132,7 @@ async def _blockage(census: Census, book: AddressBook) -> Finding | None:
     if needed := [servers[key] for key in keys if key in servers]:
         return _problem(
             f"files in {counted(groups, 'group')} wait for some of these servers: {_names(needed, COUNCIL_SIZE)}. "
-            "Start them, or have the cooperative retire those that are gone for good"
+            "Start them, or have the cooperative retire with --gone those that will not return"
         )
     return None
 

@@ -140,8 +140,7 @@ class Groups:
         return None
 
     def _is_polled(self, known: Known, answers: Answers) -> bool:
-        informed = {key: seen.informed for key, seen in answers.items()}
-        return quorum.is_polled(self._to_poll(known.view, known.group), informed)
+        return quorum.is_answered(self._to_poll(known.view, known.group), answers, self.roster.barred)
 
     def _to_poll(self, view: View, group: Group) -> View:
         """A council that keys now retired or revoked could have named is not trusted without the roster's own."""

@@ -39,7 +39,7 @@ class Known:
         self.view = view
 
     def is_polled(self, answers: Answers) -> bool:
-        return quorum.is_polled(self.view, {key: seen.informed for key, seen in answers.items()})
+        return quorum.is_answered(self.view, answers, self.contacts.book.roster.barred)
 
     async def poll(
         self,

@@ -6,6 +6,7 @@ from contextlib import closing
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.link import Link
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.summary import Summary, exists
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import (
@@ -21,6 +22,7 @@ from tenfold.protocol.wire.status_messages import (
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.service import Stats
 from tenfold.server.serving.connection import Connection, Connections
+from tenfold.server.sync import table
 from tenfold.store.store import Store
 
 REACH_S = 2.0
@@ -62,11 +64,12 @@ class Reporter:
         )
 
     async def _old_files(self, seat: Seat) -> int:
-        count, after = 0, b""
-        while page := await self._store.scan(seat.group.lo, seat.group.hi, after):
-            newest = (state.newest() for _, state in page)
-            count += sum(not h.deleted and h.sequence < seat.since * ERA_SEQUENCES for h in newest if h)
-            after = page[-1][0]
+        count = 0
+        async for index, summary in table.scan(self._store, seat.group):
+            if exists(summary):
+                known = Summary.unpack(summary)
+                newest = max(known.floor, known.sequence) or max(h.sequence for h in self._store.head(index).headers())
+                count += newest < seat.since * ERA_SEQUENCES
         return count
 
     async def get_groups(self, peer: Connection, request: GetGroups) -> GroupStatuses:

@@ -35,19 +35,31 @@ def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[by
     )
 
 
-def is_polled(view: View, informed: Mapping[bytes, bool]) -> bool:
-    """`informed` says, for each server that answered, whether it has itself finished a poll since it started."""
+def is_polled(
+    view: View, informed: Mapping[bytes, bool], emptied: Container[bytes] = (), revoked: Container[bytes] = ()
+) -> bool:
+    """`informed` says, for each server that answered, whether it has itself finished a poll since it started.
+
+    However many are known to have been `emptied`, the others must be enough, unless nobody is left to wait for.
+    """
     for council in view.councils:
-        answers = [informed[member] for member in council.members if member in informed]
+        answered = [member for member in council.members if member in informed]
         needed = len(council.members) - majority(council) + 1
-        if sum(answers) < needed and len(answers) < needed + ROLLBACKS:
+        if sum(informed[member] for member in answered) >= needed:
+            continue
+        everyone = all(member in informed or member in revoked for member in council.members)
+        if len(answered) < needed + ROLLBACKS or not (
+            everyone or sum(key not in emptied for key in answered) >= needed
+        ):
             return False
     return True
 
 
-def is_remembered(view: View, answers: Mapping[bytes, Seen]) -> bool:
-    """A poll that also relies on current disks. Without it, nobody could finish the first poll after a power cut."""
-    return is_polled(view, {key: seen.informed or seen.memory >= Memory.VIEW for key, seen in answers.items()})
+def is_answered(view: View, answers: Mapping[bytes, Seen], revoked: Container[bytes], *, current: bool = False) -> bool:
+    """Whether these answers are a poll. Unless `current` disks count as informed, none could end after a power cut."""
+    informed = {key: seen.informed or (current and seen.memory >= Memory.VIEW) for key, seen in answers.items()}
+    emptied = {key for key, seen in answers.items() if seen.memory is Memory.NOTHING}
+    return is_polled(view, informed, emptied, revoked)
 
 
 def counts_in(known: View, own: View, slot: int) -> bool:

@@ -52,6 +52,8 @@ class Age(enum.Enum):
 class Memory(enum.IntEnum):
     """What a server's folder has of one group, if the folder has been current at every start since it got it."""
 
+    NOTHING = -1
+    """The folder was found old or empty, and has not learned the view since."""
     UNPROVEN = 0
     VIEW = 1
     """Every view that the server has recorded."""

@@ -166,7 +166,7 @@ class Seat(Known):
             self.loss.note_sound()
 
     def is_remembered(self, answers: Answers) -> bool:
-        return quorum.is_remembered(self.view, answers)
+        return quorum.is_answered(self.view, answers, self.local.book.roster.barred, current=True)
 
     def vouched_since(self, answers: Answers) -> int:
         holders = quorum.holders_among(self.view, answers)
@@ -203,9 +203,9 @@ class Seat(Known):
 
     def distrust(self, *, forgotten: bool) -> None:
         """The disk cannot be shown to be current. If it has `forgotten` something, it counts as an empty one."""
-        kept = NO_SLOT if forgotten else self.kept
-        if (kept, Memory.UNPROVEN) != (self.kept, self.memory):
-            self._store(kept=kept, memory=Memory.UNPROVEN)
+        kept, memory = (NO_SLOT, Memory.NOTHING) if forgotten else (self.kept, min(self.memory, Memory.UNPROVEN))
+        if (kept, memory) != (self.kept, self.memory):
+            self._store(kept=kept, memory=memory)
         self.informed = False
         self.restate()
 
