@@ -13,6 +13,7 @@ class Patience:
     def __init__(self, host: Host, timeout_s: float) -> None:
         self._host = host
         self._timeout_s = timeout_s
+        self._extra_s = 0.0
         self.renew()
 
     def renew(self) -> None:
@@ -24,10 +25,14 @@ class Patience:
         """Time spent behind this device's other operations was not spent on an outage."""
         self._deadline += waited_s
 
+    def allow(self, extra_s: float) -> None:
+        """There is reason to wait up to this much longer than usual."""
+        self._extra_s = max(self._extra_s, extra_s)
+
     def spent(self) -> bool:
         """Count a failure, and say whether to give up. The one retry covers a process that was itself paused."""
         self._failures += 1
-        return self._failures > 1 and self._host.now() >= self._deadline
+        return self._failures > 1 and self._host.now() >= self._deadline + self._extra_s
 
     async def pause(self) -> None:
         await asyncio.sleep(self._pause_s * self._host.random.uniform(0.5, 1.5))

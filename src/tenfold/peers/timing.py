@@ -3,7 +3,7 @@
 No answer depends on any of these: a wait that is too short costs a request or another attempt.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from tenfold.net.link import Link
 from tenfold.protocol.file.reading import WRITE_QUORUM
@@ -30,6 +30,15 @@ _LONGEST_OUTAGE_S = 900.0
 def quorum_round_trip_s(links: Iterable[Link]) -> float:
     """How long seven of these take to answer."""
     return sorted(link.round_trip_s for link in links)[WRITE_QUORUM - 1]
+
+
+def responsive(links: Iterable[Link]) -> int:
+    return sum(not link.down and link.silent_s() < LATE_S for link in links)
+
+
+def claim_s(links: Sequence[Link]) -> float:
+    """How long a claim waits for its grants. With too many holders silent, it is better to ask who replaces them."""
+    return LATE_S if responsive(links) >= WRITE_QUORUM else min(LATE_S, 0.5 + 2 * quorum_round_trip_s(links))
 
 
 def backed_off(seconds: float, losses: int) -> float:

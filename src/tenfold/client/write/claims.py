@@ -141,10 +141,8 @@ class Claims:
         floor, have = finder.floor, finder.contents().version_with(*hint)
         request = partial(Propose, proposal.holders.stamp, claim.raw, turn_ms, have=have, ahead=ahead)
         proposal.ask(request, hint, patient=True)
-        await proposal.signal.until(
-            lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), timing.LATE_S
-        )
-        if not proposal.complete and proposal.pending and proposal.elapsed_s() < timing.LATE_S:
+        limit_s = timing.claim_s(finder.links())
+        if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
             await proposal.linger()
         self.note(proposal.highest())
         if not proposal.complete:

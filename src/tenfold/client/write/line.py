@@ -55,6 +55,7 @@ class Line:
         self._open = False
         """The next batch may follow the last in the line."""
         self._starting: asyncio.Task[None] | None = None
+        self._moved = asyncio.Event()
 
     @property
     def idle(self) -> bool:
@@ -79,6 +80,12 @@ class Line:
                     batch.task.cancel()
             self._advance()
             raise
+
+    async def drain(self) -> None:
+        """Wait until less than a batch of edits is queued."""
+        await asyncio.sleep(0)  # Calls that have only been made into tasks have yet to join the queue.
+        while len(self._queue) >= _MAX_BATCH or sum(edit.size for edit in self._queue) >= WINDOW_BYTES:
+            await self._moved.wait()
 
     def hold_for(self, work: asyncio.Task[None]) -> None:
         """Keep an idle line's next edits waiting until this ends."""
@@ -166,6 +173,8 @@ class Line:
             edit.fetching = version.fetch_ahead(first, count)
 
     def _advance(self) -> None:
+        self._moved.set()
+        self._moved.clear()
         if self._queue and not self._starting and self._has_room(self._queue[0].may_follow):
             self._starting = asyncio.create_task(self._work())
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
+from tenfold.protocol.file.reading import READ_QUORUM
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
@@ -35,6 +36,8 @@ _QUEUED_IN_OVERLOAD_S = 2.0
 """A backlog older than this would outlast the overload that caused it."""
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
+_REPLACEMENT_TIMEOUTS = 2
+"""How much longer a save waits while enough holders are left to replace the others."""
 _HASTY_LOSSES = 8
 
 
@@ -93,6 +96,9 @@ class Saver:
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         return await self._line.save(edit)
+
+    async def drain(self) -> None:
+        await self._line.drain()
 
     def start_new_file(self) -> None:
         """No claim can be lower than a file's first number, so the maker of its key needs none."""
@@ -189,7 +195,7 @@ class Saver:
         finder = self._finder
         claim, save.session.claim = save.session.claim, None
         links = finder.links()
-        responsive = sum(not link.down for link in links) >= WRITE_QUORUM
+        responsive = timing.responsive(links) >= WRITE_QUORUM
         if not (claim and responsive and claim.is_worth_using(finder.floor, self._host.wall_us())):
             return Event.NO_CLAIM if self._line.is_first(save.batch) else Event.OVERTAKEN
         for link in links:
@@ -326,7 +332,7 @@ class Saver:
             return Event.OVERTAKEN
         if len(attempts) == 1 and (invested_s := delivery.progressed_at - delivery.started_at):
             save.patience.renew()  # Time spent on a first, long upload was not spent on an outage.
-            save.patience.excuse(timing.outage_s(invested_s))
+            save.patience.allow(timing.outage_s(invested_s))
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
 
     async def _yield(self, save: _Save) -> Event:
@@ -344,6 +350,8 @@ class Saver:
         overloaded = isinstance(save.error, OverloadedError)
         if overloaded:
             self._line.refuse_queued(save.error, _QUEUED_IN_OVERLOAD_S)
+        elif READ_QUORUM <= timing.responsive(self._finder.links()) < WRITE_QUORUM and peers.groups.stand_ins(index):
+            save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
         if save.patience.spent():
             return Event.UNANSWERED
         if overloaded:  # An edit that may have taken effect is worth finding out about.
