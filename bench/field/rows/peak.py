@@ -67,12 +67,14 @@ def measure(options):
         away = [made.running[n] for n in rng.sample(made.servers, options.away)]
         for server in away:
             server.send_signal(signal.SIGSTOP)
-        disks = []
+        disks, lines = [], []
 
         def count_disks(start):
             for part in range(3):
                 time.sleep(max(0, start + part * third - time.monotonic()))
                 disks.append(made.disk_counts())
+                sent = [sent for sent, _ in made.traffic()]
+                lines.append((made.carrier_busy_s(), sum(made.packets()), sum(sent[: options.servers]), sum(sent)))
 
         operations = load.run(made, files, planned, count_disks)
         for server in away:
@@ -94,6 +96,10 @@ def measure(options):
         results[name] = {
             what: round(statistics.mean(disks[part + 1][n][at] - disks[part][n][at] for n in hard) / third, 2)
             for at, what in enumerate(("reads_s", "writes_s", "flushes_s", "busy"))
+        }
+        names = "carrier_busy", "packets_s", "server_bytes_s", "bytes_s"
+        results[name] |= {
+            what: round((b - a) / third, 2) for what, a, b in zip(names, *lines[part : part + 2], strict=True)
         }
     results["floor"] = {name: round(floor_figures[name], 1) for name in ("p50_ms", "p90_ms", "p99_ms")}
     return results | {name: against(floor_figures, chosen) for name, chosen in rows(files, operations).items()}
