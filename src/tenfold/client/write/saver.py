@@ -6,7 +6,6 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from tenfold.protocol.file.reading import READ_QUORUM
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
@@ -24,7 +23,7 @@ from tenfold.format.statements import SESSION_BYTES, Header
 from tenfold.peers import timing
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
-from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.wire.group_messages import Reopen
