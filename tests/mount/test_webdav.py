@@ -20,10 +20,11 @@ from xml.etree import ElementTree
 import fsspec
 import pytest
 
+from tenfold.client.directory.table import Table
 from tenfold.errors import NotFoundError
 from tenfold.frontends.webdav.serve import read_password
 from tests.live_grid import TENFOLD, wait_for
-from tests.mount.mounting import sh, traffic
+from tests.mount.mounting import at_once, sh, traffic
 
 NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=alert(1)>&'\"", "line\nbreak", "bell\a"]
 
@@ -361,6 +362,19 @@ def test_a_whole_file_upload_sends_on_only_what_changed(dav, root):
         assert dav("PUT", "file", data).status == 204
     assert 4096 * 7 / 3 < moved.sent < 128 * 1024
     assert stored.read() == data
+
+
+def test_a_series_of_new_files_leaves_every_file_and_no_spare_key(dav, grid, root):
+    names = [f"file-{number:02}" for number in range(40)]
+    with ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(lambda name: dav("PUT", name, name.encode()).status, names)) == {201}
+    table = Table(grid.twin, root.cap())
+    wait_for(lambda: not grid.thread.run(table.listing).hidden)
+    assert [(root / entry.name).open().read().decode() for entry in root.entries()] == names
+
+
+def test_racing_requests_for_one_folder_are_told_that_it_exists(dav):
+    assert sorted(at_once(lambda _: dav("MKCOL", "folder").status, *range(4))) == [201, 405, 405, 405]
 
 
 def test_ranges(dav, root):

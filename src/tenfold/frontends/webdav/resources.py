@@ -17,6 +17,7 @@ from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.path import Info
 from tenfold.errors import ConflictError
+from tenfold.format.caps import Cap
 from tenfold.frontends.streams import Reader
 from tenfold.frontends.webdav.arranging import CREATED, Arrangeable
 from tenfold.frontends.webdav.errors import failure, translated
@@ -95,7 +96,10 @@ class Folder(Arrangeable, DAVCollection):  # type: ignore[misc]
         return members
 
     def create_collection(self, name: str) -> None:
-        self.provider.note_made(self._path_of(name), (self.inside / name).mkdir())
+        try:
+            self.provider.note_made(self._path_of(name), (self.inside / name).mkdir())
+        except EntryExistsError as error:  # Another request was quicker. 409 would say that the parent is missing.
+            raise failure(HTTPStatus.METHOD_NOT_ALLOWED, str(error)) from None
         if self.environ[MTIME_NS] is not None:
             (self.inside / name).set_attributes(mtime_ns=self.environ[MTIME_NS])
 
@@ -174,13 +178,20 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
             if mtime_ns is not None:
                 self.set_time(mtime_ns)
         else:
-            try:
-                file = self.place.create(data, mtime_ns=mtime_ns, replace="HTTP_IF_NONE_MATCH" not in self.environ)
-            except EntryExistsError as error:
-                raise ConflictError(str(error)) from None
+            file = self.provider.grid.open(self.provider.grid.thread.run(self._create))
             self.provider.note_made(self.path, file.cap)
             stat = file.twin.last_seen or file.stat()
         self.info = Info(self.entry, stat.size, stat.modified_ns, stat.version)
+
+    async def _create(self) -> Cap:
+        holder, replace = self.trail[-2].write_cap, "HTTP_IF_NONE_MATCH" not in self.environ
+        try:
+            entry = await self.provider.spares.directory(holder).create(
+                self.entry.name, self.environ[_CONTENT], mtime_ns=self.environ[MTIME_NS], replace=replace
+            )
+        except EntryExistsError as error:
+            raise ConflictError(str(error)) from None
+        return entry.write_cap
 
     def _names_a_version(self) -> bool:
         """WsgiDAV has checked the condition, but it must still hold at the moment of saving."""
