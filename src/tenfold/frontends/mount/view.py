@@ -23,6 +23,7 @@ from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
+from tenfold.protocol.file.editors import last_by
 
 NOTHING = Stat(0, 0, "")
 
@@ -52,16 +53,25 @@ async def extends(newer: Snapshot, old: Snapshot) -> bool:
 
 
 async def commit(file: File, change: Callable[[Draft], Awaitable[None]], near: tuple[int, int] | None = None) -> Saved:
-    built_on = 0
+    bases: list[Header | None] = []
 
     async def apply(draft: Draft) -> None:
-        nonlocal built_on
         await change(draft)
-        built_on = built_on or draft.base.sequence
+        bases.append(draft.snapshot.header if draft.snapshot else None)
 
     stat, newer = await file.commit(apply, near), file.latest
-    exact = newer and newer.stat == stat and max([newer.header.forgotten, *newer.header.editors.values()]) <= built_on
-    return Saved(stat, newer if exact else None)
+    if not (newer and newer.stat == stat):
+        return Saved(stat, None)
+    direct = bases[-1] and bases[-1].id == newer.header.parent
+    return Saved(stat, newer if direct or _only_own_saves(bases[0], newer.header) else None)
+
+
+def _only_own_saves(base: Header | None, newer: Header) -> bool:
+    """Whether no other session has saved between the two."""
+    others = [(session, mark) for session, mark in newer.editors.items() if session != newer.session]
+    if not base:
+        return not others
+    return newer.forgotten == base.forgotten and all(last_by(base, session) == mark for session, mark in others)
 
 
 class View:
@@ -190,7 +200,7 @@ class View:
             return None
         content = self._changes.whole_content()
         if await self._make(content or b"") and (content or not self.size) and (made := self.file.latest):
-            return Saved(made.stat, None if made.header.editors else made)
+            return Saved(made.stat, made if _only_own_saves(None, made.header) else None)
         return None
 
     async def _send(self) -> Saved:
