@@ -222,3 +222,18 @@ async def test_a_chunk_is_put_together_from_servers_that_have_it_under_different
     for server in partial:
         assert not (await edited.copies(server))[-1].missing
     await edited.assert_reads()
+
+
+@simulated(converges=False)
+async def test_an_owner_gets_no_room_by_calling_a_version_saved(world):
+    edited = await Edited.of(world)
+    world.amend(quotas={world.device().identity.admission.key: 2 * CHUNKS * CHUNK_BYTES})
+    await edited.assert_reads()
+    await asyncio.sleep(10)
+    hand, server = Hand(world, edited.file), edited.holders[0]
+    head = (await hand.look(server)).head
+    huge = hand.sign(head, b"", size=1 << 30).header
+    following = hand.sign(huge, b"", size=1 << 30, saved=huge.version).header
+    reply = await hand.ask(server, Write(0, following.raw, huge.id, 0, [], [], huge.root, base_header=huge.raw))
+    assert reply.reason == Reason.UNKNOWN_BASE
+    assert [copy.header for copy in await edited.copies(server)] == [head]

@@ -5,10 +5,11 @@ from functools import partial
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file import accept
-from tenfold.protocol.wire.messages import Part
-from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.messages import Done, Part
+from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, offers, record, repair, restored, rot
+from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
 
 
@@ -183,3 +184,14 @@ async def test_records_that_the_disks_only_failed_to_read_for_a_while_come_back(
         await server.run(server.server.shares.learn(index, rule))
     await restored(world, file, limit_s=40)
     assert await (await world.device().open(file.cap)).read() == content
+
+
+@simulated(converges=False)
+async def test_repair_mends_more_rot_than_a_copy_can_list(world, monkeypatch):
+    monkeypatch.setattr(accept, "MAX_GAPS", 8)
+    file = await world.device().create(world.random.randbytes(4 * MIB))
+    await restored(world, file)
+    server = world.holders(file)[0]
+    (await rot_chunks(world, file, {server: range(5, 1024, 40)})).release()
+    assert isinstance(await Hand(world, file).ask(server, Mend(file.cap.index, 0)), Done)
+    assert await server.rotten_chunks((await server.state(file.cap.index)).copies[-1]) == set()

@@ -90,7 +90,7 @@ def with_rot(state: FileState, version_id: bytes, share: int, spans: Sequence[Sp
     copy = state.copy(version_id, share)
     if not copy:
         return state
-    return _with_missing(state, copy, tree.merge([*copy.missing, *spans[: max(0, MAX_GAPS - len(copy.missing))]]))
+    return _with_missing(state, copy, tree.merge([*copy.missing, *spans[: max(0, MAX_GAPS // 2 - len(copy.missing))]]))
 
 
 def _with_missing(state: FileState, copy: Copy, missing: Sequence[Span]) -> FileState:

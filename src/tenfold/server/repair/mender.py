@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
-from contextlib import closing, suppress
+from contextlib import aclosing, closing, suppress
 
 from tenfold.base.tasks import stop
 from tenfold.format import tree
@@ -89,11 +89,12 @@ class Mender:
     async def _mend(self, job: Job) -> None:
         """First the newest version, which is quick. Then whatever the copies lack, a window at a time."""
         start, rebuilt = 0, self.rebuilt
+        unread: int | None = None
         while self._is_wanted(job):
             if job.verify:
-                job.verify = False
-                async for _ in rot.walk(self._shares, job.index, job.share):
-                    await asyncio.sleep(0)
+                job.verify, unread = False, 0
+            if unread is not None and not start:
+                unread = await self._verify(job, unread)
             inquiry = await self._inquiry(job)
             failure = await self._update(job, inquiry)
             if window := await self._window(job, start):
@@ -102,6 +103,9 @@ class Mender:
                 if await self._window(job, start):
                     continue
                 self.rebuilt += self.rebuilt == rebuilt
+            if unread is not None:
+                start = 0
+                continue
             state = await self._store.load(job.index)
             job.rotten = any(accept.has_lost_change(state, copy) for copy in accept.to_fill(state, job.share))
             if failure:
@@ -110,6 +114,16 @@ class Mender:
                 raise Refusal(Reason.DAMAGED, "some chunks have fewer than three shares within reach")
             return
         job.verify = job.again = False
+
+    async def _verify(self, job: Job, start: int) -> int | None:
+        """Read the share from a chunk on. A copy can list only so much rot, so this may stop early, and says where."""
+        found = self._shares.rotten_chunks
+        async with aclosing(rot.walk(self._shares, job.index, job.share, start)) as steps:
+            async for step in steps:
+                if self._shares.rotten_chunks - found >= accept.MAX_GAPS // 4:
+                    return sum(step)
+                await asyncio.sleep(0)
+        return None
 
     async def _update(self, job: Job, inquiry: Inquiry) -> Exception | None:
         """Get the newest version's copy, and all that older copies have of it. A failure must not stop the filling."""

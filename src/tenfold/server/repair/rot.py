@@ -1,7 +1,7 @@
 """Going through a whole stored share, to find the chunks that no longer validate."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 
 from tenfold.format import tree
 from tenfold.format.chunks import MAX_CHUNKS, SEGMENT_CHUNKS
@@ -29,7 +29,7 @@ async def _occupied(shares: Shares, copy: Copy, region: int) -> list[Span]:
     return tree.intersect(tree.merge(used), whole)
 
 
-async def walk(shares: Shares, index: bytes, share: int, start: int = 0) -> AsyncIterator[Span]:
+async def walk(shares: Shares, index: bytes, share: int, start: int = 0) -> AsyncGenerator[Span]:
     """Examine a share step by step, passing over holes, and yield each step. Each takes the copies held by then."""
     for region in range(start - start % _REGION_CHUNKS, MAX_CHUNKS, _REGION_CHUNKS):
         copies = [copy for copy in (await shares.store.load(index)).copies if copy.share == share]

@@ -112,9 +112,6 @@ class Connection:
         self._timer = self._loop.call_later(HELLO_S, channel.close)
         channel.limit_frames(_HELLO_BYTES)
 
-    def waited(self) -> None:
-        pass
-
     def on_frame(self, number: int, body: bytes) -> None:
         everyone = self._all
         if self not in everyone.admitted:

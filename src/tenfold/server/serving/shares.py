@@ -107,17 +107,10 @@ class Shares:
         if new is not old or delta:
             if delta and not (old.copies and old.copies[-1].share == delta.share):
                 self._mark(index, delta.share)
-            self.update(index, old, new, delta, lazy=lazy)
+            self.store.save(index, new, delta, lazy=lazy)
+            for waiter in self._waiters.pop(index, ()):
+                _wake(waiter)
         return old, new
-
-    def update(
-        self, index: bytes, old: FileState, new: FileState, delta: Delta | None = None, *, lazy: bool = False
-    ) -> None:
-        if new is old and not delta:
-            return
-        self.store.save(index, new, delta, lazy=lazy)
-        for waiter in self._waiters.pop(index, ()):
-            _wake(waiter)
 
     async def changed(self, index: bytes, timeout_s: float) -> None:
         """Wait until the file's state changes, or the time runs out."""
@@ -139,7 +132,6 @@ class Shares:
 
     async def readable(self, index: bytes, version: bytes, share: int) -> Copy:
         """A copy that can be read: one that is held, pinned or only just superseded."""
-        await self.store.load(index)
         copy = self.store.copy(index, version, share)
         if not copy:
             raise Refusal(Reason.NOT_HELD, "this server does not hold that share of that version")
@@ -197,9 +189,6 @@ class Shares:
             log.warning("%d chunks of a share of file %s have rotted", tree.total(found.rotten), index.hex()[:16])
             self.rotten_chunks += tree.total(found.rotten)
             self.needs.put_nowait(Need(index, rotten_share=copy.share))
-
-    def prepare(self, header: Header, share: int) -> None:
-        pass
 
     async def hashes(self, copy: Copy, nodes: Sequence[Node]) -> list[bytes]:
         """Not validated. Those inside a span that the copy lacks may be wrong."""

@@ -165,7 +165,6 @@ class Writes:
                 return refused
             if request.base and not state.find(request.base, share):
                 state = await self._get_base(request, header)
-                peer.waited()
             if isinstance(request, Write):
                 reply = await self._shares.change(index, partial(self._written, request, header), answer)
             else:
@@ -177,7 +176,6 @@ class Writes:
             if isinstance(error, Refusal) and error.reason == Reason.STALE:
                 return self._stale(await self._store.load(index))
             raise
-        self._shares.prepare(header, share)
         return reply
 
     def _base_for(self, request: Write | Commit, header: Header, state: FileState) -> Copy | None:
@@ -275,6 +273,11 @@ class Writes:
         if begun is noticed:
             return state
         self._shares.check_header(state, base)
+        if base not in state.doubts:
+            try:
+                self.admit(state, base, 0, 0)
+            except Refusal:
+                return state  # An owner could call any version saved. Repair asks the other holders.
         self._shares.needs.put_nowait(Need(header.index, awaited=True))
         root: dict[Node, bytes] = {(tree.height(base.chunks), 0): base.root} if base.chunks else {}
         return begun, Delta(base.id, request.share, base.chunks, None, kept=root)
