@@ -1,5 +1,6 @@
 """Bits flipped on a server's disk never reach a reader, and are never signed into an edit."""
 
+import os
 import random
 
 import pytest
@@ -8,6 +9,7 @@ import tenfold
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.wire.messages import Fetch, Records
 from tests.cluster.raw import raw_member
+from tests.live_grid import wait_for
 from tests.refusals import flipped
 
 CHUNK = 100
@@ -105,3 +107,28 @@ async def test_flips_anywhere_on_three_disks_change_no_answer(make_grid, seed):
                 await file.write(offset, b"!")
                 content[offset] = ord("!")
                 assert (await file.read() == content) is True
+
+
+@pytest.mark.parametrize("rate", [0.003, 0.03])
+async def test_sectors_lost_anywhere_on_all_ten_disks_cost_no_file(make_grid, rate):
+    grid, rng = make_grid(), random.Random(0)
+    async with tenfold.connect(grid.home) as client:
+        sizes = 8_000_000, *(rng.randrange(1, 20_000) for _ in range(20))
+        contents = {(await client.create(content)).cap: content for content in map(rng.randbytes, sizes)}
+    large = next(iter(contents))
+    wait_for(lambda: len(grid.holders(large)) == 10)
+    grid.kill(*range(10))
+    for path in (path for server in grid.servers for path in sorted(server.dir.iterdir())):
+        with path.open("r+b") as file:
+            for at in range(0, path.stat().st_size - 4095, 4096):
+                if rng.random() < rate:
+                    os.pwrite(file.fileno(), bytes(4096), at)
+    grid.start(*range(10))
+    for _ in "before repair", "after":
+        for cached in grid.home.glob("device.db*"):
+            cached.unlink()
+        for cap, content in contents.items():
+            async with tenfold.connect(grid.home, timeout_s=60) as client:
+                assert (await (await client.open(cap.read_cap())).read() == content) is True
+        grid.cli("repair", large)
+    assert len(grid.holders(large)) == 10

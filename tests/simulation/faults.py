@@ -4,10 +4,22 @@ import asyncio
 import contextlib
 
 from tenfold.errors import TenfoldError
-from tenfold.format.chunks import RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.protocol.membership.quorum import ROLLBACKS
 from tenfold.protocol.wire.group_messages import Poll, Seen
-from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Records, Report, Stored, Write
+from tenfold.protocol.wire.messages import (
+    Announce,
+    Commit,
+    GetHashes,
+    Look,
+    Part,
+    Propose,
+    Records,
+    Report,
+    Stored,
+    Write,
+)
+from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import flip
@@ -34,6 +46,7 @@ _OF_THE_GRID = {
     "delay_one_kind": 4,
     "miss_a_save": 1.5,
     "replace_holders": 2,
+    "miss_edits_in_turn": 1.5,
 }
 _MILD = ("kill", "kill_while_writing", "pause", "hang_disk", "fill_disk", "partition", "old_disk", "empty_disk", "rot")
 _KINDS = (
@@ -295,6 +308,20 @@ class Faults:
         heal = await self.probe()
         starved.release()
         return heal
+
+    async def miss_edits_in_turn(self):
+        """Different holders miss each of some edits and cannot catch up, so ever more of them have only changes."""
+        world, rng = self.world, self.random
+        starved = world.hold(rng.choice((Look, GetHashes, Supply)), sources=world.servers)
+        file = await world.device(timeout_s=1).open(self.files[0].cap)
+        for _ in range(rng.randint(2, 5)):
+            missed = world.hold(Write, Announce, targets=self._pick("leave behind", self.holders, (2, 3, 3, 4, 7)))
+            with contextlib.suppress(TenfoldError):
+                await file.write(rng.randrange(4) * CHUNK_BYTES, rng.randbytes(CHUNK_BYTES))
+            await asyncio.sleep(rng.choice((0.1, 2.5, 2.5)))
+            missed.lift()
+        file.device.kill()
+        return starved.release
 
     async def replace_holders(self):
         """Holders stay away until stand-ins have saved without them."""

@@ -73,6 +73,8 @@ BUGS = {
         "c.header.version >= floor or not _replaces(saved.get(c.share), c)",
         "c is state.copies[-1]",
     ),
+    "free-for-incomplete": swap("protocol.file.accept._replaces", lambda saved, older: saved is not None),
+    "skip-unsaved-base": edit("protocol.file.accept.with_empty_copy", "header.version != state.floor() or ", ""),
     "accept-older": swap("protocol.file.accept.is_stale", lambda state, header: False),
     "acknowledge-when-overtaken": swap("protocol.file.accept.acknowledges", lambda *_: True),
     "retry-applies-again": swap("protocol.file.saving.Attempts.results_in", nothing),

@@ -14,6 +14,8 @@ CAUGHT_BY = {
     "read-from-first-four": ("stale read", "outvote"),
     "acknowledge-before-fsync": ("acknowledged but lost", None),
     "prune-early": ("pruned early", None),
+    "free-for-incomplete": ("a saved chunk given up", "miss_edits_in_turn"),
+    "skip-unsaved-base": ("a chunk saved on too few", "miss_edits_in_turn"),
     "accept-older": ("sequence lowered", None),
     "acknowledge-when-overtaken": ("edit not applied exactly once", None),
     "retry-applies-again": ("edit not applied exactly once", None),
