@@ -9,7 +9,7 @@ import pytest
 
 from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed
-from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit
@@ -103,10 +103,9 @@ async def test_a_writer_with_a_standing_claim_cannot_save_over_a_lost_save(world
     file, holders = await stored_everywhere(world, b"v1")
     await file.append(b"+")
     other = await world.device().open(file.cap)
-    silence = world.hold(Propose, Announce, sources=[other.device], targets=holders[7:])
-    await save_without(world, other, holders[7:], b"lost")
+    world.isolate(*holders[7:])
+    await other.append(b"lost")
     other.device.kill()
-    silence.lift()
     await empty(world, holders[:7])
     await file.device.create(b"new")
     await asyncio.sleep(20)

@@ -147,6 +147,7 @@ class Claims:
         self.note(proposal.highest())
         if not proposal.complete:
             raise self._setback(proposal)
+        self.numbers.used(claim.sequence)  # Even if nothing is written under it, the next claim must be higher.
         self._granted_at = self._peers.host.now()
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
         header = await proposal.decide(floor, unconfirmed=self.unconfirmed)
