@@ -82,7 +82,7 @@ def test_times_move(here, there, script, modifies):
         assert (after.st_mtime_ns > before.st_mtime_ns) == modifies
 
 
-def test_sqlite_uses_one_file_for_all_its_journals(here, root):
+def test_sqlite_uses_two_files_for_all_its_journals(here, root):
     caps = set()
     with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
         database.execute("CREATE TABLE t(n)")
@@ -92,6 +92,6 @@ def test_sqlite_uses_one_file_for_all_its_journals(here, root):
             database.execute("COMMIT" if number % 2 else "ROLLBACK")
             assert os.listdir(here.path) == ["db"]
         assert database.execute("SELECT sum(n) FROM t").fetchall() == [(25,)]
-    assert len(caps) == 1
+    assert len(caps) <= 2
     os.unlink(here / "db")
     wait_for(lambda: is_deleted(journal))

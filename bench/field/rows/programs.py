@@ -9,6 +9,7 @@ import random
 import sqlite3
 import statistics
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -40,6 +41,7 @@ def measure(options):
         for name in options.rows or ROWS:
             made.slow(False)
             results[name] = ROWS[name](desk, desk.new_folder(name))
+            print(name, results[name], file=sys.stderr)
         return results
 
 

@@ -38,7 +38,7 @@ def _add(parser: argparse.ArgumentParser, action: Action) -> None:
 
 async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
     try:
-        cap = await grid.path(arguments.cap).cap()
+        cap = (await grid.open(arguments.cap)).cap
     except UnavailableError as error:
         if arguments.json:
             _print_json({"shares": 0, "servers": [], "error": str(error)})

@@ -30,6 +30,8 @@ class Peers:
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
         """Held while a version is on its way. Further saves wait here: a server with a long queue seems silent."""
+        self.borrowed_keys: dict[bytes, bytes] = {}
+        """By index, the read keys that directories have shown for files with borrowed chunks."""
         self._links: dict[bytes, Link] = {}
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}

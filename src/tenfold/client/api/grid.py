@@ -62,7 +62,7 @@ class Grid:
 
     async def open(self, cap: str | Cap) -> File:
         """The file at a cap, `CAP/sub/name` or `alias:sub/name`. A bare cap sends nothing until it is used."""
-        return self.file(await self.path(cap).cap())
+        return await self.path(cap).file()
 
     def path(self, place: str | Cap) -> GridPath:
         return GridPath(self, *parse_location(place))

@@ -24,6 +24,7 @@ from tenfold.client.directory.errors import (
 from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.removing import Removal
+from tenfold.client.directory.resealing import reseal
 from tenfold.client.directory.session import Session
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
@@ -139,7 +140,15 @@ class GridPath:
             return None
 
     async def cap(self) -> Cap:
-        return self._cap_of(await self.entry())
+        """One that can be handed out. If the file was just copied on a mount, that first takes sending it whole."""
+        entry = await self.entry()
+        if entry.borrowed_key and isinstance(entry.cap, WriteCap):
+            await reseal(await self.holder(), entry)
+        return self._cap_of(entry)
+
+    async def file(self) -> File:
+        """The file or directory here, for use in this session."""
+        return self.grid.file(self._cap_of(await self.entry()))
 
     async def open(self) -> File:
         """The file here. Unlike `Grid.open`, this refuses a directory."""

@@ -35,14 +35,14 @@ class Table:
         async def get_each(snapshot: Snapshot) -> tuple[list[Entry | None], list[Entry]]:
             tree = BTree(snapshot)
             found = [(key, await tree.get(key)) for key in keys]
-            return [Entry.parse(key, raw, self.cap) if raw else None for key, raw in found], self._hidden(tree.loaded())
+            return [self._entry(key, raw) if raw else None for key, raw in found], self._hidden(tree.loaded())
 
         return await self.file.look(get_each)
 
     async def listing(self) -> Listing:
         async def listing(snapshot: Snapshot) -> Listing:
             items = await scan(snapshot)
-            entries = [Entry.parse(key, raw, self.cap) for key, raw in items if HIDDEN not in key]
+            entries = [self._entry(key, raw) for key, raw in items if HIDDEN not in key]
             return Listing(snapshot.stat.version, entries, self._hidden(items))
 
         return await self.file.look(listing)
@@ -68,6 +68,12 @@ class Table:
             return result, rows.written, self._hidden(tree.loaded())
 
         return await self.file.edit(edit)
+
+    def _entry(self, key: str, raw: bytes) -> Entry:
+        entry = Entry.parse(key, raw, self.cap)
+        if entry.cap and entry.borrowed_key:
+            self.session.peers.borrowed_keys[entry.cap.index] = entry.borrowed_key
+        return entry
 
     def _hidden(self, items: list[tuple[str, bytes]]) -> list[Entry]:
         if not isinstance(self.cap, WriteCap):

@@ -9,7 +9,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, validate
-from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SEALED_BYTES, chunk_count
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute
@@ -37,6 +37,21 @@ def check_place(offset: int, length: int | None = None) -> None:
 def chunks_under(offset: int, length: int) -> tuple[int, int]:
     first = offset // CHUNK_BYTES
     return first, chunk_count(offset + length) - first if length else 0
+
+
+def _unseal(keys: list[bytes], first: int, sealed: bytes) -> bytes:
+    """Each chunk may be sealed under any of the keys."""
+    for key in keys:
+        with suppress(ValueError):
+            return chunks.unseal(key, first, sealed)
+    half = len(sealed) // SEALED_BYTES // 2
+    if not (half and keys[1:]):
+        raise TenfoldError(
+            "the file does not unseal with this cap. If it was just copied on a mount, "
+            "use its name or run 'tenfold cap' on that; otherwise its writer used another key"
+        )
+    at = half * SEALED_BYTES
+    return _unseal(keys, first, sealed[:at]) + _unseal(keys, first + half, sealed[at:])
 
 
 class Snapshot:
@@ -128,10 +143,9 @@ class Snapshot:
         return available if length is None else min(length, available)
 
     def _open(self, first: int, shares: list[tuple[int, bytes]]) -> bytes:
-        try:
-            return chunks.unseal(self._key, first, chunks.decode(*shares))
-        except ValueError:
-            raise TenfoldError("the file does not unseal with this cap; its writer used another key") from None
+        sealed = chunks.decode(*shares)
+        keys = [self._key, *filter(None, [self.fetcher.peers.borrowed_keys.get(self.header.index)])]
+        return _unseal(keys, first, sealed)
 
     def _keep(self, first: int, plaintext: bytes) -> None:
         leaves = (self.fetcher.find((0, first + at)) for at in range(len(plaintext) // CHUNK_BYTES))

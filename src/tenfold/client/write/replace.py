@@ -32,7 +32,9 @@ async def replace(draft: Draft, source: Source, read_key: bytes, progress: Progr
     """If the old content turns out to be rotten, none of it is kept."""
     try:
         if not (draft.snapshot and await _replace_small(draft, draft.snapshot, source)):
-            await _write_differences(draft, source, read_key, progress)
+            await write_differences(
+                draft, source, draft.snapshot.fetcher if draft.snapshot else None, read_key, progress
+            )
     except RottenError:
         await draft.truncate(0)
         await source.write_to(draft.write, 0)
@@ -60,16 +62,20 @@ async def _replace_small(draft: Draft, old: Snapshot, source: Source) -> bool:
     return True
 
 
-async def _write_differences(draft: Draft, source: Source, read_key: bytes, progress: Progress | None) -> None:
+async def write_differences(
+    draft: Draft, source: Source, fetcher: Fetcher | None, read_key: bytes, progress: Progress | None
+) -> list[Span]:
+    """Writes the chunks in which the source differs from the fetcher's version, and returns them."""
     draft.reset()
     # The last chunk is compared with its padding, so the new size needs no patch.
     await draft.truncate(chunk_count(source.size) * CHUNK_BYTES)
-    fetcher = draft.snapshot.fetcher if draft.snapshot else None
+    written: list[Span] = []
     ahead: deque[tuple[int, bytes, asyncio.Task[list[Span]]]] = deque()
 
     async def write_next() -> None:
         first, plaintext, comparing = ahead.popleft()
         for start, count in await comparing:
+            written.append((start, count))
             at = (start - first) * CHUNK_BYTES
             await draft.write(start * CHUNK_BYTES, plaintext[at : at + count * CHUNK_BYTES])
         if progress and fetcher:
@@ -88,6 +94,7 @@ async def _write_differences(draft: Draft, source: Source, read_key: bytes, prog
     finally:
         abandon(comparing for _, _, comparing in ahead)
     draft.size = source.size
+    return written
 
 
 async def _differing(fetcher: Fetcher | None, read_key: bytes, first: int, plaintext: bytes) -> list[Span]:

@@ -44,7 +44,7 @@ class Spool:
         self.previous = array("I")
         """The last attempt's map."""
         self._host = host
-        self._key = read_key
+        self.key = read_key
         self._folder = folder
         self._files: dict[int, DiskFile] = {}
         self._leaves = bytearray(HASH_BYTES)
@@ -99,7 +99,7 @@ class Spool:
         def unseal() -> bytes:
             coded = self._coded(slot, count)
             sealed = b"".join(coded[at : at + SEALED_BYTES] for at in range(0, len(coded), CODED_BYTES))
-            return chunks.unseal(self._key, first, sealed)
+            return chunks.unseal(self.key, first, sealed)
 
         await self.finish()
         return await self._host.offload(unseal)
@@ -120,7 +120,7 @@ class Spool:
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
     def _write(self, first: int, slot: int, plaintext: bytes, salts: bytes) -> bytes:
-        coded, leaves = chunks.code(self._key, first, plaintext, salts)
+        coded, leaves = chunks.code(self.key, first, plaintext, salts)
         left = memoryview(coded)
         for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
             self._files[number].write(offset, left[:length])

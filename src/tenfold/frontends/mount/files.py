@@ -17,19 +17,20 @@ from typing import Any
 from tenfold.base.waiting import abandon
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.borrowing import LEAST_BORROWED_BYTES
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.siblings import Siblings
 from tenfold.frontends.mount.view import Saved, View, extends
 
 IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
 _RETRY_S = 10.0
 """How long the kernel is given to repeat an open."""
-_FETCHED_AT_OPEN_BYTES = 64 << 10
 
 
 class Files:
@@ -40,6 +41,7 @@ class Files:
         self._nodes = nodes
         self._grid = nodes.grid
         self._open: dict[bytes, OpenFile] = {}
+        self.siblings = Siblings(nodes, self.is_open)
         self._ids = itertools.count(1)
         self._retries: dict[int, tuple[Node, float]] = {}
         """The threads whose open was sent back, each with the node that it will come back for."""
@@ -78,6 +80,8 @@ class Files:
         view = node.view
         if not view:
             raise os_error(errno.ESTALE)
+        if flags & os.O_ACCMODE and not shared.make:
+            shared.file.expect_edit()
         handle = Handle(next(self._ids), node, view, shared, bool(flags & (os.O_ACCMODE | os.O_TRUNC)))
         self.handles[handle.id] = handle
         node.incomplete, node.measured_at = False, now()
@@ -88,10 +92,10 @@ class Files:
     async def _newest(self, node: Node, shared: OpenFile, flags: int, caller: int | None) -> Snapshot:
         """With a `caller`, this checks at the same time that the name still leads to the node."""
         unread = not flags & (os.O_WRONLY | os.O_TRUNC) and node.cached_version != node.stat.version
-        near = (0, node.stat.size) if unread and 0 < node.stat.size <= _FETCHED_AT_OPEN_BYTES else None
+        size = node.stat.size * unread
         if caller is None or not node.parent:
-            return await shared.current(near)
-        asking = asyncio.create_task(shared.current(near))
+            return await shared.current(size)
+        asking = asyncio.create_task(shared.current(size))
         try:
             if (named := await self._nodes.find(node.parent, node.entry.name)) is not node:
                 raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
@@ -177,7 +181,8 @@ class Files:
             return
         try:
             async with self.guarded(node.parent):
-                await view.save()
+                if not await self._save_as_copy(node, view, shared):
+                    await view.save()
         except FAILURES as error:
             if errno_of(error) == errno.ESTALE:
                 view.failure = error
@@ -188,6 +193,12 @@ class Files:
         if node.written_at != NEVER:
             node.written_at = now()
         shared.newest = view.base if view.is_plain else None
+
+    async def _save_as_copy(self, node: Node, view: View, shared: OpenFile) -> bool:
+        new = node.written_at != NEVER and view.is_first and view.size >= LEAST_BORROWED_BYTES
+        alone = node.attached and not shared.lease and all(handle.node is node for handle in shared.handles)
+        content = view.whole_content() if new and alone else None
+        return bool(content and await self.siblings.save(node, content, view.size, partial(self.repoint, node)))
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:
@@ -267,7 +278,7 @@ class Files:
 
     def repoint(self, node: Node, entry: Entry, saved: Saved) -> None:
         """The node's content has been saved as another file, for which it stands from now on. It must be held."""
-        shared, cached = self._open[node.cap.index], node.cached_version == node.stat.version
+        shared, cached = self._open[node.cap.index], bool(node.view) or node.cached_version == node.stat.version
         node.entry, node.stat, node.named_at, node.measured_at = entry, saved.stat, now(), now()
         node.cached_version = saved.stat.version if cached and saved.exact else ""
         if node.view and node.cap.index not in self._open:
@@ -280,7 +291,7 @@ class Files:
 
     @contextlib.asynccontextmanager
     async def holding(self, node: Node) -> AsyncIterator[None]:
-        """Saves the file, and keeps programs from changing it meanwhile."""
+        """Saves the file, and keeps programs from changing it meanwhile. This comes before any directory's turn."""
         async with self._using(node) as shared, shared.turn:
             if node.view:
                 await self._save(node, node.view, shared)
@@ -323,6 +334,7 @@ class Files:
         task.add_done_callback(self._background.discard)
 
     async def finish(self) -> None:
+        await self.siblings.close()
         while self._background:
             await asyncio.wait(self._background)
 

@@ -9,7 +9,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.frontends.mount.lease import Lease
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.ranges import Ranges
-from tenfold.frontends.mount.view import Make, View
+from tenfold.frontends.mount.view import Make, View, current
 
 
 @dataclass(eq=False)
@@ -35,11 +35,10 @@ class OpenFile:
     lease_turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     timer: asyncio.TimerHandle | None = None
 
-    async def current(self, near: tuple[int, int] | None = None) -> Snapshot:
+    async def current(self, size: int = 0) -> Snapshot:
         if self.make:
             await self.make(b"")
-        async with self.file.snapshot(near) as snapshot:
-            return snapshot
+        return await current(self.file, size)
 
 
 @dataclass(eq=False, slots=True)

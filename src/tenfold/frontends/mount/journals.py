@@ -40,7 +40,8 @@ class Journals:
     def __init__(self, nodes: Nodes, files: Files) -> None:
         self._nodes = nodes
         self._files = files
-        self._spares: dict[tuple[Cap, str], _Spare] = {}
+        self._spares: dict[tuple[Cap, str], list[_Spare]] = {}
+        """Two take turns, so that a transaction need not wait for the last one's journal to be emptied."""
 
     def is_missing(self, folder: Node, name: str) -> bool:
         lease = self._lease_over(folder, name)
@@ -64,9 +65,8 @@ class Journals:
             return False
 
         place = folder.cap, fold(entry.name)
-        self._drop(place)
         expiry = asyncio.get_running_loop().call_later(_SPARE_S, self._drop, place)
-        self._spares[place] = _Spare(entry, asyncio.create_task(empty()), expiry)
+        self._spares.setdefault(place, []).append(_Spare(entry, asyncio.create_task(empty()), expiry))
 
     def drop_those_of(self, folder: Node, name: str) -> None:
         for journal in journals_of(fold(name)):
@@ -74,8 +74,10 @@ class Journals:
 
     async def reuse(self, folder: Node, name: str, mode: int) -> Entry | None:
         """Gives the name to its spare, if there is one. It must be empty first, or it would undo the last commit."""
-        if not (spare := self._spares.pop((folder.cap, fold(name)), None)):
+        spares = self._spares.get((folder.cap, fold(name)), [])
+        if not spares or not (spares[0].emptied.done() or spares[1:]):
             return None
+        spare = spares.pop(0)
         spare.expiry.cancel()
         entry = Entry.for_cap(name, spare.entry.write_cap, mode, owned=True)
         try:
@@ -103,7 +105,7 @@ class Journals:
         return named
 
     def _drop(self, place: tuple[Cap, str]) -> None:
-        if spare := self._spares.pop(place, None):
+        for spare in self._spares.pop(place, []):
             spare.expiry.cancel()
             self._nodes.grid.chores.release(spare.entry.write_cap)
 

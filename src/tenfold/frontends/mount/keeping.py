@@ -25,16 +25,17 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.rows import Rows
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.borrowing import LEAST_BORROWED_BYTES, Lender, cap_beside, take_back
 from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError
-from tenfold.format.caps import WriteCap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.habits import is_backup
 from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
-from tenfold.frontends.mount.view import Saved, commit
+from tenfold.frontends.mount.view import Saved, commit, current
 
 SAVE_S = 600.0
 """Steps that lie further apart than this are not taken for one save."""
@@ -83,7 +84,10 @@ class Keeping:
         if not old or self._files.is_written(old):
             return None
         directory, file = self._nodes.directory(folder), self._grid.file(old.cap)
+        lends = old.stat.size >= LEAST_BORROWED_BYTES and not old.entry.borrowed_key
         copy = directory.new_entry(old.entry.name)
+        if lends:
+            copy = copy.but(cap=cap_beside(self._grid.peers, old.cap.index), borrowed_key=old.cap.read_cap().read_key)
 
         async def exchange(rows: Rows) -> tuple[Entry, Entry]:
             kept = await rows.get(copy.name)
@@ -96,14 +100,26 @@ class Keeping:
             return kept, backup
 
         with contextlib.suppress(_NotASave, NotFoundError):
-            async with file.snapshot() as snapshot, directory.expecting(copy) as arrival:
-                async with self._downloaded(snapshot) as content:
+            async with contextlib.AsyncExitStack() as stack:
+                finding = asyncio.create_task(current(file, old.stat.size))
+                stack.callback(abandon, [finding])
+                arrival = await stack.enter_async_context(directory.expecting(copy))
+                stack.enter_context(file.pinned(snapshot := await finding, brief=True))
+                if lends:
+                    lender = Lender(snapshot, copy.borrowed_key, takes_back=False)
+                    await self._files.siblings.borrow(arrival.file, old.cap, lender, None)
+                else:
+                    content = await stack.enter_async_context(self._downloaded(old.cap, snapshot))
                     await arrival.file.create(content, None, new_key=True)
                 copied = arrival.file.last_seen
                 kept, backup = await directory.edit(exchange)
             self._retire(old)
             self._nodes.outdate(folder, backup.name)
-            self._nodes.attach(folder, backup).written_at = now()
+            made = self._nodes.attach(folder, backup)
+            made.written_at = now()
+            self._nodes.note_last_seen(made)
+            if lends:
+                self._files.siblings.reseal_later(made)
             node = self._nodes.attach(folder, kept)
             self._nodes.note_last_seen(node)
             return node
@@ -112,51 +128,51 @@ class Keeping:
     async def save_over(self, draft: Node, old: Node, name: str) -> bool:
         """Saves a draft into an older file, which then has `name` in its directory, and removes the draft.
 
-        The draft's node stands for that file afterwards. Returns False, with nothing done, if this is no save.
+        The draft must be held, and its node stands for that file afterwards.
+        Returns False, with nothing done, if this is no save.
         """
         source, folder = draft.parent, old.parent
         if not (source and folder and _can_keep(old.entry)) or old.cap == draft.cap:
             return False
-        async with self._files.holding(draft):
-            try:
-                await self._copy_linked_backup(old, folder)
-                content, made, saved = await self._copy(draft, source, old, folder)
-            except (_NotASave, NotFoundError):
-                return False
+        try:
+            await self._copy_linked_backup(old, folder)
+            content, made, saved = await self._copy(draft, source, old, folder)
+        except (_NotASave, NotFoundError):
+            return False
 
-            async def rename(rows: Rows) -> Entry | None:
-                if source is folder:
-                    await remove_draft(rows)
-                # Whoever has moved or removed it meanwhile has done so after this save.
-                if not ((kept := await rows.get(old.entry.name)) and kept.cap == old.cap):
-                    return None
-                await rows.set(kept.name, None)
-                await rows.put(kept := renamed(kept), replace=False)
-                return kept
+        async def rename(rows: Rows) -> Entry | None:
+            if source is folder:
+                await remove_draft(rows)
+            # Whoever has moved or removed it meanwhile has done so after this save.
+            if not ((kept := await rows.get(old.entry.name)) and kept.cap == old.cap):
+                return None
+            await rows.set(kept.name, None)
+            await rows.put(kept := renamed(kept), replace=False)
+            return kept
 
-            def renamed(kept: Entry) -> Entry:
-                return kept.but(name=name, mode=made.mode).timed(made.modified_ns(content.stat), saved.stat)
+        def renamed(kept: Entry) -> Entry:
+            return kept.but(name=name, mode=made.mode).timed(made.modified_ns(content.stat), saved.stat)
 
-            async def remove_draft(rows: Rows) -> None:
-                if (entry := await rows.get(made.name)) and entry.cap == made.cap:
-                    await rows.remove(entry)
+        async def remove_draft(rows: Rows) -> None:
+            if (entry := await rows.get(made.name)) and entry.cap == made.cap:
+                await rows.remove(entry)
 
-            kept = await self._nodes.directory(folder).edit(rename)
-            if source is not folder:
-                await self._nodes.directory(source).edit(remove_draft)
-            self._retire(old)
-            draft.detach()
-            draft.parent, draft.key, draft.written_at = folder, fold(name), NEVER
-            self._files.repoint(draft, kept or renamed(old.entry), saved)
-            if kept:
-                folder.children[draft.key] = draft
+        kept = await self._nodes.directory(folder).edit(rename)
+        if source is not folder:
+            await self._nodes.directory(source).edit(remove_draft)
+        self._retire(old)
+        draft.detach()
+        draft.parent, draft.key, draft.written_at = folder, fold(name), NEVER
+        self._files.repoint(draft, kept or renamed(old.entry), saved)
+        if kept:
+            folder.children[draft.key] = draft
         return True
 
     async def _copy_linked_backup(self, old: Node, folder: Node) -> None:
         backup = self._backup_of(folder, old.key)
         if not (backup and backup.cap == old.cap):
             return
-        async with self._grid.file(old.cap).snapshot() as snapshot, self._downloaded(snapshot) as content:
+        async with self._grid.file(old.cap).snapshot() as snapshot, self._downloaded(old.cap, snapshot) as content:
             name, mtime_ns = backup.entry.name, old.entry.modified_ns(snapshot.stat)
             await self._nodes.directory(folder).create(
                 name, content, mode=backup.entry.mode, mtime_ns=mtime_ns, replace=True, wait=True
@@ -177,12 +193,10 @@ class Keeping:
         file = self._grid.file(old.cap)
 
         async def check() -> tuple[Snapshot, Entry]:
-            async def current() -> Snapshot:
-                async with self._grid.file(draft.cap).snapshot() as snapshot:
-                    return snapshot
-
             entries = (self._nodes.directory(at).get(node.entry.name) for at, node in ((source, draft), (folder, old)))
-            snapshot, (made, kept) = await asyncio.gather(current(), asyncio.gather(*entries))
+            snapshot, (made, kept) = await asyncio.gather(
+                current(self._grid.file(draft.cap), draft.stat.size), asyncio.gather(*entries)
+            )
             if not (made and made.cap == draft.cap and made.sole_name and kept and kept.cap == old.cap):
                 raise _NotASave
             if await self._has_twins(folder, kept):
@@ -198,11 +212,13 @@ class Keeping:
             attempts += 1
             content, _ = await checking
             with self._grid.file(draft.cap).pinned(content, brief=True):
-                if content.size <= _SENT_WHOLE_BYTES:
+                if (made := draft.borrowed) and (made.version, made.lender) == (content.stat.version, old.cap):
+                    await take_back(into, content, one_key=made.one_key)
+                elif content.size <= _SENT_WHOLE_BYTES:
                     await into.truncate(0)
                     await into.write(0, await content.read())
                 else:
-                    async with self._downloaded(content) as data:
+                    async with self._downloaded(draft.cap, content) as data:
                         await file.replace_in(into, data)
 
         try:
@@ -219,8 +235,8 @@ class Keeping:
             self._locking.give_up(shared)
 
     @contextlib.asynccontextmanager
-    async def _downloaded(self, snapshot: Snapshot) -> AsyncIterator[IO[bytes]]:
-        with scratch_file(self._grid.folder) as copy:
+    async def _downloaded(self, cap: Cap, snapshot: Snapshot) -> AsyncIterator[IO[bytes]]:
+        with scratch_file(self._grid.folder) as copy, self._grid.file(cap).pinned(snapshot, brief=True):
             async with contextlib.aclosing(snapshot.stream()) as parts:
                 async for part in parts:
                     copy.write(part)

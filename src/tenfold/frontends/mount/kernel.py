@@ -73,9 +73,9 @@ INIT_OUT = Struct("=IIIIHHIIH2xI28x")
 """the same, background requests, congestion threshold, largest write, time step, pages in a request, high word"""
 ATTRIBUTES = Struct("=QQQqqqIIIIIII4xI4x")
 """inode, size, blocks, three times' seconds, their nanoseconds, mode, links, user, group, block size"""
-ENTRY_OUT = Struct("=Q8xQQ8x")
-"""node, seconds for which the name and the attributes may be cached; the attributes follow"""
-ATTRIBUTES_OUT = Struct("=Q8x")
+ENTRY_OUT = Struct("=Q24xII")
+"""node, nanoseconds for which the name and the attributes may be cached; the attributes follow"""
+ATTRIBUTES_OUT = Struct("=8xI4x")
 SETATTR_IN = Struct("=I4xQQ16xq12xI4xI4xII4x")
 """which fields are set, handle, size, mtime's seconds and nanoseconds, mode, user, group"""
 MKNOD_IN = Struct("=I12x")

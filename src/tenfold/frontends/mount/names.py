@@ -12,7 +12,7 @@ from tenfold.client.directory.path import GridPath
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
-from tenfold.frontends.mount.habits import is_backup
+from tenfold.frontends.mount.habits import is_backup, is_gits_draft
 from tenfold.frontends.mount.journals import Journals
 from tenfold.frontends.mount.keeping import Keeping
 from tenfold.frontends.mount.node import Node
@@ -69,6 +69,8 @@ class Names:
     async def link(self, source: Node, parent: Node, name: str) -> Node:
         if not source.parent or source.removed:
             raise os_error(errno.ENOENT)
+        if is_gits_draft(source.key):
+            raise os_error(errno.EPERM)
         await self._files.save_node(source)
         async with self._changing((source.parent, source.key), (parent, name)):
             home = self._nodes.directory(source.parent)
@@ -89,8 +91,7 @@ class Names:
         if node and node.named_by == caller and node.entry.name != name:
             raise os_error(errno.EEXIST)  # As `tar` does before it unpacks the name's other Unicode form.
         if node and (draft := self._keeping.successor_of(node)):
-            await self._files.save_node(draft)
-            async with self._changing((parent, name), (parent, draft.key)):
+            async with self._files.holding(draft), self._changing((parent, name), (parent, draft.key)):
                 if not draft.incomplete and await self._keeping.save_over(draft, node, draft.entry.name):
                     return
         directory = self._nodes.directory(parent)
@@ -123,11 +124,12 @@ class Names:
             await self._files.save_node(node)
             if node.incomplete and replace and old:
                 raise os_error(errno.EIO)
-        async with self._changing((parent, name), (new_parent, new_name)):
-            if node and self._keeping.is_draft(node) and not is_backup(fold(new_name), node.key):
+        if node and self._keeping.is_draft(node) and not is_backup(fold(new_name), node.key):
+            async with self._files.holding(node), self._changing((parent, name), (new_parent, new_name)):
                 old = old if replace and old else await self._keeping.take_back(new_parent, new_name, None)
                 if old and await self._keeping.save_over(node, old, new_name):
                     return
+        async with self._changing((parent, name), (new_parent, new_name)):
             displaced = await self._nodes.directory(parent).rename(
                 name,
                 self._nodes.directory(new_parent),

@@ -5,6 +5,7 @@ import errno
 import hashlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.read.snapshot import Stat
@@ -17,6 +18,18 @@ from tenfold.frontends.mount.view import NOTHING, View
 BEHIND_LINK = ".linked-"
 """A directory that also lives elsewhere is shown as a symlink, so that no program walks into it unasked. That leads
 to its name with this in front, which no listing shows."""
+KERNEL_S = 0.4
+"""How long the kernel believes what it is told of a directory."""
+_DIRECTORY_FRESH_S = 2 - KERNEL_S
+
+
+class Borrowed(NamedTuple):
+    """How a version that this mount saved was made from a sibling."""
+
+    version: str
+    lender: Cap
+    one_key: bool
+    """All of it is sealed under the lender's key."""
 
 
 @dataclass(eq=False, slots=True)
@@ -52,6 +65,7 @@ class Node:
     """Nothing that was heard of a directory's children before this is believed."""
     written_at: float = NEVER
     """When it was last saved, if this mount made it and it has not yet taken another file's place."""
+    borrowed: Borrowed | None = None
     cached_version: str = ""
     """The version whose pages the kernel may still have."""
     removed: bool = False
@@ -83,7 +97,8 @@ class Node:
         return not self.removed and not self.believes(self.measured_at)
 
     def believes(self, heard_at: float) -> bool:
-        return now() - heard_at < FRESH_S and not (self.parent and heard_at < self.parent.doubted_at)
+        fresh_s = _DIRECTORY_FRESH_S if self.kind is Kind.DIRECTORY else FRESH_S
+        return now() - heard_at < fresh_s and not (self.parent and heard_at < self.parent.doubted_at)
 
     def lies_in(self, *folders: "Node | None") -> bool:
         return any(folder and self.parent and folder.cap == self.parent.cap for folder in folders)

@@ -4,9 +4,10 @@ import asyncio
 import contextlib
 import errno
 import itertools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 
+from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
@@ -15,9 +16,9 @@ from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.frontends.mount.ahead import Ahead, Place
+from tenfold.frontends.mount.ahead import FRESH_S, Ahead, Place
 from tenfold.frontends.mount.clock import now
-from tenfold.frontends.mount.errors import os_error
+from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
 from tenfold.frontends.mount.node import BEHIND_LINK, Node, inode_number
 from tenfold.frontends.mount.view import NOTHING
@@ -31,6 +32,12 @@ class Nodes:
         self.root = Node(ROOT_ID, top, None, "", top.kind, inode_number(top, top.kind))
         self._known = {ROOT_ID: self.root}
         self._ids = itertools.count(ROOT_ID + 1)
+        self._refreshing: Tasks[tuple[Node, str]] = Tasks()
+        """Every path leads through directories, so those in use are asked about before their time is up."""
+
+    async def close(self) -> None:
+        await self._refreshing.close()
+        await self.ahead.close()
 
     def __getitem__(self, node_id: int) -> Node:
         return self._known[node_id]
@@ -63,6 +70,7 @@ class Nodes:
         """A new node for the same file, which takes over the name."""
         node = Node(next(self._ids), old.entry, old.parent, old.key, old.kind, old.inode, stat, old.names)
         node.named_at, node.measured_at, node.written_at = old.named_at, now(), old.written_at
+        node.borrowed = old.borrowed
         if old.parent and old.attached:
             old.parent.children[old.key] = node
         return node
@@ -77,20 +85,21 @@ class Nodes:
             node = await self._foreseen(parent, key)
         checked = False
         if node:
-            if await self.measure(node, before_asking=partial(self._sweep, parent, key)) and node.stat is NOTHING:
+            if node.kind is Kind.DIRECTORY and now() - node.named_at > FRESH_S:
+                self._refreshing.start((node, "name"), _quietly(partial(self.find, parent, name)))
+            if await self._measure_in_walk(node) and node.stat is NOTHING:
                 node = None  # Its file is gone, and so most likely is the name.
-        elif known or not name.startswith("."):  # Programs try for many dot files that do not exist.
-            self._sweep(parent, key)
         if not node:
             node, measured = await asyncio.gather(self.find(parent, name), self._measure_quietly(known))
-            checked = bool(node and (await self.measure(node) or (measured and node is known)))
+            checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
         if node:
             node.checked_for, node.spelling = caller * checked, name
             if node.kind is Kind.FILE:
-                self.ahead.note_look(node.cap)
+                self.ahead.note_look(parent.cap, node.cap)
         return node
 
     async def find(self, parent: Node, name: str) -> Node | None:
+        self.ahead.hush(parent.cap)
         return (await self.find_each(parent, [name]))[0]
 
     async def find_each(self, parent: Node, names: list[str]) -> list[Node | None]:
@@ -118,6 +127,8 @@ class Nodes:
     async def listing(self, folder: Node) -> list[tuple[str, Kind, int]]:
         """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
         asked_at = now()
+        self.ahead.sweep_directories(_trail(folder, ""))
+        self.ahead.hush(folder.cap)
         entries = await self.directory(folder).entries()
         self.ahead.note_listing(folder.cap, asked_at, entries)
         self.note_last_seen(folder)
@@ -148,30 +159,39 @@ class Nodes:
         node.named_at = seen.at
         return node
 
-    def _sweep(self, parent: Node, key: str) -> None:
-        keys = itertools.chain([key], (folder.key for folder in parent.upwards()))
-        self.ahead.sweep(
-            Place(above.cap, key, above.listed) for above, key in zip(parent.upwards(), keys, strict=False)
-        )
-
     # ---- Sizes and times ----
 
-    async def measure(self, node: Node, before_asking: Callable[[], None] = lambda: None) -> bool:
+    async def measure(self, node: Node) -> bool:
         """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
+        if asks := self._must_ask(node):
+            await self._ask_about(node)
+        return asks
+
+    async def _measure_in_walk(self, node: Node) -> bool:
+        if node.parent and node.kind is Kind.FILE and self._must_ask(node):
+            self.ahead.sweep_files(_trail(node.parent, node.key))
+        return await self.measure(node)
+
+    def _must_ask(self, node: Node) -> bool:
+        if node.kind is Kind.DIRECTORY and not node.is_due and now() - node.measured_at > FRESH_S:
+            self._refreshing.start((node, "time"), _quietly(partial(self._ask_about, node)))
         if node.kind is Kind.SYMLINK or node.view or not node.is_due:
             return False
         if (seen := self.ahead.stats.get(node.cap)) and node.believes(seen.at) and not node.entry.register:
             node.note(seen.value)
             node.measured_at, node.names = seen.at, 1
             return False
-        before_asking()
+        return True
+
+    async def _ask_about(self, node: Node) -> None:
         asked_at, before = now(), node.stat
+        if node.kind is Kind.DIRECTORY:
+            self.ahead.hush(node.cap)
         stat, names = await asyncio.gather(self._stat(node.cap), self._count_names(node.entry))
         if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
             node.stat = stat
         node.note(stat)
         node.measured_at, node.names = asked_at, names
-        return True
 
     def note_last_seen(self, node: Node) -> None:
         """Takes the size and time from a read or a save that has just ended."""
@@ -180,7 +200,7 @@ class Nodes:
 
     async def _measure_quietly(self, node: Node | None) -> bool:
         with contextlib.suppress(TenfoldError):
-            return bool(node and await self.measure(node))
+            return bool(node and await self._measure_in_walk(node))
         return False
 
     async def _stat(self, cap: Cap) -> Stat:
@@ -191,6 +211,17 @@ class Nodes:
 
     async def _count_names(self, entry: Entry) -> int:
         return max(1, len(await Register(self.grid, entry).tokens())) if _is_counted(entry) else 1
+
+
+def _trail(folder: Node, key: str) -> Iterator[Place]:
+    for above in folder.upwards():
+        yield Place(above.cap, key, above.listed)
+        key = above.key
+
+
+async def _quietly(work: Callable[[], Awaitable[object]]) -> None:
+    with contextlib.suppress(*FAILURES):
+        await work()
 
 
 def _is_counted(entry: Entry) -> bool:

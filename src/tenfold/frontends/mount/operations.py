@@ -11,7 +11,6 @@ from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
-from tenfold.frontends.mount.ahead import FRESH_S
 from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
@@ -21,7 +20,7 @@ from tenfold.frontends.mount.keeping import Keeping
 from tenfold.frontends.mount.kernel import Feature, Op
 from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.names import Made, Names
-from tenfold.frontends.mount.node import BEHIND_LINK, Node
+from tenfold.frontends.mount.node import BEHIND_LINK, KERNEL_S, Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
 
@@ -36,9 +35,9 @@ def _name(body: bytes, start: int = 0) -> str:
     return clean_name(_texts(body, start)[0])
 
 
-def _cached_s(node: Node) -> int:
+def _cached_ns(node: Node) -> int:
     """A file's name and size may have to be doubted at any moment, so only this process remembers them."""
-    return FRESH_S if node.kind is Kind.DIRECTORY else 0
+    return int(KERNEL_S * _BILLION) if node.kind is Kind.DIRECTORY else 0
 
 
 class Operations:
@@ -77,7 +76,7 @@ class Operations:
             await self._nodes.measure(node)
         elif not self._companions.is_frozen(node):
             await self.files.follow(node)
-        return kernel.ATTRIBUTES_OUT.pack(_cached_s(node)) + self._attributes(node)
+        return kernel.ATTRIBUTES_OUT.pack(_cached_ns(node)) + self._attributes(node)
 
     async def setattr(self, request: Request) -> Reply:
         given, handle_id, size, seconds, nanoseconds, mode, user, group = kernel.SETATTR_IN.unpack(request.body)
@@ -265,7 +264,7 @@ class Operations:
 
     def _entry(self, node: Node) -> bytes:
         self._nodes.tell_kernel(node)
-        return kernel.ENTRY_OUT.pack(node.id, _cached_s(node), _cached_s(node)) + self._attributes(node)
+        return kernel.ENTRY_OUT.pack(node.id, _cached_ns(node), _cached_ns(node)) + self._attributes(node)
 
     def _attributes(self, node: Node) -> bytes:
         entry, view = node.entry, node.view
