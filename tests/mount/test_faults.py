@@ -2,9 +2,13 @@
 
 import errno
 import os
+import random
+import signal
+import time
 
 import pytest
 
+from tenfold.protocol.wire.messages import PIN_S
 from tests.live_grid import LiveGrid, wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh
 
@@ -79,6 +83,21 @@ def test_a_loss_that_no_program_can_be_told_of_is_in_the_log_and_the_exit_code(h
     assert stored.read() == b"Old"
     with pytest.raises(OSError):
         os.close(descriptor)
+
+
+def test_a_mount_that_sleeps_with_a_file_open_keeps_its_version(here, root):
+    old = random.Random(0).randbytes(3_000_000)
+    stored = (root / "file").create(old)
+    with open(here / "file", "rb", buffering=0) as reader:
+        assert reader.read(10) == old[:10]
+        here.process.send_signal(signal.SIGSTOP)
+        try:
+            stored.write(2_000_000, b"new")
+            time.sleep(PIN_S + 10)
+            stored.write(2_500_000, b"newer")
+        finally:
+            here.process.send_signal(signal.SIGCONT)
+        assert reader.readall() == old[10:]
 
 
 def test_a_full_grid_is_no_space(tmp_path, start_mount):

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.removing import lease_cap
+from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
@@ -132,6 +133,12 @@ class Lease:
             with contextlib.suppress(TenfoldError):
                 self.given_back = await self._file.commit(give_back)
                 self.token = self._new_token()
+
+    async def delete(self) -> None:
+        """For a lease whose file turns out to be deleted. Whoever did that may have found no lease to delete."""
+        with contextlib.suppress(TenfoldError):
+            if await presence(self._guarded) is Presence.DELETED:
+                await self._file.delete()
 
     def _new_token(self) -> bytes:
         return _FORMAT + self._host.random.randbytes(_TOKEN_BYTES - len(_FORMAT))

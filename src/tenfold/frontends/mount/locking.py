@@ -13,6 +13,7 @@ from fcntl import F_UNLCK
 from functools import partial
 
 from tenfold.base.waiting import abandon
+from tenfold.errors import NotFoundError
 from tenfold.frontends.mount.channel import Channel
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.companions import Companions
@@ -142,9 +143,11 @@ class Locking:
             self._files.leased.add(handle.shared)
             await asyncio.gather(*early, return_exceptions=True)
             missing = await (early[0] if early and lease.undisturbed else self._look_around(handle))
-        except FAILURES:
+        except FAILURES as error:
             self._files.leased.discard(handle.shared)
             await lease.give_back()
+            if isinstance(error, NotFoundError):
+                await lease.delete()
             raise
         finally:
             abandon(early)

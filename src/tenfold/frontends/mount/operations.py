@@ -23,6 +23,7 @@ from tenfold.frontends.mount.names import Made, Names
 from tenfold.frontends.mount.node import BEHIND_LINK, KERNEL_S, Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
+from tenfold.frontends.mount.space import Space
 
 _BILLION = 10**9
 
@@ -43,6 +44,7 @@ def _cached_ns(node: Node) -> int:
 class Operations:
     def __init__(self, nodes: Nodes, channel: Channel) -> None:
         self.files = Files(nodes)
+        self.space = Space(nodes.grid.peers)
         self._nodes = nodes
         self._channel = channel
         self._journals = Journals(nodes, self.files)
@@ -136,9 +138,11 @@ class Operations:
         await self._rename(request, parent, kernel.RENAME2_IN.size, replace=not flags)
 
     async def statfs(self, request: Request) -> Reply:
-        blocks = self._nodes.grid.peers.identity.admission.quota_bytes // kernel.PAGE_BYTES
+        usage = await self.space.usage()
+        free = usage.free_bytes // kernel.PAGE_BYTES
+        blocks = free + -(-usage.used_bytes // kernel.PAGE_BYTES)
         sizes = kernel.PAGE_BYTES, MAX_NAME_BYTES, kernel.PAGE_BYTES
-        return kernel.STATFS_OUT.pack(blocks, blocks, blocks, 0, 0, *sizes)
+        return kernel.STATFS_OUT.pack(blocks, free, free, 0, 0, *sizes)
 
     # ---- Listings ----
 

@@ -45,6 +45,7 @@ async def serve(grid: Grid, cap: Cap, mountpoint: Path, stop: asyncio.Event, on_
         await each(list(files.handles.values()), operations.close)
         await files.finish()
         await nodes.close()
+        operations.space.close()
     if files.unreported_losses:
         raise TenfoldError("some changes could not be saved; their files are named above")
 

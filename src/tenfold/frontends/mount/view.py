@@ -22,12 +22,14 @@ from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
 from tenfold.format.statements import Header
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
+from tenfold.frontends.mount.pinning import pinned_through_sleep
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
 from tenfold.protocol.file.editors import last_by
 
 NOTHING = Stat(0, 0, "")
 _BROUGHT_ALONG_BYTES = 64 << 10
+_PINNED_AT_ONCE_BYTES = 512 << 10
 
 Make = Callable[[Data], Awaitable[bool]]
 """Gives a file that has only just been named its first version. False if it has one already."""
@@ -93,11 +95,11 @@ class View:
         self._pin = ExitStack()
         self._changes = Changes(0, None)
         self._emptied: Snapshot | None = None
-        self.move_to(base)
+        self.move_to(base, just_opened=True)
         if not base:
             self._note_change(appended=True)
 
-    def move_to(self, base: Snapshot | None) -> None:
+    def move_to(self, base: Snapshot | None, *, just_opened: bool = False) -> None:
         self.close()
         self._emptied = None
         self.base = base
@@ -112,6 +114,8 @@ class View:
         self._changes = Changes(self.saved.size, self._grid.folder)
         if base and base.size:
             self._pin.enter_context(self.file.pinned(base, brief=True))
+            at_once = just_opened and base.size > _PINNED_AT_ONCE_BYTES
+            self._pin.enter_context(pinned_through_sleep(base, 0 if at_once else 1))
 
     def note_saved(self, saved: Saved) -> None:
         old = self.base
