@@ -23,6 +23,10 @@ class NotFoundError(UnavailableError):
     """The file was deleted, or its holders have never had it."""
 
 
+class DeletedError(NotFoundError):
+    """The file's key has signed that it is deleted."""
+
+
 class BygoneError(UnavailableError):
     """The file is of an earlier era of its group. Only the lost disks can end that."""
 

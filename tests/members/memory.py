@@ -10,7 +10,7 @@ from tenfold.client.directory.chores import Chores
 from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 
@@ -67,7 +67,8 @@ class MemoryFile:
             self.last_seen = Stat(len(data or b""), sequence, str(sequence))
             if data is not None:
                 return data, sequence
-        raise NotFoundError("the file has been deleted, or was never made")
+            raise DeletedError("the file has been deleted")
+        raise NotFoundError("the file was never made")
 
     async def _save(self, data):
         self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import pytest
 
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
-from tenfold.format.refusal import Reason
+from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.wire.messages import Stored
 from tenfold.protocol.wire.status_messages import GetUsage, Leave, Usage
 from tenfold.server.limits.audit import Finding
@@ -140,3 +141,45 @@ async def test_a_member_who_deletes_without_end_is_slowed_down(world):
         await world.device().create(b"x")
     await asyncio.sleep(200)
     await world.device().create(b"x")
+
+
+@simulated(converges=False)
+async def test_a_creation_that_is_cancelled_leaves_nothing(world):
+    device = world.device()
+
+    async def create():
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(5):
+                await device.grid.create(bytes(FILE_BYTES))
+
+    rule = world.hold(Stored)
+    creating = device.run(create())
+    await world.until(lambda: all(server.server.store.usage(MEMBER) for server in world.servers))
+    await creating
+    rule.lift()
+    await world.until(lambda: not any(server.server.store.usage(MEMBER) for server in world.servers))
+
+
+@pytest.mark.parametrize("accepting", range(1, 10))
+def test_an_edit_that_only_some_servers_refuse_has_a_certain_outcome(accepting):
+    """Servers learn of a lowered quota at different moments."""
+
+    @simulated(converges=False)
+    async def run(world):
+        def refuse_growth(admit, state, header, *chunks):
+            if header.chunks > state.head.chunks:
+                raise Refusal(Reason.OVER_QUOTA, "")
+            admit(state, header, *chunks)
+
+        file = await world.device().create(bytes(FILE_BYTES))
+        for server in world.servers[accepting:]:
+            server.server.writes.admit = partial(refuse_growth, server.server.writes.admit)
+        try:
+            await file.append(b"more")
+            size = FILE_BYTES + 4
+        except RefusedError:
+            size = FILE_BYTES
+        await asyncio.sleep(30)
+        assert len(await (await world.device().open(file.cap)).read()) == size
+
+    run()

@@ -24,7 +24,8 @@ def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
     cap = member("put", "-", stdin=os.urandom(4_000_000)).text
     wait_for(lambda: 4_000_000 < used(member) < 4_010_000)
     assert member("usage").text.startswith("4.01 MB of 5 MB used, 99")
-    assert "quota" in member("put", "-", stdin=os.urandom(1_020_000), code=4).stderr.decode()
+    refusal = member("put", "-", stdin=os.urandom(1_020_000), code=4).stderr.decode()
+    assert "4.01 MB of 5 MB are used, and this needs 1.03 MB more" in refusal
     member("rm", cap)
     wait_for(lambda: used(member) == 0)
 

@@ -6,7 +6,6 @@ import json
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.unprinted import unprinted_caps
 from tenfold.client.api.grid import Grid
-from tenfold.client.api.usage import own_usage
 from tenfold.client.directory.concurrency import each
 from tenfold.config.units import show_size
 from tenfold.errors import NotFoundError, TenfoldError
@@ -19,7 +18,7 @@ def add_usage(parser: argparse.ArgumentParser) -> None:
 
 
 async def _usage(grid: Grid, arguments: argparse.Namespace) -> None:
-    usage = await own_usage(grid.peers)
+    usage = await grid.usage()
     if arguments.json:
         print(json.dumps({**usage._asdict(), "free_bytes": usage.free_bytes}))
     else:

@@ -5,10 +5,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from tenfold.base.waiting import Signal
+from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S
+from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.membership import eras, quorum
 from tenfold.protocol.membership.view import Standing
@@ -129,6 +131,9 @@ class Round:
             return None
         reasons = [refusal.reason for refusal in refusals]
         reason = Reason(max(reasons, key=reasons.count))
-        error = RefusedError(_LASTING_REFUSALS[reason])
+        message = _LASTING_REFUSALS[reason]
+        if reason is Reason.OVER_QUOTA and (numbers := over_quota_numbers([refusal.detail for refusal in refusals])):
+            message += ": {} of {} are used, and this needs {} more".format(*map(show_size, numbers))
+        error = RefusedError(message)
         error.reason = reason
         return error

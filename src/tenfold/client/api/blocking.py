@@ -211,6 +211,7 @@ class Grid(_Twin[grid.Grid]):
 
     create = _blocking(grid.Grid.create)
     open = _blocking(grid.Grid.open)
+    usage = _blocking(grid.Grid.usage)
 
     def __init__(self, home: str | os.PathLike[str] | None, timeout_s: float) -> None:
         with ExitStack() as stack:

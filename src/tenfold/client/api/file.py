@@ -160,7 +160,7 @@ class File(Reader):
 
         async def read_on() -> None:
             nonlocal readable
-            async with contextlib.aclosing(self.stream(readable)) as parts:
+            async with contextlib.aclosing(self.stream(readable, progress=progress)) as parts:
                 async for part in parts:
                     readable += len(part)
 
@@ -189,6 +189,8 @@ class File(Reader):
                     async with contextlib.aclosing(snapshot.stream()) as parts:
                         async for part in parts:
                             await draft.write(draft.size, part)
+                            if progress:
+                                progress(draft.size, snapshot.size)
 
             try:
                 await self._saver.save(Edit(apply, alone=True, creates=True, anew=True, progress=progress))

@@ -1,5 +1,6 @@
 """A device's connection to the grid."""
 
+import asyncio
 import contextlib
 import os
 from collections import deque
@@ -9,6 +10,7 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from tenfold.client.api.file import File
+from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.cache.device import DeviceCache
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.chores import Chores
@@ -56,13 +58,22 @@ class Grid:
         """Make a new file. Given a `cap`, make that file, or leave it as it is if it exists."""
         file = self.file(cap or WriteCap(self.peers.host.random.randbytes(KEY_BYTES), directory=directory))
         # After a failure nobody will ever have a new key, so the file is as good as not made.
-        with contextlib.nullcontext() if cap else preparing():
-            await file.create(data, progress, new_key=not cap)
+        try:
+            with contextlib.nullcontext() if cap else preparing():
+                await file.create(data, progress, new_key=not cap)
+        except asyncio.CancelledError:
+            if not cap:
+                self.chores.start(file.cap, "", lambda: file.delete(missing_ok=True))
+            raise
         return file
 
     async def open(self, cap: str | Cap) -> File:
         """The file at a cap, `CAP/sub/name` or `alias:sub/name`. A bare cap sends nothing until it is used."""
         return await self.path(cap).file()
+
+    async def usage(self) -> Usage:
+        """What this member stores, and may store. Every server is asked."""
+        return await own_usage(self.peers)
 
     def path(self, place: str | Cap) -> GridPath:
         return GridPath(self, *parse_location(place))

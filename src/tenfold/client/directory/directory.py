@@ -5,17 +5,20 @@ Each takes effect at one save, and may be cut off at any moment. What loses its 
 """
 
 import asyncio
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
+from typing import NamedTuple
 
 from tenfold.client.directory import moving
 from tenfold.client.directory.chores import Chore
-from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State, check_time
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
 from tenfold.client.directory.moving import InUse, Trail
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
-from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
@@ -26,6 +29,15 @@ from tenfold.format.crypto import KEY_BYTES
 
 def _unused(entry: Entry) -> bool:
     return False
+
+
+class Upload(NamedTuple):
+    name: str
+    opened: Callable[[], AbstractAsyncContextManager[Data]]
+    mode: int | None = None
+    mtime_ns: int | None = None
+    digest: bytes = b""
+    progress: Progress | None = None
 
 
 class _FoundDirectory(Exception):
@@ -83,24 +95,44 @@ class Directory(Upkeep):
         wait: bool = False,
     ) -> Entry:
         """A new file, which appears under the name once it is whole."""
-        entry = self.new_entry(name, Kind.FILE, mode)
         if data == b"" and mtime_ns is None and not replace:
-            return await self.make(entry)
+            return await self.make(self.new_entry(name, Kind.FILE, mode))
+        upload = Upload(name, lambda: nullcontext(data), mode, mtime_ns, digest, progress)
+        (outcome,) = await self.create_each([upload], replace=replace, wait=wait)
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
 
-        async def name_it(rows: Rows) -> None:
-            await rows.receive(arrival)
-            await _put(entry, replace, rows)
+    async def create_each(self, uploads: list[Upload], *, replace: bool, wait: bool = False) -> list[Entry | Exception]:
+        """Several new files, side by side, which share the directory's two saves. Returns what became of each."""
+
+        async def send(pair: tuple[Upload, Arrival]) -> Entry | Exception:
+            upload, (entry, row, file) = pair
+            try:
+                with preparing():
+                    async with upload.opened() as data:
+                        await file.create(data, upload.progress, new_key=True)
+            except (TenfoldError, OSError) as error:
+                self.give_up(row)
+                return error
+            return entry if upload.mtime_ns is None else entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
+
+        async def name_them(rows: Rows) -> None:
+            for arrival, outcome in zip(arrivals, outcomes, strict=True):
+                if isinstance(outcome, Entry):
+                    await rows.receive(arrival)
+                    await _put(outcome, replace, rows)
 
         freeing: list[Chore] = []
-        entry.but(mtime_ns=mtime_ns or 0).pack(self.cap.write_cap())  # A bad time is refused before the upload.
-        async with self.expecting(entry, replace=replace) as arrival:
-            with preparing():
-                await arrival.file.create(data, progress, new_key=True)
-            if mtime_ns is not None:
-                entry = entry.timed(mtime_ns, arrival.file.last_seen, digest)
-            await self.edit(name_it, freeing=freeing)
+        entries = [self.new_entry(upload.name, Kind.FILE, upload.mode) for upload in uploads]
+        for upload in uploads:
+            check_time(upload.mtime_ns or 0)
+        async with self.expecting_each(entries, replace=replace) as arrivals:
+            outcomes = await each(zip(uploads, arrivals, strict=True), send, len(uploads))
+            if any(isinstance(outcome, Entry) for outcome in outcomes):
+                await self.edit(name_them, freeing=freeing)
         await _ended(freeing, wait)
-        return entry
+        return outcomes
 
     async def symlink(
         self, name: str, target: str, *, mtime_ns: int | None = None, replace: bool = False, wait: bool = False

@@ -125,8 +125,7 @@ class Entry(msgspec.Struct, frozen=True):
         return bare.but(state=state, until_s=until_s)
 
     def pack(self, parent: WriteCap) -> bytes:
-        if not -(1 << 63) <= self.mtime_ns < 1 << 63:
-            raise PathError("a modification time must lie between the years 1678 and 2261")
+        check_time(self.mtime_ns)
         if isinstance(self.cap, WriteCap):
             known = self.cap.index if self.hidden else self.cap.read_cap().body
             tail = known + _mask(parent, self.cap.index, self.cap.body)
@@ -161,6 +160,11 @@ class Entry(msgspec.Struct, frozen=True):
             stored.owned, stored.register = False, 0
         fields = {field: getattr(stored, field) for field in _COPIED}
         return cls(name, kind, stored.mode & MODE_BITS, cap, target, **fields)
+
+
+def check_time(mtime_ns: int) -> None:
+    if not -(1 << 63) <= mtime_ns < 1 << 63:
+        raise PathError("a modification time must lie between the years 1678 and 2261")
 
 
 _Time = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]

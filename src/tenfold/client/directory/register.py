@@ -8,15 +8,13 @@ deleted after its file, or once its last name has become a sole name again, so a
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 """
 
-from contextlib import suppress
-
 import msgspec
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
-from tenfold.errors import NotFoundError, RefusedError
+from tenfold.errors import DeletedError, NotFoundError, RefusedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -31,8 +29,8 @@ class Register:
     async def tokens(self) -> list[int]:
         try:
             return [token for token in _decode(await self.file.read()) if token >= 0]
-        except NotFoundError:
-            return [] if self.file.last_seen else [FIRST]
+        except NotFoundError as error:
+            return [] if isinstance(error, DeletedError) else [FIRST]
 
     async def add(self, token: int, *, new_key: bool) -> None:
         """Counts a further name, provided that this entry's own still counts."""
@@ -63,10 +61,13 @@ class Register:
             return all(other < 0 for other in left)
 
         while True:
-            with suppress(NotFoundError):
+            try:
                 return await self.file.edit(remove)
-            if self.file.last_seen or token == FIRST:
-                return not self.file.last_seen
+            except DeletedError:
+                return False
+            except NotFoundError:
+                if token == FIRST:
+                    return True
             try:
                 if await self.file.create(msgspec.msgpack.encode([FIRST, -token]), None, new_key=False):
                     return False

@@ -10,7 +10,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.session import Session
-from tenfold.errors import NotFoundError, UnavailableError
+from tenfold.errors import DeletedError, NotFoundError, UnavailableError
 from tenfold.format.caps import WriteCap
 
 Change = Callable[[Entry | None], Entry | None]
@@ -28,8 +28,8 @@ class Presence(enum.Enum):
 async def presence(file: File) -> Presence:
     try:
         await file.stat()
-    except NotFoundError:
-        return Presence.DELETED if file.last_seen else Presence.ABSENT
+    except NotFoundError as error:
+        return Presence.DELETED if isinstance(error, DeletedError) else Presence.ABSENT
     return Presence.EXISTS
 
 

@@ -104,19 +104,29 @@ class Upkeep:
     @asynccontextmanager
     async def expecting(self, entry: Entry, *, replace: bool = True) -> AsyncIterator[Arrival]:
         """Records the entry's file before it takes any space. Unless the block has it received, it is freed."""
+        async with self.expecting_each([entry], replace=replace) as (arrival,):
+            yield arrival
 
-        async def expect(rows: Rows) -> Entry:
-            await rows.check(entry, replace=replace)
-            return await rows.hide(entry, State.EXPECTED)
+    @asynccontextmanager
+    async def expecting_each(self, entries: list[Entry], *, replace: bool) -> AsyncIterator[list[Arrival]]:
+        """The same for several, in one edit. If the block ends well, each must have been received or given up."""
+
+        async def expect(rows: Rows) -> list[Entry]:
+            for entry in entries:
+                await rows.check(entry, replace=replace)
+            return [await rows.hide(entry, State.EXPECTED) for entry in entries]
 
         with preparing():
-            row = await self.edit(expect)
+            expected = await self.edit(expect)
         try:
-            yield Arrival(entry, row, self.session.file(entry.write_cap))
+            pairs = zip(entries, expected, strict=True)
+            yield [Arrival(entry, row, self.session.file(entry.write_cap)) for entry, row in pairs]
         except BaseException:
-            self.give_up(row)
+            for row in expected:
+                self.give_up(row)
             raise
-        self.let_go(row)
+        for row in expected:
+            self.let_go(row)
 
     def give_up(self, row: Entry) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""

@@ -6,7 +6,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.cache.device import DeviceCache
 from tenfold.client.read.rot import check_changes
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import BygoneError, NotFoundError, OverloadedError, UnavailableError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.net.link import Link
@@ -27,7 +27,7 @@ TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered 
 
 def check_exists(header: Header) -> None:
     if header.deleted:
-        raise NotFoundError("the file has been deleted")
+        raise DeletedError("the file has been deleted")
 
 
 def absent_error() -> NotFoundError:
