@@ -32,29 +32,25 @@ were not built. Its files were also 2.5 times as long, and quotas charge for len
 The tree has no free list. The last page moves into a freed one, so the file shrinks with the directory, and a listing
 is a plain sequential read.
 
-## Moves
+## Names and files in step
 
-The first idea was to add the entry at the destination and then remove it at the source. That never loses the name, but `rm`
-has to free space, so an entry has to say that it owns its file. A crash between the two steps would leave two owners,
-and tidying up the apparent duplicate would delete the data. Reference counts would live in a third file, with the same
-problem. So a move marks the source first, and doubt about ownership is always settled towards leaking space. That makes four saves.
-
-Undoing the add when the source turns out to be gone looked tidy, and is wrong: two devices that make the same move
-share one destination entry, and the loser would remove it. A move that loses a race leaves its new name and says so.
+A second file in this folder, [names-and-space.md](names-and-space.md), has creating, removing, linking and moving.
 
 Two directories moved into each other at once drop out of the tree together. The first defence was for each move to
 mark its source, read the path to its destination, and call off any move that it saw there. On paper that was enough.
 Seeded interleavings (`tests/members/test_directory_races.py`) lost files in all three such cases: the rival could
 finish between being seen and being called off. Since `48bbb55` the path is read again until it shows no move.
 
-What remains: a file whose move was cut off or raced, or that was given a second name with `ln`, is freed only by removing its cap. A
-crash between creating a file and naming it, or between unnaming and deleting it, leaves space that nobody can free.
-
 ## Modification times
 
 A time kept only in the entry would need a second save for each write, and would still miss writes through the file's
 own cap, which rsync and git would then take for no change. So the signed header has the time of the save, and the entry has only
 an override, tied to one sequence number. The price is that `ls -l` asks each file's servers: 0.6 to 0.8 s for 1,000 files on loopback.
+
+For a directory the sequence number was the wrong tie. Setting a child's mode saves the parent, and so does dropping a hidden
+row half a second after a change, and `rsync -a` then found the time that it had just set undone. Waiting for those saves
+before setting a time covered only one session. Now a save that changes no name signs the time of the header before, and
+a directory's override is tied to that time.
 
 ## Aliases
 
@@ -64,13 +60,9 @@ costs one round trip, and the recovery code never changes when an alias does.
 
 ## Round trips
 
-Counted in the simulator, with connections up (`test_round_trips`):
-
-| Operation | First version | Now | Why |
-|---|---|---|---|
-| cold lookup of three names | 6 | 3 | a directory's first chunk comes with its version |
-| create a file with a given time | 3 | 2 | the new file's version is already known |
-| move between directories | 6 | 6 | four saves, a lookup and a claim |
+Counted in the simulator, with connections up (`test_round_trips`). A cold lookup of three names first took six, until a
+directory's first chunk came with its version. A warm one took three, until the session remembered where each name had
+led and asked all three directories at once; an answer counts only if the path still leads through that directory.
 
 A lookup also failed at once if its servers restarted between the header and a page, where a file's read would have
 waited. It now runs again on a fresh snapshot.

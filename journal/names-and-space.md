@@ -1,0 +1,68 @@
+# Keeping names, files and quota in step
+
+## The problem
+
+In 0.1.0 every doubt was settled towards leaking space. Ctrl-C during `rm -r` of 250 files left about 220 stored, charged
+and nameless, and so did removing both names after `ln`. A leak here is for good, because the only copy of a file's key
+is its entry. And each deleted file cost its owner 6 kB for ever, so SQLite's journals filled a 2 MB quota at update 330.
+
+## Where to write down what is under way
+
+These were compared on paper. Only the last was built.
+
+| Place | Why not, or why |
+|---|---|
+| The device's folder | Free, but lost with the device. Kept only for a file that has no name at all, until its cap is printed |
+| Servers list a member's files, and a sweep frees those with no name | A bare cap is a legitimate file with no name, and deleting needs the file's key |
+| A journal on the grid for each member | It cannot change in the same save as the name. After a crash nobody can tell "never named" from "named and since moved". Each command would also need ten more connections |
+| Delete the file first and the name second | No record is needed and nothing leaks. But a racing move is left naming a deleted file, a replaced file has no name to keep, and `rm` waits for three round trips |
+| **A hidden row in the directory** | It changes in the same save as the name, and any member's device can finish the work |
+
+The price is one more save before an upload, and that a directory which nobody visits again keeps its rows until `tenfold
+tidy`. An empty file or directory avoids both by taking its name first. That does not work for content: whoever found
+the name and no file would have to choose between showing an empty file and killing a live upload.
+
+A hidden row sorts next to its name and is shorter than the entry. The first plan put all hidden rows on the first leaf,
+where every session would see them. That leaf could split, and a member who is over quota could then not remove anything.
+
+## Counting names
+
+A move hands ownership from one directory to another, so for a moment both or neither have it.
+
+- A pointer from each entry to the other would give a shared folder the write cap of a private one.
+- A commit record in a third file makes a move atomic in two round trips, but nobody knows when both sides have read it
+  and it can go. It also does nothing for `ln`.
+- **A register of tokens** serves both, since a move is a link and a removal. A count would not do: taking one off twice
+  after a crash deletes a file that has a name. A move takes five saves instead of four, and three more in the background.
+
+With counted names a move that loses a race can be undone, which 0.1.0 could not risk, so its `ConflictError` is true.
+
+Two things went wrong on the way:
+
+- I meant a deleted register to say "one name is left, and it owns the file". A slow session that still held a discarded
+  row would then have deleted the survivor's file. A deleted register now means that nothing is left to do, and the
+  survivor's entry is changed first.
+- I judged it too rare to matter that a token could be added after a sweep had taken it out. The seeded interleavings
+  found it within 100 seeds (`mv a/x e/` against `rm e`). Such a token is now listed as negative.
+
+`tests/members/test_directory_races.py` cuts 16 commands off before and after each of their saves, and races 18 sets of
+commands. It passed with 1,000 seeds; the suite runs 80.
+
+One leak is left by design: directories that hold hard links to each other in a ring keep each other alive. `ln` refuses
+to count a name that would close a ring, but two devices that race, or a later move, can still make one.
+
+## Deleted files
+
+The header that marks a file deleted has to stay. Without it three servers that come back from a long absence would offer
+three shares of a signed version, and the file would be readable again. Expiring it would need a time after which no old
+version counts, and repair must accept old versions for ever.
+
+So it stays, and is no longer charged. An allowance of so many deleted files was rejected because it runs out one day,
+which is the same fault later. Servers bound the rate instead: a million deletions at once, and then five a second. An
+abuser can add about 300 MB a day to a grid of ten servers, until the cooperative revokes them.
+
+## Repeating a copy
+
+`cp -r` of an unchanged tree compared each file with the grid's by hashes, and saved an empty version and the entry.
+Trusting size and time, as rsync does, would skip a file that was changed and had its time put back. The entry now holds
+16 bytes of the content's hash, valid for one version, so a repeat reads the local file and asks for one header.
