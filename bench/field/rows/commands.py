@@ -18,14 +18,14 @@ class Terminal(Desk):
     def __init__(self, made, options):
         self.made, self.scale, self.rng = made, options.scale, random.Random(options.seed)
         self.household = made.households[0]
-        self.cap = self.tenfold(self.household, "mkdir").strip()
+        self.cap = self.made.as_member(self.household, "mkdir").strip()
 
     def command(self, *arguments):
-        return self.timed(self.tenfold, self.household, *arguments)
+        return self.timed(self.made.as_member, self.household, *arguments)
 
     def seconds(self, *arguments):
         started_at = time.perf_counter()
-        self.tenfold(self.household, *arguments)
+        self.made.as_member(self.household, *arguments)
         return time.perf_counter() - started_at
 
 

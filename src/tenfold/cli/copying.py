@@ -16,6 +16,7 @@ from tenfold.cli.places import PLACE, SALVAGE, on_grid, shown, source_at
 from tenfold.cli.progress import progress_bar
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
@@ -23,6 +24,9 @@ from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
 
 FILES_AT_ONCE = 64
+SMALL_BYTES = 128 << 10
+BATCH_FILES = 32
+"""New files of up to SMALL_BYTES share their directory's two saves, which would otherwise take as much as they do."""
 LARGE_AT_ONCE = 1
 """A file longer than a window takes several windows of memory, and fills the link by itself."""
 SKIPPED_SHOWN = 10
@@ -70,6 +74,9 @@ class Job(NamedTuple):
     """Only the content is copied, into a directory that keeps its own mode."""
 
 
+Small = tuple[End, Item, Upload]
+
+
 class Copy:
     """Works level by level. What is wrong with one file does not stop the others."""
 
@@ -81,7 +88,9 @@ class Copy:
         self._large = asyncio.Semaphore(LARGE_AT_ONCE)
         self._symlinks: list[tuple[Job, Item]] = []
         self._levels: list[list[tuple[Job, Item]]] = []
+        self._small: dict[Directory, list[Small]] = {}
         self._copied = 0
+        self._failure: TenfoldError | None = None
         self._skipped: list[tuple[End, Exception]] = []
 
     async def run(self, sources: list[End], target: End, *, inside: bool) -> None:
@@ -96,6 +105,7 @@ class Copy:
         while jobs:
             self._levels.append([])
             jobs = [job for found in await each(jobs, self._copy, FILES_AT_ONCE) for job in found]
+        await self._upload_small_files()
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):
             await each(late, self._finish, FILES_AT_ONCE)
@@ -118,12 +128,53 @@ class Copy:
                 self._symlinks.append((job, item))
                 return []
             progress = self._count(item.size)
+            if isinstance(job.target, GridEnd) and job.target.new_in and item.size <= SMALL_BYTES:
+                upload = await job.target.upload_of(job.source, item, progress)
+                self._small.setdefault(job.target.new_in, []).append((job.source, item, upload))
+                return []
             if not await job.target.is_copy_of(job.source, item):
                 async with self._large if item.size > WINDOW_BYTES else nullcontext():
                     await job.target.make_file(job.source, item, progress)
             progress(item.size, item.size)
             self._copied += 1
         return []
+
+    async def _upload_small_files(self) -> None:
+        under_way, ended = 0, asyncio.Condition()
+
+        async def upload(batch: tuple[Directory, list[Small]]) -> None:
+            nonlocal under_way
+            async with ended:
+                await ended.wait_for(lambda: under_way < 2 * FILES_AT_ONCE - BATCH_FILES)
+            under_way += len(batch[1])
+            try:
+                await self._upload(*batch)
+            finally:
+                under_way -= len(batch[1])
+                async with ended:
+                    ended.notify_all()
+
+        batches = [
+            (directory, files[at : at + BATCH_FILES])
+            for directory, files in self._small.items()
+            for at in range(0, len(files), BATCH_FILES)
+        ]
+        await each(batches, upload, FILES_AT_ONCE)
+
+    async def _upload(self, directory: Directory, files: list[Small]) -> None:
+        if self._failure:
+            return
+        try:
+            outcomes = await directory.create_each([upload for _, _, upload in files], replace=True)
+        except TenfoldError as error:
+            outcomes = [error] * len(files)
+        self._copied += sum(not isinstance(outcome, Exception) for outcome in outcomes)
+        for (source, item, upload), outcome in zip(files, outcomes, strict=True):
+            with self._skipping(source):
+                if isinstance(outcome, Exception):
+                    raise outcome
+                if upload.progress:
+                    upload.progress(item.size, item.size)
 
     async def _enter(self, job: Job, item: Item) -> list[Job]:
         if not self._recursive:
@@ -167,6 +218,7 @@ class Copy:
                 raise
             self._skipped.append((source, error))
         except TenfoldError as error:
+            self._failure = error
             if self._copied or len(self._levels) > 1:
                 error.args = (f"{shown(source.label)}: {error}; some others were copied, and repeating skips those",)
             raise

@@ -11,7 +11,7 @@ from functools import cache, cached_property
 from typing import IO, NamedTuple
 
 from tenfold.client.api.file import File
-from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.names import clean_name, fold
@@ -139,6 +139,11 @@ class GridEnd:
     def file(self) -> File:
         return self._path.grid.file(self._cap)
 
+    @property
+    def new_in(self) -> Directory | None:
+        """The directory that was seen not to have this name."""
+        return None if self._entry else self._holder
+
     async def is_directory(self) -> bool:
         return self._entry is not None and self._entry.kind is Kind.DIRECTORY
 
@@ -190,23 +195,20 @@ class GridEnd:
     async def make_file(self, source: "End", item: Item, progress: Progress) -> None:
         if await self.is_directory():
             raise IsDirectoryError(f"{self.label} is a directory")
-        # A source that changes after this has a later time than `item`, so the digest will not be believed.
-        digest = await source.digest(item)
-        async with source.opened() as data:
-            if self._entry and self._entry.cap:
+        upload = await self.upload_of(source, item, progress)
+        if self._entry and self._entry.cap:
+            async with source.opened() as data:
                 stat = await self.file.replace(data, progress=progress)
-                with finishing(f"{self.label} has the new content, but may have its old mode and time"):
-                    await self._set_attributes(item, stat, digest)
-            else:
-                await (await self._above()).create(
-                    self.name,
-                    data,
-                    mode=item.mode,
-                    mtime_ns=item.mtime_ns,
-                    replace=True,
-                    progress=progress,
-                    digest=digest,
-                )
+            with finishing(f"{self.label} has the new content, but may have its old mode and time"):
+                await self._set_attributes(item, stat, upload.digest)
+        else:
+            for outcome in await (await self._above()).create_each([upload], replace=True):
+                if isinstance(outcome, Exception):
+                    raise outcome
+
+    async def upload_of(self, source: "End", item: Item, progress: Progress) -> Upload:
+        """A source that changes after its digest is taken has a later time than `item`, so it is copied again."""
+        return Upload(self.name, source.opened, item.mode, item.mtime_ns, await source.digest(item), progress)
 
     async def make_symlink(self, item: Item) -> None:
         if not (self._entry and (self._entry.target, self._entry.mtime_ns) == (item.target, item.mtime_ns)):
