@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """One server's store alone, without network or validation. Prints one JSON line for each scenario.
 
-Headers are not signed and records are slices of one random pool, because the store looks at neither. Every scenario
-that writes ends by reading some of what it wrote. Disk operations are those of the whole device under --dir.
+Headers are not signed, records are slices of one random pool and kept hashes are random, because saving looks at none
+of them. Every scenario that writes ends by reading some of what it wrote.
+Disk operations are those of the whole device under --dir.
 """
 
 import argparse
@@ -11,7 +12,6 @@ import gc
 import json
 import os
 import random
-import resource
 import shutil
 import subprocess
 import sys
@@ -28,7 +28,7 @@ from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, chunk_c
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.statements import NO_VERSION, Header
-from tenfold.format.tree import around
+from tenfold.format.tree import Node, around
 from tenfold.protocol.file.accept import with_copy
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.disk import FolderDisk
@@ -62,7 +62,7 @@ class File:
         self.signer, self.chunks, self.state = Unsigned(number), chunks, FileState()
         self.last = Run(0, b"", b"")
 
-    def next_version(self, runs: list[Run], extents: Any = ()) -> tuple[bytes, FileState, Delta]:
+    def next_version(self, runs: list[Run], extents: Any = (), kept: Any = None) -> tuple[bytes, FileState, Delta]:
         head = self.state.head
         header = Header.sign(
             self.signer,
@@ -75,11 +75,14 @@ class File:
         )
         self.state = with_copy(self.state, Copy(header, 0, 1))
         self.last = runs[-1] if runs else self.last
-        return header.index, self.state, Delta(header.id, 0, self.chunks, head.id if head else None, runs, extents)
+        base = head.id if head else None
+        return header.index, self.state, Delta(header.id, 0, self.chunks, base, runs, extents, kept=kept or {})
 
     def edit(self, count: int) -> tuple[bytes, FileState, Delta]:
         count = min(count, self.chunks)
-        return self.next_version([pooled(RANDOM.randrange(self.chunks // count) * count, count)])
+        first = RANDOM.randrange(self.chunks // count) * count
+        kept = {node: RANDOM.randbytes(HASH_BYTES) for node in around([(first, count)], self.chunks)}
+        return self.next_version([pooled(first, count)], kept=kept)
 
     async def upload(self, store: Store, part_s: float = 0) -> None:
         extents, started = [], time.monotonic()
@@ -88,25 +91,20 @@ class File:
             extents.append(await store.stage(first, self.last.records, self.last.leaves))
             await asyncio.sleep(started + len(extents) * part_s - time.monotonic())
         await save(store, *self.next_version([], extents))
+        store.release(extents)
 
-    async def read(self, store: Store, first: int, count: int) -> bytes:
-        header = self.state.copies[-1].header
-        records = await store.read(header.index, header.id, 0, first, count)
-        await store.nodes(header.index, header.id, 0, around([(first, count)], self.chunks))
-        return records
+    async def read(self, store: Store, first: int, count: int) -> tuple[bytes, dict[Node, bytes]]:
+        header, nodes = self.state.copies[-1].header, around([(first, count)], self.chunks)
+        records, hashes = await store.read_with_nodes(header.index, header.id, 0, first, count, nodes)
+        return records, dict(zip(nodes, hashes, strict=True))
 
     async def check(self, store: Store) -> None:
-        if await self.read(store, self.last.first, len(self.last.records) // RECORD_BYTES) != self.last.records:
+        if (await self.read(store, self.last.first, self.last.count))[0] != self.last.records:
             raise SystemExit("the store returned the wrong records")
 
 
-LOCKS: dict[bytes, asyncio.Lock] = {}
-
-
 async def save(store: Store, index: bytes, state: FileState, delta: Delta) -> None:
-    async with LOCKS.setdefault(index, asyncio.Lock()):
-        await store.load(index)
-        store.save(index, state, delta)
+    store.save(index, state, delta)
     await store.durable(index)
 
 
@@ -166,9 +164,9 @@ async def latency(store: Store, args: argparse.Namespace) -> Figures:
     reads, saves = [], []
     for _ in range(10_000):
         started = time.monotonic()
-        await file.read(store, RANDOM.randrange(LARGE), 1)
+        _, kept = await file.read(store, chunk := RANDOM.randrange(LARGE), 1)
         reads.append(time.monotonic() - started)
-        edit, started = file.edit(1), time.monotonic()
+        edit, started = file.next_version([pooled(chunk, 1)], kept=kept), time.monotonic()
         await save(store, *edit)
         saves.append(time.monotonic() - started)
     await file.check(store)
@@ -238,6 +236,37 @@ async def steady(store: Store, args: argparse.Namespace) -> Figures:
     return figures
 
 
+async def compacting(store: Store, args: argparse.Namespace) -> Figures:
+    """Scattered edits of 24 cold files of 64 MiB, while the packs that they share with 96 deleted ones are emptied.
+
+    Once they are stored it prints a line and waits for one, so that the disk can be slowed.
+    """
+    files = await uploaded(store, [16384] * 120)
+    await store.close()
+    store, edited, waits = Store.open(FolderDisk(args.dir)), files[::5], []
+    drop_cache(args.dir)
+    print(flush=True)
+    sys.stdin.readline()
+    first_mb = folder_mb(args.dir)
+    for file in set(files) - set(edited):
+        file.chunks = 0
+        for _ in range(2):
+            await save(store, *file.next_version([]))
+
+    async def operation(due: float) -> None:
+        await save(store, *RANDOM.choice(edited).edit(args.chunks or 2))
+        waits.append(time.monotonic() - due)
+
+    started = time.monotonic()
+    await open_loop(arrivals(RANDOM, started, [(args.rate, args.seconds)]), operation)
+    figures = {"per_s": round(len(waits) / (time.monotonic() - started)), "save": summary(waits)}
+    figures["folder_mb"] = [first_mb, folder_mb(args.dir)]
+    for file in edited:
+        await file.check(store)
+    await store.close()
+    return figures
+
+
 async def day(store: Store, args: argparse.Namespace) -> Figures:
     """Space after mixed edits to 500 files. One of 900 servers sees 2.9 million in a day at the peak rate."""
     files = popular(await uploaded(store, mixed_sizes(500)))
@@ -279,7 +308,6 @@ async def full(store: Store, args: argparse.Namespace) -> Figures:
     """Start-up with many one-chunk shares, in a new process with a cold cache, after a clean stop."""
     for start in range(0, args.shares, 10_000):
         await closed_loop(store, (File(n, 1).edit(1) for n in range(start, min(start + 10_000, args.shares))), 256)
-        LOCKS.clear()
     await store.close()
     drop_cache(args.dir)
     command = [sys.executable, __file__, "start", f"--dir={args.dir}"]
@@ -291,7 +319,8 @@ async def start(args: argparse.Namespace) -> Figures:
     """The second half of `full`."""
 
     def memory_mib() -> int:
-        return int(Path("/proc/self/statm").read_text().split()[1]) * resource.getpagesize() >> 20
+        """The most so far."""
+        return int(Path("/proc/self/status").read_text().partition("VmHWM:")[2].split()[0]) >> 10
 
     before_mib, started, file = memory_mib(), time.monotonic(), File(0, 1)
     store = Store.open(FolderDisk(args.dir))
@@ -314,6 +343,7 @@ async def start(args: argparse.Namespace) -> Figures:
 
 
 SCENARIOS = {scenario.__name__: scenario for scenario in (rate, latency, beside, steady, day, scattered, full)}
+ON_REQUEST = {"compacting": compacting}
 
 
 async def run(args: argparse.Namespace) -> None:
@@ -325,7 +355,7 @@ async def run(args: argparse.Namespace) -> None:
         args.dir = Path(tempfile.mkdtemp(prefix="tenfold-store-", dir=parent))
         store = Store.open(FolderDisk(args.dir))
         try:
-            print(json.dumps({name: await SCENARIOS[name](store, args)}), flush=True)
+            print(json.dumps({name: await (SCENARIOS | ON_REQUEST)[name](store, args)}), flush=True)
         finally:
             await store.close()
             shutil.rmtree(args.dir)
