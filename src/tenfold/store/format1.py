@@ -69,6 +69,7 @@ class Folder:
                 if chunks > CONVERTED_CHUNKS:
                     chunks = 0
                     await checkpoint(parts)
+                    logger.info("converted %d files", len(parts.heads.all))
         for kind, key, *rest in entries:
             if kind:
                 self._meta[key] = rest[0]
@@ -171,7 +172,7 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
     file, state, delta = parts.files.get(index), FileState.decode(encoded), None
     if fields:
         version, share, chunks, base, runs, _, holes = fields[:7]
-        delta = Delta(version, share, chunks, base, [Run(*run) for run in runs], (), list(map(tuple, holes)))
+        delta = Delta(version, share, chunks, base, _apart(runs), (), list(map(tuple, holes)))
     if not all(key in file.versions for key in file.sources(state, delta)):
         return False
     if delta:
@@ -189,3 +190,18 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
             delta = None
     parts.apply(parts.files.get(index), parts.log.change + 1, state, delta, len(encoded))
     return True
+
+
+def _apart(runs: list[Any]) -> list[Run]:
+    """The same chunks in runs that do not overlap. The later run wins."""
+    found: list[Run] = []
+    for first, records, leaves in reversed(runs):
+        taken = tree.merge((run.first, run.count) for run in found)
+        for start, count in tree.subtract([(first, len(leaves) // HASH_BYTES)], taken):
+            at, stop = start - first, start - first + count
+            found.append(
+                Run(
+                    start, records[at * RECORD_BYTES : stop * RECORD_BYTES], leaves[at * HASH_BYTES : stop * HASH_BYTES]
+                )
+            )
+    return found
