@@ -28,7 +28,7 @@ from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, chunk_c
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.statements import NO_VERSION, Header
-from tenfold.format.tree import Node, around
+from tenfold.format.tree import EMPTY, Node, around, cover_hashes, fold
 from tenfold.protocol.file.accept import with_copy
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.disk import FolderDisk
@@ -63,12 +63,16 @@ class File:
         self.last = Run(0, b"", b"")
 
     def next_version(self, runs: list[Run], extents: Any = (), kept: Any = None) -> tuple[bytes, FileState, Delta]:
-        head = self.state.head
+        head, tiling = self.state.head, dict(kept or {})
+        for run in runs:
+            tiling |= cover_hashes(run.first, run.leaves)
+        for extent in extents:
+            tiling |= {node: block.hash for node, block in extent.blocks.items()}
         header = Header.sign(
             self.signer,
             sequence=head.sequence + 1 if head else 1,
             size=self.chunks * CHUNK_BYTES,
-            root=bytes(32),
+            root=fold(tiling, self.chunks) if self.chunks else EMPTY,
             deed=bytes(DEED_BYTES),
             session=bytes(8),
             saved=head.version if head else NO_VERSION,
@@ -99,7 +103,8 @@ class File:
         return records, dict(zip(nodes, hashes, strict=True))
 
     async def check(self, store: Store) -> None:
-        if (await self.read(store, self.last.first, self.last.count))[0] != self.last.records:
+        header = self.state.copies[-1].header
+        if await store.read(header.index, header.id, 0, self.last.first, self.last.count) != self.last.records:
             raise SystemExit("the store returned the wrong records")
 
 

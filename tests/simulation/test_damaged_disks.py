@@ -1,4 +1,4 @@
-"""Damage to every kind of byte on all ten servers at once loses only chunks that have fewer than three sound records."""
+"""Damage to every kind of byte on all ten servers loses only chunks that have fewer than three sound records."""
 
 import asyncio
 from collections import Counter
@@ -34,6 +34,7 @@ async def losses(world, rate, small_files, chunks):
         held = {cap: await records_of(server, cap.index) for cap in contents}
         server.kill()
         server.drive.zero_sectors(rate)
+        server.rotted = True
         left = b"".join(server.drive.snapshot().values())
         sound.update({(cap, at): record in left for cap, records in held.items() for at, record in enumerate(records)})
     for server in world.servers:

@@ -96,6 +96,8 @@ async def test_a_wrong_delta_changes_nothing(tmp_path):
     ]:
         with pytest.raises(error):
             store.save(file.index, state, Delta(version, SHARE, 2, base, [run]))
+    with pytest.raises(ValueError, match="root"):
+        store.save(file.index, state, Delta(version, SHARE, 2, version, kept={(1, 0): leaf}))
     await file.check(store, version)
     await store.close()
 

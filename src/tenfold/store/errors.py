@@ -12,7 +12,7 @@ class ForgottenError(StoreError):
 
 
 class DamagedError(TenfoldError):
-    """Nothing is stored for some chunks, not even their hashes."""
+    """Not even the hashes of some chunks are to be had here."""
 
     def __init__(self, message: str, span: tuple[int, int] = (0, 0)) -> None:
         super().__init__(message)

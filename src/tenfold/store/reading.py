@@ -56,16 +56,16 @@ class Reading:
                 break
             except _UnreadError as unread:
                 self._loaded[unread.map.place] = await self._maps.load(unread.map)
-        blocks: dict[Block, int] = {}
+        blocks: dict[Block, Node] = {}
         for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
             if tip_level > level and isinstance(tree, Block):
+                blocks[tree] = tip_level, index >> tip_level - level
                 if not tree.records:
-                    raise DamagedError("those chunks are not here", span_of((tip_level, index >> tip_level - level)))
-                blocks[tree] = tip_level
-        ranges = [(block.leaves, HASH_BYTES << level) for block, level in blocks.items()]
+                    raise DamagedError("those chunks are not here", span_of(blocks[tree]))
+        ranges = [(block.leaves, HASH_BYTES << level) for block, (level, _) in blocks.items()]
         views = iter(await self._packs.read_all([piece for piece in pieces if piece[0]] + ranges))
         records = b"".join([next(views) if place else bytes(length) for place, length in pieces])
-        leaves = {block: await self._sound(block, level, bytes(next(views))) for block, level in blocks.items()}
+        leaves = {block: await self._sound(block, node, bytes(next(views))) for block, node in blocks.items()}
         hashes = []
         for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
             if tip_level > level and isinstance(tree, Block):
@@ -113,9 +113,11 @@ class Reading:
         else:
             pieces.append((0, RECORD_BYTES << level))
 
-    async def _sound(self, block: Block, level: int, stored: bytes) -> bytes:
-        """A block's leaves. If they cannot be mended, or belong to an older version, then as they are stored."""
+    async def _sound(self, block: Block, node: Node, stored: bytes) -> bytes:
+        """A block's leaves, which lead to its hash."""
         if _top(stored) == block.hash:
             return stored
-        records = await self._packs.read(block.records, RECORD_BYTES << level)
-        return mended_leaves(stored, chunks.leaves(records, self._share), block.hash) or stored
+        records = await self._packs.read(block.records, RECORD_BYTES << node[0])
+        if leaves := mended_leaves(stored, chunks.leaves(records, self._share), block.hash):
+            return leaves
+        raise DamagedError("those chunks have rotted along with their leaves, or are older ones", span_of(node))

@@ -5,6 +5,7 @@ are enough of them to be worth reading the old one. So saves cost no read of the
 """
 
 import bisect
+import itertools
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -75,12 +76,19 @@ class Region:
                 version.packs |= packs
         self.trees = found
 
-    def unfold(self, loaded: Loaded) -> None:
-        def expand(tip: Block | Mapped, level: int, index: int) -> Tree:
-            return beneath(tip, level, index, loaded) if isinstance(tip, Mapped) and tip.map.place in loaded else tip
+    def unfold(self, loaded: Loaded) -> list[Map]:
+        """Returns the maps that are still pointed to."""
+        left: dict[Map, None] = {}
 
-        if loaded:
-            self.put(trees.with_tips(self.trees, expand), set())
+        def expand(tip: Block | Mapped, level: int, index: int) -> Tree:
+            if isinstance(tip, Mapped):
+                if tip.map.place in loaded:
+                    return beneath(tip, level, index, loaded)
+                left[tip.map] = None
+            return tip
+
+        self.put(trees.with_tips(self.trees, expand), set())
+        return list(left)
 
     def fold(self, maps: Maps) -> None:
         chunks = max(self._chunks)
@@ -99,17 +107,15 @@ class Regions:
         self.filled: set[int] = set()
         """Packs to which records have been copied that no tree points to yet."""
 
-    async def _unfolded(self, index: bytes, number: int, wanted: Callable[[Map], bool]) -> Region:
-        """Saves go on while maps are read, so it looks again afterwards."""
+    async def _unfolded(self, index: bytes, number: int, wanted: Callable[[Map], bool], maps: list[Map]) -> Region:
+        """Saves go on while maps are read, so it looks again afterwards. `maps` are known to be needed."""
         loaded: Loaded = {}
         while True:
-            region = Region(self._files.get(index), number)
-            unread = [map_ for map_ in region.survey()[1] if wanted(map_) and map_.place not in loaded]
-            if not unread:
-                region.unfold(loaded)
-                return region
-            for map_ in unread:
+            for map_ in maps:
                 loaded[map_.place] = await self._maps.load(map_)
+            region = Region(self._files.get(index), number)
+            if not (maps := [map_ for map_ in region.unfold(loaded) if wanted(map_)]):
+                return region
 
     def _is_due(self, nodes: int, maps: dict[Map, int]) -> bool:
         if any(map_.chunks - used > max(WASTED_CHUNKS, map_.chunks // 8) for map_, used in maps.items()):
@@ -123,8 +129,8 @@ class Regions:
         nodes, maps = Region(self._files.get(index), number).survey()
         if not (self._is_due(nodes, maps) or (nodes > ROW_NODES and not only_if_due)):
             return nodes if nodes > ROW_NODES else 0
-        region = await self._unfolded(index, number, lambda map_: True)
-        if region.survey()[0] > ROW_NODES:
+        region = await self._unfolded(index, number, lambda map_: True, list(maps))
+        if any(itertools.islice(trees.tips(region.trees), ROW_NODES // 2, None)):
             region.fold(self._maps)
         return 0
 
@@ -135,7 +141,7 @@ class Regions:
             return not victims.isdisjoint(map_.used)
 
         packs = self._packs
-        region = await self._unfolded(index, number, is_hit)
+        region = await self._unfolded(index, number, is_hit, [])
         self._files.touch(region.file)
         blocks = ((tip, level) for tip, level, _ in trees.tips(region.trees) if isinstance(tip, Block))
         ranges = [found for tip, level in blocks for found in tip.ranges(level) if found[0] >> OFFSET_BITS in victims]
@@ -159,7 +165,7 @@ class Regions:
             return tip
 
         if spans:
-            region = await self._unfolded(index, number, is_hit)
+            region = await self._unfolded(index, number, is_hit, [])
             region.put(trees.with_tips(region.trees, shift), self.filled)
             self.filled = set()
             self._files.touch(region.file)

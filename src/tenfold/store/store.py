@@ -225,7 +225,7 @@ class Store:
     ) -> tuple[bytes, list[bytes]]:
         """Records and hashes, not validated. Holes and whatever cannot be read are zeros.
 
-        Raises KeyError if the copy is gone, and DamagedError for what lies under a hash with nothing beneath it.
+        Raises KeyError if the copy is gone, and DamagedError for hashes that are lost or were never here.
         """
         if not 0 <= first <= first + count <= MAX_CHUNKS:
             raise ValueError(f"there are no chunks {first} to {first + count}")

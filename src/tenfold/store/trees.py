@@ -98,7 +98,8 @@ def descend(tree: Tree, top: int, level: int, index: int) -> Tree:
     if index >> top - level:
         return None
     for above in range(top, level, -1):
-        tree = halves(tree, above)[index >> above - level - 1 & 1]
+        pair = (tree.left, tree.right) if type(tree) is Fork else halves(tree, above)
+        tree = pair[index >> above - level - 1 & 1]
     return tree
 
 
@@ -107,14 +108,15 @@ def build(base: Tree, top: int, hashes: Mapping[Node, bytes], tiles: Mapping[Nod
 
     def node(old: Tree, level: int, index: int) -> Tree:
         key = level, index
-        hashed = hashes.get(key, EMPTY)
+        hashed, tile = hashes.get(key, EMPTY), tiles.get(key)
         if hashed == EMPTY:
             return None
-        tile = tiles.get(key)
-        if tile is not None:
-            return with_hash(old, hashed) if isinstance(tile, bytes) else tile
-        left, right = halves(old, level)
-        return Fork(hashed, node(left, level - 1, 2 * index), node(right, level - 1, 2 * index + 1))
+        if tile is None:
+            left, right = (old.left, old.right) if type(old) is Fork else halves(old, level)
+            return Fork(hashed, node(left, level - 1, 2 * index), node(right, level - 1, 2 * index + 1))
+        if isinstance(tile, bytes):
+            return old if old and old.hash == hashed else with_hash(old, hashed)
+        return tile
 
     return node(base, top, 0)
 
