@@ -69,7 +69,7 @@ async def unreadable(home: str, contents: dict[str, bytearray]) -> int:
 
 
 def restore(home: str, cap: str) -> int:
-    """A file's shares after `tenfold repair`, which has every damaged holder read its whole share."""
+    """A file's shares after `tenfold repair`, which has every holder read its whole share."""
     for command in ("repair",), ("check", "--json"):
         done = subprocess.run([sys.executable, "-m", "tenfold", *command, cap, "--home", home], capture_output=True)
     return int(json.loads(done.stdout)["shares"])

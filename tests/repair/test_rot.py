@@ -195,3 +195,14 @@ async def test_repair_mends_more_rot_than_a_copy_can_list(world, monkeypatch):
     (await rot_chunks(world, file, {server: range(5, 1024, 40)})).release()
     assert isinstance(await Hand(world, file).ask(server, Mend(file.cap.index, 0)), Done)
     assert await server.rotten_chunks((await server.state(file.cap.index)).copies[-1]) == set()
+
+
+@simulated(converges=False)
+async def test_repair_finds_rot_that_the_samples_miss(world):
+    file = await world.device().create(world.random.randbytes(24 * MIB))
+    await restored(world, file)
+    holders = world.holders(file)
+    good = [await record(server, file, 6000) for server in holders[:5]]
+    (await rot_chunks(world, file, {server: [6000] for server in holders[:5]})).release()
+    assert (await repair(world, file)).shares == 10
+    assert [await record(server, file, 6000) for server in holders[:5]] == good

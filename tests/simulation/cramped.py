@@ -18,7 +18,7 @@ LIMITS = (
     {"client.cache.contents.MAX_CHUNKS": 1, "peers.known_tree.MAX_NODES": 4},
     {"client.cache.device.MAX_MEMORY_BYTES": 8192},
     {"server.repair.mender.SEGMENT_CHUNKS": 0, "server.repair.mender.MAX_SUPPLY_CHUNKS": 0},
-    {"server.repair.pull.WINDOW_CHUNKS": 8, "server.repair.pull.MAX_SUPPLY_CHUNKS": 2},
+    {"server.repair.pull.WINDOW_CHUNKS": 32, "server.repair.pull.MAX_SUPPLY_CHUNKS": 2},
     {"store.files.CACHED_BYTES": 0, "store.maps.CACHED_NODES": 4},
     {"store.files.GRACE_S": 0.01},
     {"store.packs.MIN_PACK_BYTES": 16 << 10, "store.cleaner.MIN_DEAD_BYTES": 1024},

@@ -314,12 +314,15 @@ class Faults:
         world, rng = self.world, self.random
         starved = world.hold(rng.choice((Look, GetHashes, Supply)), sources=world.servers)
         file = await world.device(timeout_s=1).open(self.files[0].cap)
-        for _ in range(rng.randint(2, 5)):
-            missed = world.hold(Write, Announce, targets=self._pick("leave behind", self.holders, (2, 3, 3, 4, 7)))
-            with contextlib.suppress(TenfoldError):
-                await file.write(rng.randrange(4) * CHUNK_BYTES, rng.randbytes(CHUNK_BYTES))
-            await asyncio.sleep(rng.choice((0.1, 2.5, 2.5)))
-            missed.lift()
+        with contextlib.suppress(TenfoldError):  # More edits of unknown outcome would be too many for the checker.
+            for _ in range(rng.randint(2, 5)):
+                behind = self._pick("leave behind", self.holders, (2, 3, 3, 3, 3, 3, 4, 7))
+                missed = world.hold(Write, Announce, targets=behind)
+                try:
+                    await file.write(rng.randrange(4) * CHUNK_BYTES, rng.randbytes(CHUNK_BYTES))
+                    await asyncio.sleep(rng.choice((0.1, 2.5, 2.5)))
+                finally:
+                    missed.lift()
         file.device.kill()
         return starved.release
 

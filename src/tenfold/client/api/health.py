@@ -18,7 +18,7 @@ from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
-from tenfold.peers.possession import gaps
+from tenfold.peers.possession import WHOLE_CHUNKS, gaps
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
@@ -185,7 +185,7 @@ async def repair(peers: Peers, index: bytes) -> Health:
             hurried = True
             await _replace_absent(inspection.inquiry)
             continue
-        tasks = _tasks(inspection)
+        tasks = _tasks(inspection) + ([] if tried else _only_sampled(inspection))
         if not tasks:
             return health
         ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
@@ -235,6 +235,14 @@ def _tasks(inspection: _Inspection) -> list[Source]:
     free = [key for key in others if accepts(key) and key not in busy]
     orphans = [share for share in range(TOTAL_SHARES) if share not in placed and all(share != s for _, s in tasks)]
     return tasks + list(zip(free, orphans, strict=False))
+
+
+def _only_sampled(inspection: _Inspection) -> list[Source]:
+    """Samples can miss rot in a large share, so each holder is asked once to read all of its own."""
+    if not inspection.header or inspection.header.chunks <= WHOLE_CHUNKS:
+        return []
+    holders = inspection.peers.groups.holders(inspection.header.index).servers
+    return [(key, share) for key, share in inspection.offers if holders[share] == key]
 
 
 def _stalled(health: Health, replies: list[Message | None]) -> RefusedError | UnavailableError:
