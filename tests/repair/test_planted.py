@@ -70,7 +70,7 @@ BUGS = {
         incomplete.test_an_older_copy_stays_until_the_saved_version_has_its_chunks_here,
     ),
     "fetch under one version only": (
-        swap("server.repair.mender._OTHERS", 0),
+        swap("server.repair.filler._OTHERS", 0),
         incomplete.test_a_chunk_is_put_together_from_servers_that_have_it_under_different_versions,
     ),
     "never wait for a late base": (

@@ -1,29 +1,25 @@
 """Bringing one share of one file up to the newest version that can be recovered."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Sequence
-from contextlib import aclosing, closing, suppress
+from collections.abc import Coroutine, Sequence
+from contextlib import suppress
 
 from tenfold.base.tasks import stop
-from tenfold.format import tree
-from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
+from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
-from tenfold.format.tree import Span
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
-from tenfold.protocol.file import accept, danger, recovery
+from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
-from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.wire.messages import Report
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.membership import Membership
-from tenfold.server.repair import rot
+from tenfold.server.repair.filler import Filler
 from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Patch
-from tenfold.server.repair.pull import Pull, window_of
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
 from tenfold.store.store import DiskFullError, Urgency
@@ -35,36 +31,12 @@ _PRESSING_S = 120.0
 _UPLOAD_QUIET_S = 3.0
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
-_OTHERS = 4
-"""How many more versions are searched for a chunk that too few have under the one that needs it."""
-
-
-def _never(chunks: int) -> bool:
-    return False
-
-
-class _Turn:
-    """A pull goes before all other repair while a save needs it, and otherwise by its file's danger."""
-
-    def __init__(self, jobs: Jobs, job: Job, is_needed: Callable[[int], bool]) -> None:
-        self._jobs = jobs
-        self._job = job
-        self._is_needed = is_needed
-        self._chunks = 0
-
-    def start(self, chunks: int) -> None:
-        self._chunks = chunks
-        if not self._is_needed(chunks):
-            self._jobs.demote(self._job)
-
-    def rank(self) -> int:
-        return danger.WAITED_FOR if self._is_needed(self._chunks) else self._job.rank
 
 
 class Mender:
     def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace, jobs: Jobs) -> None:
         self.rebuilt = 0
-        self._jobs = jobs
+        self._filler = Filler(shares, pace, jobs)
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
@@ -72,7 +44,6 @@ class Mender:
         self._key = shares.peers.key
         self._writes = writes
         self._membership = membership
-        self._pace = pace
 
     async def mend(self, job: Job) -> None:
         """Returns once the share is complete and current. Raises a refusal that says why, if there is more to do."""
@@ -94,13 +65,13 @@ class Mender:
             if job.verify:
                 job.verify, unread = False, 0
             if unread is not None and not start:
-                unread = await self._verify(job, unread)
+                unread = await self._filler.verify(job, unread)
             inquiry = await self._inquiry(job)
             failure = await self._update(job, inquiry)
-            if window := await self._window(job, start):
-                failure = await self._keep_up_while(job, self._fill(job, inquiry, window), failure)
+            if window := self._filler.window(job, start):
+                failure = await self._keep_up_while(job, self._filler.fill(job, inquiry, window), failure)
                 start = sum(window[-1])
-                if await self._window(job, start):
+                if self._filler.window(job, start):
                     continue
                 self.rebuilt += self.rebuilt == rebuilt
             if unread is not None:
@@ -110,20 +81,10 @@ class Mender:
             job.rotten = any(accept.has_lost_change(state, copy) for copy in accept.to_fill(state, job.share))
             if failure:
                 raise failure
-            if await self._window(job, 0):
+            if self._filler.window(job, 0):
                 raise Refusal(Reason.DAMAGED, "some chunks have fewer than three shares within reach")
             return
         job.verify = job.again = False
-
-    async def _verify(self, job: Job, start: int) -> int | None:
-        """Read the share from a chunk on. A copy can list only so much rot, so this may stop early, and says where."""
-        found = self._shares.rotten_chunks
-        async with aclosing(rot.walk(self._shares, job.index, job.share, start)) as steps:
-            async for step in steps:
-                if self._shares.rotten_chunks - found >= accept.MAX_GAPS // 4:
-                    return sum(step)
-                await asyncio.sleep(0)
-        return None
 
     async def _update(self, job: Job, inquiry: Inquiry) -> Exception | None:
         """Get the newest version's copy, and all that older copies have of it. A failure must not stop the filling."""
@@ -133,8 +94,7 @@ class Mender:
         except (FetchError, Refusal) as error:
             failure = error
         try:
-            for copy in reversed(accept.to_fill(await self._store.load(job.index), job.share)):
-                await self._pull(job, inquiry, Patch(self._shares), _never).merge(inquiry.fetcher(copy.header))
+            await self._filler.merge(job, inquiry)
         except FetchError as error:
             failure = failure or error
         return failure
@@ -162,35 +122,6 @@ class Mender:
         own = self._membership.seat(job.index).share == job.share
         job.spare = job.spare and not own
         return own or job.spare
-
-    async def _to_fill(self, job: Job) -> list[Copy]:
-        copies = [] if job.changes_only else accept.to_fill(await self._store.load(job.index), job.share)
-        return [copy for copy in copies if not is_miscoded(self._store, copy.header)]
-
-    async def _window(self, job: Job, start: int) -> list[Span]:
-        """The next chunks that any copy lacks."""
-        missing = tree.merge(span for copy in await self._to_fill(job) for span in copy.missing)
-        return window_of(tree.clip(missing, start, MAX_CHUNKS))
-
-    async def _fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
-        """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
-        listed = {held.version: held for answer in inquiry.heard for held, _ in answer.copies}
-        failure = None
-
-        def is_needed(chunks: int) -> bool:
-            return chunks <= SEGMENT_CHUNKS and job.is_awaited(self._now())
-
-        with closing(Patch(self._shares)) as patch:
-            pull = self._pull(job, inquiry, patch, is_needed)
-            for header in [copy.header for copy in reversed(await self._to_fill(job))]:
-                others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
-                try:
-                    with condemning(self._store, header):
-                        await pull.fill(inquiry.fetcher(header), [*map(inquiry.fetcher, others[:_OTHERS])], window)
-                except FetchError as error:
-                    failure = error
-        if failure and await self._window(job, window[0][0]) == window:
-            raise failure
 
     async def _catch_up(self, job: Job, inquiry: Inquiry) -> None:
         """Get a copy of each version that may be the newest recoverable one, from the top down.
@@ -332,23 +263,13 @@ class Mender:
         saved = None if job.spare else recovery.saved_header(inquiry.heard)
         at_once = SEGMENT_CHUNKS if job.is_awaited(self._now()) else MAX_SUPPLY_CHUNKS
         job.patch = job.patch or Patch(self._shares)
-        pull = self._pull(job, inquiry, job.patch, is_needed)
+        pull = self._filler.pull(job, inquiry, job.patch, is_needed)
         with condemning(self._store, header):
             await pull.begin(inquiry.fetcher(header), inquiry.fetcher(saved) if saved else None, at_once)
         job.in_vain = 0
         self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
         job.again |= header.version < state.floor()
-
-    def _pull(self, job: Job, inquiry: Inquiry, patch: Patch, is_needed: Callable[[int], bool]) -> Pull:
-        if not job.listed and (header := inquiry.newest_recoverable()):
-            complete = (
-                key for key, reply in inquiry.replies.items() if isinstance(reply, Report) and not reply.incomplete
-            )
-            answers = (inquiry.answers.get(key) for key in complete if key != self._key)
-            live = sum(recovery.is_current(answer, header) for answer in answers if answer)
-            job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
-        return Pull(self._shares, self._pace, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """This server has held a newer version, so it must refuse this one. Another can keep the share for it."""

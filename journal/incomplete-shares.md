@@ -1,0 +1,77 @@
+# Incomplete shares
+
+## The problem
+
+Until `021cdb1` a share was all or nothing, and that cost data and time.
+
+- A server that found one rotten page of a tree dropped the whole share, to fetch it again. With 0.3% of the sectors zeroed on all
+  ten servers, every share of a 64 MiB file had such a page. The servers erased them all within 45 s, though every chunk had at
+  least seven sound records. A read also needed one request's 256 chunks to be whole on three servers.
+- A stand-in could acknowledge a save only once it had its whole share: 141 s after four holders of a 256 MiB file vanished in the
+  field, and 874 s at 2 GB.
+
+Both go away if a copy may lack chunks and says which. `Copy.missing` is that list, whatever the cause.
+
+## What an acknowledgement may leave out
+
+| Option | Verdict |
+|---|---|
+| Whatever the write does not bring | Wrong. After a failed attempt the writer builds on its own unsaved version, which is the usual case in a storm. That version's change would be saved on as few as three servers, or on three liars |
+| Whatever the write does not bring, if `header.saved` names the base | My first plan, and wrong. Without the base's root a server cannot tell what the write left out. Any reader could replay the header with no records, and the next write would be acknowledged on top of that |
+| The writer sends all that changed since the last save | Needs the writer to fetch other devices' unsaved chunks, and a second form of write |
+| **What a saved version has, checked against that version's root** (chosen) | The write carries the base's header for servers that may lack it. The server keeps that as a copy with every chunk missing, and the ordinary write path does the rest. For an unsaved base, repair first fetches what it changed |
+
+By induction every chunk of a saved version was then acknowledged by seven servers when it was first saved. A save no longer brings
+the *other* chunks back up to seven, as it used to by waiting. Repair does, in the order of danger.
+
+## When an older copy may go
+
+The old rule freed a copy below the floor as soon as any newer one was here. `model/chunks.py` breaks that in six steps: the newer copy
+is incomplete. "As soon as a newer *complete* one is here" breaks in seven: the newer one is unsaved, has overwritten a chunk, and
+fails. So only the saved version's own copy replaces an older one, and only once it has every chunk that the older one had.
+
+I had not expected the third finding. A chunk can have three records and yet be unreadable for good: two servers have it under the saved
+version, and the third only under another, because it once held a newer one and must refuse the saved one. Fetching now mixes versions
+where their trees agree. The alternative was to let a server keep the saved version below its newest, which gives up the rule that
+everything rests on.
+
+| Search: 4 servers, quorum 3, 2 needed, 2 chunks | States | Result |
+|---|---|---|
+| 2 edits | 615,117 | holds |
+| 2 edits, a liar | 66,603 | holds |
+| 1 edit, 2 servers vanish | 75,741 | holds |
+| Each of six rules left out | 175 to 3,150 | fails in 5 to 8 steps |
+
+Filling from a server's own older copies turned out not to be needed for any promise. It only saves fetching the file again.
+
+## Not every laggard should skip
+
+A server that takes a change without its base serves almost nothing under the new version until it has compared hashes with a peer.
+With two devices editing by turns, each write overtakes the one before at up to three servers, and different ones each time. All ten
+could be in that state at once, and old chunks unreadable for as long as the edits go on. This was reasoned, not measured. Little is
+gained there anyway, since seven servers have the base. So a server that has stored a write to the file in the last 2 s waits for
+the base, as before. If all ten do end up with only changes, no server knows more than the hashes beside its own paths. The
+comparison then goes down one level at a time in place of five.
+
+## One way to fill
+
+Rot had its own refill, and a rebuild was staged whole and committed once. Now a version's first copy is made quickly, and one loop fills
+whatever any copy lacks. Records are matched to a copy by hash, not by version.
+
+- At first a fetched portion was used whole or not at all. An edit into a portion then cost all of it: 5.09 MB for a 4 MiB file where
+  4.63 is allowed, and a small busy file would never have finished. Portions are now cut at the edit.
+- At first a waiting write interrupted the fill between portions. A portion can wait minutes for its turn, so the newest version is now
+  fetched beside the fill.
+- When a version was dropped by its sources halfway, two shares of each portion in flight were fetched for nothing (5.29 MB). After any
+  failure the sources are now asked again before more records are.
+- Random schedules found one fault: a subtree was taken from an older copy above that copy's own root, where the store has no hashes.
+- An empty copy at first skipped the quota. An owner can sign that any version is saved, so that was room without limit.
+
+A copy lists at most 2,048 spans, since the list is logged with every change. Rot may take half of them, and the rest is found again.
+
+## Decoding once
+
+Not built. When 15% of the servers go, a group loses 1.5 shares on average. Separate rebuilds move 4.5 share sizes, and one stand-in
+that decodes for the others would move 3.1. But a file with six shares needs one rebuild to reach seven either way, and the stand-ins
+would have to work on the same file at the same time, which the order of repair avoids on purpose. [placement.md](placement.md) meets both
+targets without it.

@@ -1,0 +1,109 @@
+"""Making a job's copies complete: finding their rot, and getting the chunks that they lack."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import aclosing, closing
+
+from tenfold.format import tree
+from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
+from tenfold.format.tree import Span
+from tenfold.peers.gathering import FetchError
+from tenfold.peers.inquiry import Inquiry
+from tenfold.protocol.file import accept, danger, recovery
+from tenfold.protocol.file.state import Copy
+from tenfold.protocol.wire.messages import Report
+from tenfold.server.repair import rot
+from tenfold.server.repair.jobs import Job, Jobs
+from tenfold.server.repair.miscoded import condemning, is_miscoded
+from tenfold.server.repair.pace import Pace
+from tenfold.server.repair.patch import Patch
+from tenfold.server.repair.pull import Pull, window_of
+from tenfold.server.serving.shares import Shares
+
+_OTHERS = 4
+"""How many more versions are searched for a chunk that too few have under the one that needs it."""
+
+IsNeeded = Callable[[int], bool]
+"""Whether a save is waiting for a fetch of this many chunks."""
+
+
+class _Turn:
+    """A pull goes before all other repair while a save needs it, and otherwise by its file's danger."""
+
+    def __init__(self, jobs: Jobs, job: Job, is_needed: IsNeeded) -> None:
+        self._jobs = jobs
+        self._job = job
+        self._is_needed = is_needed
+        self._chunks = 0
+
+    def start(self, chunks: int) -> None:
+        self._chunks = chunks
+        if not self._is_needed(chunks):
+            self._jobs.demote(self._job)
+
+    def rank(self) -> int:
+        return danger.WAITED_FOR if self._is_needed(self._chunks) else self._job.rank
+
+
+class Filler:
+    def __init__(self, shares: Shares, pace: Pace, jobs: Jobs) -> None:
+        self._shares = shares
+        self._store = shares.store
+        self._peers = shares.peers
+        self._pace = pace
+        self._jobs = jobs
+
+    async def verify(self, job: Job, start: int) -> int | None:
+        """Read the share from a chunk on. A copy can list only so much rot, so this may stop early, and says where."""
+        found = self._shares.rotten_chunks
+        async with aclosing(rot.walk(self._shares, job.index, job.share, start)) as steps:
+            async for step in steps:
+                if self._shares.rotten_chunks - found >= accept.MAX_GAPS // 4:
+                    return sum(step)
+                await asyncio.sleep(0)
+        return None
+
+    async def merge(self, job: Job, inquiry: Inquiry) -> None:
+        """Fill copies from each other. This is never put off, since readers cannot get at the older ones' records."""
+        for copy in reversed(accept.to_fill(self._store.head(job.index), job.share)):
+            await self.pull(job, inquiry, Patch(self._shares), lambda _: False).merge(inquiry.fetcher(copy.header))
+
+    def window(self, job: Job, start: int) -> list[Span]:
+        """The next chunks that any copy lacks."""
+        missing = tree.merge(span for copy in self._to_fill(job) for span in copy.missing)
+        return window_of(tree.clip(missing, start, MAX_CHUNKS))
+
+    async def fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
+        """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
+        listed = {held.version: held for answer in inquiry.heard for held, _ in answer.copies}
+        failure = None
+
+        def is_needed(chunks: int) -> bool:
+            return chunks <= SEGMENT_CHUNKS and job.is_awaited(self._peers.host.now())
+
+        with closing(Patch(self._shares)) as patch:
+            pull = self.pull(job, inquiry, patch, is_needed)
+            for header in [copy.header for copy in reversed(self._to_fill(job))]:
+                others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
+                try:
+                    with condemning(self._store, header):
+                        await pull.fill(inquiry.fetcher(header), [*map(inquiry.fetcher, others[:_OTHERS])], window)
+                except FetchError as error:
+                    failure = error
+        if failure and self.window(job, window[0][0]) == window:
+            raise failure
+
+    def pull(self, job: Job, inquiry: Inquiry, patch: Patch, is_needed: IsNeeded) -> Pull:
+        """A job that was ranked by a guess is ranked again, by the complete shares that the inquiry shows."""
+        if not job.listed and (header := inquiry.newest_recoverable()):
+            live = sum(
+                isinstance(report := inquiry.replies.get(key), Report) and not report.incomplete
+                for key, answer in inquiry.answers.items()
+                if key != self._peers.key and recovery.is_current(answer, header)
+            )
+            job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
+        return Pull(self._shares, self._pace, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
+
+    def _to_fill(self, job: Job) -> list[Copy]:
+        copies = [] if job.changes_only else accept.to_fill(self._store.head(job.index), job.share)
+        return [copy for copy in copies if not is_miscoded(self._store, copy.header)]
