@@ -88,3 +88,23 @@ Office moves the old file aside before the new one has its name. Acting at that 
 backup, and would be wrong for someone who archives a file and starts a new one. Acting when the old file is deleted costs only the
 change, and by then it is clear that nobody wants it. `DELETE` followed by `PUT` could be covered only by delaying every
 deletion, and would hand new content to a cap that its owner had just taken back.
+
+## Many small files through rclone
+
+For each file rclone sends `MKCOL` for its folder, `PUT`, and `PROPFIND`, with four files at once. The tree below has 1,403 files and
+53 MB, and the line is 20 Mbit/s at 40 ms (`python -m bench.field webdav tree --easy --servers 10`). The machine was overloaded
+throughout, so the counts are firmer than the seconds.
+
+| Step | Round trips a file | A tenth of the tree | Sent |
+|---|---|---|---|
+| 0.1.0: every name of a path in turn, for each of WsgiDAV's lookups, and the time as an edit of its own | dozens | 40 s | 31.4 MB |
+| One lookup a request, all its names at once; the time in the entry that is made | 7 | 24 s | 30.4 MB |
+| The file's version asked along with its path; the device's cache | 6 | 21 s | 30.2 MB |
+| Keys recorded ahead, along with the previous file's name | 5, and 6 for a quarter of the files | 19 s | 28.3 MB |
+
+The whole tree then took 214 s, and 141 s with `--transfers 16`. The target was 150 s with rclone's defaults, and is missed on this
+machine. The 290 MB that are sent need 116 s of the line by themselves, so four files at once would have to keep it 80% busy.
+
+The guess was that round trips were nearly all of it. But a third of the bytes are not content: a save of a directory is a whole
+4 KiB page, coded ten ways, or 21 kB. Believing a path for a second, as the mount does, would take away two more round trips. It was
+not built: a `PUT` could then land in a directory that another device had just moved away.

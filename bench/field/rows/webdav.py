@@ -8,6 +8,7 @@ import os
 import random
 import subprocess
 import time
+from functools import partial
 
 from bench.field.site import field, run
 
@@ -15,16 +16,17 @@ from bench.field.site import field, run
 def add_options(parser):
     parser.add_argument("rows", nargs="*", metavar="ROW", help="tree or large (default: both)")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the files, the bytes and rclone's timeout")
+    parser.add_argument("--transfers", type=int, default=4, help="files at once (default: rclone's own)")
 
 
 def measure(options):
     with field(options, 2) as made:
         made.found_cooperative()
-        rng, rows = random.Random(options.seed), {"tree": tree, "large": large}
+        rng, rows = random.Random(options.seed), {"tree": partial(tree, transfers=options.transfers), "large": large}
         return {name: rows[name](made, rng, options.scale) for name in options.rows or rows}
 
 
-def tree(made, rng, scale):
+def tree(made, rng, scale, transfers=4):
     """Folders of very uneven size, nested at random. Most files are small, and a few hold much of the data."""
     (top := made.scratch / "webdav-tree").mkdir()
     count, folders = round(1403 * scale), [top]
@@ -36,7 +38,7 @@ def tree(made, rng, scale):
     for number, (folder, weight) in enumerate(zip(places, weights, strict=True)):
         size = int(53e6 * scale * weight / sum(weights))
         (folder / f"{rng.getrandbits(24):x}-{number}").write_bytes(rng.randbytes(size))
-    return upload(made, top, "--create-empty-src-dirs") | {"files": count}
+    return upload(made, top, "--create-empty-src-dirs", f"--transfers={transfers}") | {"files": count}
 
 
 def large(made, rng, scale):
