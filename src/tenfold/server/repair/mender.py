@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Coroutine, Sequence
 from contextlib import suppress
 
-from tenfold.base.tasks import stop
+from tenfold.base.waiting import ignore_failure
 from tenfold.format.chunks import NEEDED_SHARES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
@@ -104,6 +104,7 @@ class Mender:
     ) -> Exception | None:
         """Filling can wait long for its turn, and a write that needs a newer version must not. Returns as `_update`."""
         filling = asyncio.create_task(work)
+        ignore_failure(filling)
         filling.add_done_callback(lambda _: job.news.check())
         try:
             while await job.news.until(lambda: job.again or filling.done(), None) and not filling.done():
@@ -115,7 +116,7 @@ class Mender:
                     job.again |= bool(failure) and job.is_awaited(self._now())
             await filling
         finally:
-            await stop([filling])
+            filling.cancel()
         return failure
 
     def _is_wanted(self, job: Job) -> bool:
