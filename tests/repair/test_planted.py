@@ -74,7 +74,7 @@ BUGS = {
         incomplete.test_a_chunk_is_put_together_from_servers_that_have_it_under_different_versions,
     ),
     "never wait for a late base": (
-        swap("server.serving.writes._IN_FLIGHT_S", 0.0),
+        swap("server.serving.bases._IN_FLIGHT_S", 0.0),
         incomplete.test_on_a_busy_file_a_holder_waits_for_a_base_that_is_only_late,
     ),
     "compare only at the start": (

@@ -15,7 +15,7 @@ from tenfold.net.host import Host
 from tenfold.protocol.file.danger import RANKS, ROUTINE, SAVABLE
 from tenfold.protocol.membership.placement import Group
 from tenfold.server.repair.patch import Patch
-from tenfold.server.serving.writes import CATCH_UP_S
+from tenfold.server.serving.bases import CATCH_UP_S
 from tenfold.store.store import StoreError
 
 log = logging.getLogger(__name__)

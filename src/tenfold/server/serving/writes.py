@@ -1,7 +1,5 @@
 """The requests that change what a server holds. Every reply waits until its change is on disk."""
 
-from collections import OrderedDict
-from collections.abc import Callable
 from functools import partial
 
 from tenfold.format import tree, validate
@@ -26,6 +24,7 @@ from tenfold.protocol.wire.messages import (
     Withdraw,
     Write,
 )
+from tenfold.server.serving.bases import Admit, Bases
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.reads import Reads, StandingOf
 from tenfold.server.serving.shares import Need, Rule, Shares, Step
@@ -34,22 +33,9 @@ from tenfold.server.serving.turns import Turns, is_at_rest
 from tenfold.server.serving.uploads import Uploads
 from tenfold.store.store import Delta, Run
 
-Admit = Callable[[FileState, Header, int, int], None]
-"""Raises a refusal if a version may not be stored, such as for quota. The numbers are the chunks that it brings, and
-those that its sender already has in unfinished uploads for the same owner."""
-
-CATCH_UP_S = 5.0
-"""How long a write waits for this server to fetch what it has missed."""
-MAX_CATCHING_UP = 2048
-_IN_FLIGHT_S = 2.0
-"""For this long after a write, the base of the next may still be on its way from another device."""
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
-
-
-def _as_it_is(state: FileState) -> FileState:
-    return state
 
 
 class Writes:
@@ -62,8 +48,7 @@ class Writes:
         self._reads = reads
         self._standing = standing
         self._turns = Turns()
-        self._catching_up = 0
-        self._written_at: OrderedDict[bytes, float] = OrderedDict()
+        self._bases = Bases(shares, admit)
         self._blind_until: dict[bytes, float] = {}
 
     async def propose(self, peer: Connection, request: Propose) -> Report:
@@ -150,7 +135,7 @@ class Writes:
             if not reply.acknowledged and (rival := accept.highest(state)):
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
-            self._note_written(index)
+            self._bases.note_written(index)
             end_turn()
             return reply
 
@@ -164,7 +149,7 @@ class Writes:
                 end_turn()
                 return refused
             if request.base and not state.find(request.base, share):
-                state = await self._get_base(request, header)
+                state = await self._bases.get(request, header)
             if isinstance(request, Write):
                 reply = await self._shares.change(index, partial(self._written, request, header), answer)
             else:
@@ -223,7 +208,7 @@ class Writes:
         """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
         share = request.share
         if state.find(header.id, share):
-            return _as_it_is
+            return lambda state: state
         base = self._base_for(request, header, state)
         staging = self.uploads.open(sender, header, share)
         self._admit_upload(sender, state, staging, 0)
@@ -238,62 +223,6 @@ class Writes:
             return accept.with_copy(state, copy), delta
 
         return keep
-
-    async def _get_base(self, request: Write | Commit, header: Header) -> FileState:
-        """Wait until this server has a copy of the base or of the version itself.
-
-        A saved base needs no more than its header. But a server that takes a change that way cannot serve the rest of
-        the file for a moment, so on a busy file, where that could be most of them at once, it waits for the base.
-        """
-        index, share = header.index, request.share
-        deadline = self._now() + CATCH_UP_S
-        while True:
-            busy_s = self._written_at.get(index, -_IN_FLIGHT_S) + _IN_FLIGHT_S - self._now()
-            state = await self._shares.learn(index, partial(self._begun, request, header) if busy_s <= 0 else _as_it_is)
-            if header.version <= state.high or state.find(request.base or b"", share) or self._now() >= deadline:
-                return state
-            self._shares.needs.put_nowait(Need(index, awaited=True))
-            if self._catching_up >= MAX_CATCHING_UP:
-                return state
-            self._catching_up += 1
-            try:
-                await self._shares.changed(
-                    index, min(deadline - self._now(), busy_s if busy_s > 0 else CATCH_UP_S) + 0.01
-                )
-            finally:
-                self._catching_up -= 1
-
-    def _begun(self, request: Write | Commit, header: Header, state: FileState) -> Step:
-        """The state with an empty copy of the base, if that is saved and its header is at hand."""
-        base = self._base_header(request, header, state)
-        if not base or accept.is_stale(state, header):
-            return state
-        noticed = accept.with_notice(state, header)
-        begun = accept.with_empty_copy(noticed, base, request.share)
-        if begun is noticed:
-            return state
-        self._shares.check_header(state, base)
-        if base not in state.doubts:
-            try:
-                self.admit(state, base, 0, 0)
-            except Refusal:
-                return state  # An owner could call any version saved. Repair asks the other holders.
-        self._shares.needs.put_nowait(Need(header.index, awaited=True))
-        root: dict[Node, bytes] = {(tree.height(base.chunks), 0): base.root} if base.chunks else {}
-        return begun, Delta(base.id, request.share, base.chunks, None, kept=root)
-
-    def _base_header(self, request: Write | Commit, header: Header, state: FileState) -> Header | None:
-        known = list(state.headers())
-        if request.base_header:
-            known.append(Header.expect(self._shares.peers.verified(request.base_header, header.index)))
-        return next((base for base in known if base.id == request.base), None)
-
-    def _note_written(self, index: bytes) -> None:
-        now, written_at = self._now(), self._written_at
-        written_at[index] = now
-        written_at.move_to_end(index)
-        while next(iter(written_at.values())) < now - _IN_FLIGHT_S:
-            written_at.popitem(last=False)
 
     def _wrong_share(self, header: Header, share: int, stamp: int) -> Refused | None:
         standing = self._standing(header.index, stamp)

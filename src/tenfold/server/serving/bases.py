@@ -1,0 +1,88 @@
+"""What a server does when a write builds on a version that it lacks.
+
+A saved base needs no more than its header: the server starts an empty copy of it, and the write goes ahead. But for a
+moment that server then cannot serve the rest of the file. On a busy file, where writes from different devices overtake
+each other, that could be most servers at once. So there it waits, as it does for an unsaved base, which repair fetches.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import partial
+
+from tenfold.format import tree
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import Header
+from tenfold.format.tree import Node
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.wire.messages import Commit, Write
+from tenfold.server.serving.shares import Need, Shares, Step
+from tenfold.store.store import Delta
+
+Admit = Callable[[FileState, Header, int, int], None]
+"""Raises a refusal if a version may not be stored, such as for quota. The numbers are the chunks that it brings, and
+those that its sender already has in unfinished uploads for the same owner."""
+
+CATCH_UP_S = 5.0
+"""How long a write waits for this server to fetch what it has missed."""
+MAX_CATCHING_UP = 2048
+_IN_FLIGHT_S = 2.0
+"""For this long after a write, the base of the next may still be on its way from another device."""
+
+
+class Bases:
+    def __init__(self, shares: Shares, admit: Admit) -> None:
+        self._shares = shares
+        self._admit = admit
+        self._now = shares.peers.host.now
+        self._waiting = 0
+        self._busy_until: OrderedDict[bytes, float] = OrderedDict()
+
+    def note_written(self, index: bytes) -> None:
+        now, busy_until = self._now(), self._busy_until
+        busy_until[index] = now + _IN_FLIGHT_S
+        busy_until.move_to_end(index)
+        while next(iter(busy_until.values())) < now:
+            busy_until.popitem(last=False)
+
+    async def get(self, request: Write | Commit, header: Header) -> FileState:
+        """Wait until this server has a copy of the base or of the version itself, or the time is up."""
+        shares, index = self._shares, header.index
+        deadline = self._now() + CATCH_UP_S
+        while True:
+            now = self._now()
+            busy_until = self._busy_until.get(index, now)
+            if busy_until <= now:
+                await shares.learn(index, partial(self._with_empty_base, request, header))
+            state = await shares.store.load(index)
+            if header.version <= state.high or state.find(request.base or b"", request.share) or now >= deadline:
+                return state
+            shares.needs.put_nowait(Need(index, awaited=True))
+            if self._waiting >= MAX_CATCHING_UP:
+                return state
+            self._waiting += 1
+            try:
+                await shares.changed(index, (min(busy_until, deadline) if busy_until > now else deadline) - now + 0.01)
+            finally:
+                self._waiting -= 1
+
+    def _with_empty_base(self, request: Write | Commit, header: Header, state: FileState) -> Step:
+        known = list(state.headers())
+        if request.base_header:
+            known.append(Header.expect(self._shares.peers.verified(request.base_header, header.index)))
+        base = next((base for base in known if base.id == request.base), None)
+        if not base or accept.is_stale(state, header):
+            return state
+        noticed = accept.with_notice(state, header)
+        begun = accept.with_empty_copy(noticed, base, request.share)
+        if begun is noticed:
+            return state
+        self._shares.check_header(state, base)
+        if base not in state.doubts:
+            try:
+                self._admit(state, base, 0, 0)
+            except Refusal:
+                return state  # An owner could call any version saved. Repair asks the other holders.
+        self._shares.needs.put_nowait(Need(header.index, awaited=True))
+        root: dict[Node, bytes] = {(tree.height(base.chunks), 0): base.root} if base.chunks else {}
+        return begun, Delta(base.id, request.share, base.chunks, None, kept=root)
