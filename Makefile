@@ -40,7 +40,7 @@ wheels: build/tools/ready
 
 test-wheels: setup wheels
 	scripts/install-system-packages wheels
-	$(BIN)/pytest --numprocesses 3 --dist loadgroup tests/wheels/check_*.py
+	$(BIN)/pytest tests/wheels/check_wheels.py
 
 clean:
 	rm -rf .venv build dist src/*.egg-info src/tenfold/*/*.so src/tenfold/*/*/*.so

@@ -7,6 +7,7 @@ is still as the last copy left it is not sent or fetched at all.
 import argparse
 import asyncio
 import errno
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
@@ -41,13 +42,18 @@ def add_cp(parser: argparse.ArgumentParser) -> None:
     on_grid(parser, _cp)
 
 
+def _is_on_grid(text: str) -> bool:
+    """On Windows, one letter and a colon is a drive and not an alias."""
+    return is_location(text) and not os.path.splitdrive(text)[0]
+
+
 async def _cp(grid: Grid, arguments: argparse.Namespace) -> None:
     async def end(text: str, *, salvage: bool = arguments.salvage) -> End:
-        if not is_location(text):
+        if not _is_on_grid(text):
             return LocalEnd(text, named=True)
         return await GridEnd.at(await source_at(grid, text, salvage=salvage))
 
-    if not (is_location(arguments.target) or all(map(is_location, arguments.sources))):
+    if not (_is_on_grid(arguments.target) or all(map(_is_on_grid, arguments.sources))):
         raise BadInputError("either the source or the target must be on the grid: a cap, or an alias with its colon")
     target = await end(arguments.target, salvage=False)
     sources = await each(arguments.sources, end)

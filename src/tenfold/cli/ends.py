@@ -6,10 +6,11 @@ import os
 import stat
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, cached_property
 from typing import IO, NamedTuple
 
+from tenfold.base import system
 from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
@@ -20,6 +21,7 @@ from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import open_output, pour
+from tenfold.frontends.local_names import LocalNames
 
 DIGEST_BYTES = 16
 
@@ -44,10 +46,11 @@ class LocalEnd:
     """The user typed this path, so a symlink here is followed. One that a copy comes across never is."""
     existed: bool = False
     """What was here before the copy keeps its mode, so that nothing private is opened up."""
+    _names: LocalNames = field(default_factory=LocalNames)
 
     @property
     def name(self) -> str:
-        name = os.path.basename(self.label.rstrip("/"))
+        name = os.path.basename(self.label.rstrip("/" + os.sep))
         return "" if name in (".", "..") else name
 
     async def is_directory(self) -> bool:
@@ -59,12 +62,13 @@ class LocalEnd:
         if kind is None:
             raise PathError("not a file, a directory or a symlink")
         target = os.readlink(self.label) if kind is Kind.SYMLINK else ""
-        return Item(kind, found.st_mode, found.st_mtime_ns, found.st_size, target, (found.st_dev, found.st_ino))
+        return Item(kind, system.mode_of(found), found.st_mtime_ns, found.st_size, target, (found.st_dev, found.st_ino))
 
     async def children(self) -> list["LocalEnd"]:
-        return [self.child(name) for name in sorted(os.listdir(self.label))]
+        return [LocalEnd(os.path.join(self.label, name)) for name in sorted(os.listdir(self.label))]
 
     def child(self, name: str) -> "LocalEnd":
+        self._names.take(name)
         return LocalEnd(os.path.join(self.label, name))
 
     @asynccontextmanager
@@ -104,7 +108,8 @@ class LocalEnd:
         with suppress(FileNotFoundError):
             os.unlink(self.label)
         os.symlink(item.target, self.label)
-        os.utime(self.label, ns=(item.mtime_ns, item.mtime_ns), follow_symlinks=False)
+        if os.utime in os.supports_follow_symlinks:
+            os.utime(self.label, ns=(item.mtime_ns, item.mtime_ns), follow_symlinks=False)
 
     async def finish(self, item: Item) -> None:
         if not self.existed:

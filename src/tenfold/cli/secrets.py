@@ -18,7 +18,7 @@ def hide_arguments() -> None:
 
     A secret may be broken over lines, and a code over arguments, so all that follows the first is blanked.
     """
-    with suppress(OSError):
+    with suppress(OSError, IndexError):  # Only Linux has these files, and under QEMU one is cut short.
         with open("/proc/self/cmdline", "rb") as file:
             shown = file.read()
         if found := _SECRET.search(shown.decode("latin-1")):

@@ -33,6 +33,11 @@ def on_stop_signals(stop: Callable[[], None]) -> None:
             asyncio.get_running_loop().add_signal_handler(number, stop)
 
 
+def mode_of(found: os.stat_result) -> int:
+    """The mode that a local file's copy on the grid gets."""
+    return found.st_mode
+
+
 def is_private(path: Path) -> bool:
     """Whether only its owner and the machine's administrators can use it."""
     return not path.stat().st_mode & 0o077

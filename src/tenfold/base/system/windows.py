@@ -38,6 +38,11 @@ def on_stop_signals(stop: Callable[[], None]) -> None:
         signal.signal(number, lambda *_: loop.call_soon_threadsafe(stop))
 
 
+def mode_of(found: os.stat_result) -> int:
+    """Python makes up one that lets everybody write."""
+    return found.st_mode & ~0o022
+
+
 def is_private(path: Path) -> bool:
     rules = _rules(path)
     if rules is None:

@@ -33,6 +33,7 @@ from tenfold.frontends.fsspec.connections import shared_grid
 from tenfold.frontends.fsspec.files import CachedReader, open_stream
 from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.local import open_output, pour
+from tenfold.frontends.local_names import LocalNames
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
@@ -253,6 +254,9 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
             top = os.path.abspath(LOCAL._strip_protocol(lpath))
             if not all(PurePath(os.path.abspath(target)).is_relative_to(top) for target in targets):
                 raise BadInputError("a name on the grid would lead out of the target folder; nothing was copied")
+            names = LocalNames()
+            for target in targets:
+                names.take(*PurePath(target).parts[len(PurePath(top).parts) :])
         return await super()._get(sources, targets, recursive, *arguments, **options)
 
     # ---- Arranging ----

@@ -1,0 +1,153 @@
+"""Each wheel does a member's work against a real grid: Windows' under Wine, and ARM64's under QEMU.
+
+`make test-wheels` builds them and runs this. It downloads much, so it is no part of `make test`.
+"""
+
+import base64
+import json
+import os
+import re
+import urllib.request
+
+import pytest
+
+import tenfold
+from tests.wheels.devices import Arm, Linux, Windows
+
+pytestmark = pytest.mark.timeout(600)
+only_windows = pytest.mark.parametrize("device", [Windows], indirect=True)
+AWKWARD = b"\r\n\n\x1a\0\xff" * 1000
+"""What a stream in text mode would alter."""
+INTERRUPTED_BY_INPUT = """
+import os, signal, sys, threading
+from tenfold.cli.main import main
+import tenfold.frontends.webdav.serve
+threading.Thread(target=lambda: (os.read(0, 1), signal.raise_signal(signal.SIGINT))).start()
+sys.exit(main())
+"""
+"""The command line, with Ctrl-C when its input ends. Wine passes no signal to a program without a console."""
+
+
+@pytest.fixture(scope="module", params=[Linux, Arm, Windows])
+def device(request, tmp_path_factory, shared_grid):
+    made = request.param(tmp_path_factory.mktemp("device"))
+    try:
+        made.home = made.folder / "home"
+        made.environment["TENFOLD_HOME"] = made.path(made.home)
+        made.cli("join", "-", stdin=shared_grid.cli("recovery-code").stdout)
+        yield made
+    finally:
+        made.close()
+
+
+@pytest.fixture
+def directory(shared_grid):
+    with tenfold.connect_blocking(shared_grid.home) as grid:
+        yield grid.path(grid.create(directory=True).cap)
+
+
+def test_the_main_job_through_the_command_line(device, shared_grid, tmp_path):
+    content = bytearray(os.urandom(12 << 20))
+    (tmp_path / "large").write_bytes(content)
+    cap = device.cli("put", tmp_path / "large").stdout.decode().strip()
+    device.cli("write", cap, "-", "--offset", 5_000_000, stdin=AWKWARD)
+    content[5_000_000 : 5_000_000 + len(AWKWARD)] = AWKWARD
+    device.cli("append", cap, "-", stdin=(piped := os.urandom(3 << 20)))
+    assert shared_grid.cli("get", cap).stdout == device.cli("get", cap).stdout == content + piped
+    device.cli("get", cap, tmp_path / "large")
+    assert (tmp_path / "large").read_bytes() == content + piped
+    assert json.loads(device.cli("check", cap, "--json").stdout)["shares"] >= 7
+
+
+def test_a_tree_goes_up_and_comes_back(device, directory, tmp_path):
+    (tmp_path / "tree/été 木").mkdir(parents=True)
+    (tmp_path / "tree/été 木/a b").write_bytes(AWKWARD)
+    device.cli("cp", "-r", tmp_path / "tree", f"{directory.cap()}/")
+    assert (directory / "tree/été 木/a b").open().read() == AWKWARD
+    assert (directory / "tree/été 木/a b").entry().mode & 0o022 == 0
+    for _ in range(2):
+        device.cli("cp", "-r", f"{directory.cap()}/tree", tmp_path / "back")
+    assert (tmp_path / "back/été 木/a b").read_bytes() == AWKWARD
+    assert device.cli("ls", f"{directory.cap()}/tree").stdout.decode().strip().rstrip("/") == "été 木"
+
+
+def test_the_python_api_and_fsspec(device, directory):
+    code = """if True:
+        import asyncio, sys, fsspec, tenfold
+
+        async def main():
+            async with tenfold.connect() as grid:
+                file = await grid.create(b"one")
+                await asyncio.gather(*(file.append(b"+") for _ in range(10)))
+                return str(file.cap)
+
+        cap = asyncio.run(main())
+        with tenfold.connect_blocking() as grid:
+            content = grid.open(cap).read()
+        with fsspec.open(f"tenfold://{sys.argv[1]}/made", "wb") as file:
+            file.write(content * 300_000)
+        print(len(fsspec.filesystem("tenfold").cat_file(f"{sys.argv[1]}/made")))
+    """
+    assert device.script(code, directory.cap()) == str(13 * 300_000)
+    assert (directory / "made").open().read() == b"one++++++++++" * 300_000
+
+
+def test_webdav(device, directory, unused_tcp_port):
+    command = ["webdav", directory.cap(), "--listen", f"127.0.0.1:{unused_tcp_port}"]
+    with device.start(*device.python, "-c", INTERRUPTED_BY_INPUT, *command) as server:
+        try:
+            url = re.match(r"Serving (\S+)", greeting := server.stdout.readline().decode())
+            assert url, greeting + server.stdout.read().decode()
+            secret = base64.b64encode(b"me:" + (device.home / "webdav-password").read_bytes().strip()).decode()
+            for method, body, answer in ("PUT", AWKWARD, None), ("GET", None, AWKWARD):
+                request = urllib.request.Request(
+                    url[1] + "f", body, {"Authorization": f"Basic {secret}"}, method=method
+                )
+                with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+                    assert answer in (None, response.read())
+        finally:
+            output = server.communicate(timeout=120)[0]
+        assert (server.returncode, output) == (0, b"")
+    assert (directory / "f").open().read() == AWKWARD
+
+
+def test_the_keys_are_private_and_the_other_commands_run(device, tmp_path):
+    """Wine keeps access control lists as modes."""
+    assert [path for path in (device.home, device.home / "keys.json") if path.stat().st_mode & 0o077] == []
+    assert b"the keys are private" in device.cli("doctor").stdout
+    device.cli("status")
+    (tmp_path / "table.csv").write_text(
+        "name,address,disk,zone\n" + "".join(f"s{n},h{n}.test:1,1 TB,z{n}\n" for n in range(10))
+    )
+    device.cli("coop", "found", tmp_path / "table.csv", "--dir", tmp_path / "coop")
+    device.cli("coop", "invite", "someone", "--quota", "1 GB", "--dir", tmp_path / "coop")
+
+
+@only_windows
+@pytest.mark.parametrize("command", ["server", "grid", "mount"])
+def test_what_needs_linux_says_so(device, command):
+    assert b"needs Linux" in device.cli(command, code=1).stderr
+
+
+@only_windows
+def test_names_that_windows_would_misread_are_not_written(device, directory, tmp_path):
+    unsafe = ["..\\escaped", "c:elsewhere", "safe:stream", "NUL", "com1.txt", "safe.", "safe "]
+    for name in ["safe", "twin", "TWIN", *unsafe]:
+        (directory / name).create(name.encode())
+    error = device.cli("cp", "-r", directory.cap(), tmp_path / "out", code=2).stderr
+    assert b"all was copied but 8" in error
+    assert {path.name: path.read_text() for path in tmp_path.rglob("*") if path.is_file()} == {
+        "safe": "safe",
+        "TWIN": "TWIN",
+    }
+    code = """if True:
+        import sys, fsspec, tenfold
+        for name in sys.argv[3:]:
+            try:
+                fsspec.filesystem("tenfold").get([f"{sys.argv[1]}/{n}" for n in ("safe", "twin", name)], sys.argv[2] + "/")
+            except tenfold.TenfoldError:
+                continue
+            print(name)
+    """
+    assert not device.script(code, directory.cap(), tmp_path / "fsspec", "TWIN", *unsafe)
+    assert not (tmp_path / "fsspec").exists()
