@@ -7,6 +7,7 @@ import random
 import pytest
 
 from tenfold.format.crypto import Signer
+from tenfold.net.bulk import BULK, PIECE
 from tenfold.net.host import Host
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
@@ -66,8 +67,9 @@ async def dial(unused_tcp_port_factory):
         yield dial
 
 
+@pytest.mark.parametrize("kind", [0, BULK])
 @pytest.mark.parametrize(("longest_piece", "lengths"), [(3, EDGES[:6]), (50_000, EDGES * 4)])
-async def test_frames_survive_any_cutting_and_a_full_socket(dial, longest_piece, lengths):
+async def test_frames_survive_any_cutting_and_a_full_socket(dial, longest_piece, lengths, kind):
     rng = random.Random(longest_piece)
 
     def cut(data):
@@ -77,7 +79,7 @@ async def test_frames_survive_any_cutting_and_a_full_socket(dial, longest_piece,
             data = data[at:]
 
     channel, inbox = await dial(cut)
-    frames = [(rng.getrandbits(32), rng.randbytes(length)) for length in rng.sample(lengths, len(lengths))]
+    frames = [(rng.getrandbits(31) | kind, rng.randbytes(length)) for length in rng.sample(lengths, len(lengths))]
     for frame in frames:
         channel.send(*frame)
     assert [await inbox.get() for _ in frames] == frames
@@ -102,3 +104,19 @@ async def test_a_flipped_bit_ends_the_connection_and_delivers_nothing_altered(di
         assert frame == (delivered, bytes([delivered]) * 6000)
         delivered += 1
     assert delivered < 50
+
+
+async def test_a_small_frame_overtakes_bulk(dial):
+    channel, inbox = await dial(lambda data: [data])
+    frames = [(BULK | 1, random.Random(1).randbytes(MAX_FRAME_BYTES)), (2, b"small")]
+    for frame in frames:
+        channel.send(*frame)
+    assert [await inbox.get() for _ in frames] == frames[::-1]
+
+
+@pytest.mark.parametrize("pieces", [[b""], [bytes(MAX_FRAME_BYTES), b"!"]], ids=["unowed", "too long"])
+async def test_wrong_pieces_end_the_connection(dial, pieces):
+    channel, inbox = await dial(lambda data: [data])
+    for piece in pieces:
+        channel.send(PIECE, piece)
+    assert await inbox.get() is None

@@ -49,6 +49,19 @@ async def test_an_edit_whose_acknowledgements_go_with_the_network_is_applied_onc
     assert await file.read() == b"_A"
 
 
+@simulated(seeds=range(3), servers=20)
+async def test_idle_connections_go_with_those_that_were_found_dead(world):
+    files = [await connected_file(world)]
+    files += [await files[0].device.create(b"_") for _ in range(8)]
+    await asyncio.sleep(5)
+    dead = connections(files[0].device)
+    assert len(dead) > 10
+    forget(files[0].device)
+    await files[0].append(b"A")
+    await asyncio.sleep(2)
+    assert not dead & connections(files[0].device)
+
+
 @simulated(seeds=range(3))
 async def test_slow_answers_cost_no_new_connection(world):
     file = await connected_file(world)

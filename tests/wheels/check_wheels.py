@@ -143,8 +143,9 @@ def test_names_that_windows_would_misread_are_not_written(device, directory, tmp
     code = """if True:
         import sys, fsspec, tenfold
         for name in sys.argv[3:]:
+            sources = [f"{sys.argv[1]}/{each}" for each in ("safe", "twin", name)]
             try:
-                fsspec.filesystem("tenfold").get([f"{sys.argv[1]}/{n}" for n in ("safe", "twin", name)], sys.argv[2] + "/")
+                fsspec.filesystem("tenfold").get(sources, sys.argv[2] + "/")
             except tenfold.TenfoldError:
                 continue
             print(name)

@@ -20,7 +20,7 @@ class Channel(Protocol):
     """Rises whenever anything at all comes from the other end."""
 
     def send(self, number: int, body: bytes) -> None:
-        """Queue a frame. Does nothing unless the channel is open."""
+        """Queue a frame. Does nothing unless the channel is open. Others may overtake one whose number has `BULK`."""
 
     def ping(self) -> None:
         """Have the server send something, however busy its disk is."""

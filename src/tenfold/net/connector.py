@@ -18,7 +18,6 @@ Anything that arrives on the connection ends the spell.
 
 import asyncio
 import enum
-from collections.abc import Callable
 from typing import Protocol
 
 from tenfold.format.deed import Role
@@ -36,8 +35,6 @@ RELAY_RETRY_S = (0.25, 60.0)
 _PING, _DIAL, _RELAY = 1, 2, 3
 _FIRST_RELAY, _SECOND_DIAL = 1, 6
 
-FindRelay = Callable[[], ServerEntry | None]
-
 
 class Route(enum.Enum):
     DIRECT = enum.auto()
@@ -50,6 +47,11 @@ class Owner(Protocol):
 
     @property
     def least_s(self) -> float: ...
+
+    def find_relay(self) -> ServerEntry | None: ...
+
+    def on_forgotten(self) -> None:
+        """The connection is dead, though the route is not: the network has changed, or a router has forgotten it."""
 
     def on_open(self, round_trip_s: float) -> None:
         """A connection is in use from now on. Whatever was sent on an earlier one will not be answered."""
@@ -85,7 +87,7 @@ class _Dial:
 
 
 class Connector:
-    def __init__(self, host: Host, identity: Identity, owner: Owner, find_relay: FindRelay) -> None:
+    def __init__(self, host: Host, identity: Identity, owner: Owner) -> None:
         self.owner = owner
         self.current: _Dial | None = None
         self._spare: _Dial | None = None
@@ -93,7 +95,6 @@ class Connector:
         """Those that have yet to open."""
         self._host = host
         self._identity = identity
-        self._find_relay = find_relay
         self._is_device = identity.admission.role == Role.MEMBER
         self._timer: asyncio.TimerHandle | None = None
         self._arrivals = 0
@@ -177,6 +178,8 @@ class Connector:
         self._silent_ticks = self._silent_ticks + 1 if silent else 0
         spare = self._spare
         if spare and (silent or (current.route, spare.route) == (Route.RELAYED, Route.DIRECT)):
+            if spare.route is current.route:
+                self.owner.on_forgotten()
             self._use(spare)
         elif not silent:
             self._drop_spare()
@@ -207,7 +210,7 @@ class Connector:
         now = self._host.now()
         if not self._is_device or now < self._relay_at or self.is_dialling(Route.RELAYED):
             return
-        dial, relay = _Dial(self, Route.RELAYED), self._find_relay()
+        dial, relay = _Dial(self, Route.RELAYED), self.owner.find_relay()
         if relay and (channel := self._host.dial_through(relay, self._identity, self.owner.server.key, dial)):
             dial.channel = channel
             self._dials.append(dial)

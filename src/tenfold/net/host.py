@@ -9,6 +9,7 @@ from typing import Protocol, TypeVar
 from tenfold.base import system
 from tenfold.base.threads import Threads
 from tenfold.net import tls
+from tenfold.net.bulk import Traffic
 from tenfold.net.channel import Caller, Channel
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
@@ -27,6 +28,7 @@ class Host:
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
         self._threads = Threads(_THREADS)
+        self._traffic = Traffic()
         bytes(_KEPT_BLOCK_BYTES)
         weakref.finalize(self, self._threads.close, wait=False)
 
@@ -44,11 +46,11 @@ class Host:
 
     def dial(self, server: ServerEntry, receiver: Caller) -> Channel:
         """Start connecting."""
-        return tls.dial(server, receiver)
+        return tls.dial(server, receiver, self._traffic)
 
     def dial_through(self, relay: ServerEntry, identity: Identity, key: bytes, receiver: Caller) -> Channel | None:
         """Start connecting to the server with this key by way of another. None where the network has no relays."""
-        return tls.dial_through(relay, identity, key, receiver)
+        return tls.dial_through(relay, identity, key, receiver, self._traffic)
 
     async def listen(self, address: str, identity: Identity, accept: tls.Accept) -> Listener:
         return await tls.listen(address, identity, accept)

@@ -1,16 +1,17 @@
 """Requests to one server. A link connects on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
+import math
 from collections.abc import Callable
-from functools import partial
 
 from tenfold.format.refusal import Refusal
-from tenfold.net.connector import Connector, FindRelay, Route
+from tenfold.net.bulk import BULK
+from tenfold.net.connector import Connector, Route
 from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Message, Refused
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
@@ -22,15 +23,14 @@ QUIET_REQUESTS = 32
 DEAD_S = 30.0
 IDLE_S = 600.0
 REVIEW_S = 15.0
-
 REDIAL_S = (0.02, 1.0)
+_SMALL_FETCH_CHUNKS = 64
 _RELAY_CHOICES = 3
+_TOGETHER_S = 3.0
 
 
 class Link:
-    def __init__(
-        self, host: Host, identity: Identity, server: ServerEntry, find_relay: FindRelay = lambda: None
-    ) -> None:
+    def __init__(self, host: Host, identity: Identity, server: ServerEntry, links: "Links | None" = None) -> None:
         self.server = server
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
@@ -39,7 +39,8 @@ class Link:
         self.rejection: Refused | None = None
         """Why the server turned the last connection away."""
         self._host = host
-        self._connector = Connector(host, identity, self, find_relay)
+        self._links = links
+        self._connector = Connector(host, identity, self)
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
         self._held: dict[int, bytes] = {}
         """The requests among them that wait for a connection."""
@@ -108,13 +109,15 @@ class Link:
                 self._heard_at = now
                 self._connector.watch()
             self.backlog += 1
-        self._number = self._number % 0xFFFFFFFF + 1
-        self._waiting[self._number] = on_reply, None if patient else now
+        number = self._number = self._number % (BULK - 2) + 1
+        if isinstance(request, Part) or (isinstance(request, Fetch) and request.count > _SMALL_FETCH_CHUNKS):
+            number |= BULK
+        self._waiting[number] = on_reply, None if patient else now
         body = request if isinstance(request, bytes) else messages.encode(request)
         if current:
-            current.channel.send(self._number, body)
+            current.channel.send(number, body)
         else:
-            self._held[self._number] = body
+            self._held[number] = body
 
     async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
         """The reply, or None if the connection fails or the time runs out."""
@@ -151,7 +154,19 @@ class Link:
             self._timer.cancel()
             self._timer = None
 
+    def drop_if_idle_since(self, time_s: float) -> None:
+        if self._opened_at is not None and not self.backlog and max(self._opened_at, self._heard_at) <= time_s:
+            self._connector.drop()
+            self._lose_connection(failed=False)
+
     # ---- From the connector ----
+
+    def find_relay(self) -> ServerEntry | None:
+        return self._links.find_relay(self) if self._links else None
+
+    def on_forgotten(self) -> None:
+        if self._links:
+            self._links.suspect_network(self._heard_at)
 
     def on_open(self, round_trip_s: float) -> None:
         if self.connected:
@@ -186,7 +201,8 @@ class Link:
             self.down, self.rejection, self._redial_s = False, None, REDIAL_S[0]
         if sent_at is not None:
             self.backlog -= 1
-            self._round_trip.add(self._heard_at - max(sent_at, self._opened_at or sent_at))
+            if not number & BULK:
+                self._round_trip.add(self._heard_at - max(sent_at, self._opened_at or sent_at))
         on_reply(reply)
 
     def on_close(self) -> None:
@@ -236,13 +252,13 @@ class Links:
         self._host = host
         self._identity = identity
         self._links: dict[bytes, Link] = {}
+        self._suspected_at = -math.inf
         self._closed = False
 
     def to(self, server: ServerEntry) -> Link:
         link = self._links.get(server.key)
         if not link:
-            link = Link(self._host, self._identity, server, partial(self._find_relay, server.key))
-            self._links[server.key] = link
+            link = self._links[server.key] = Link(self._host, self._identity, server, self)
             if self._closed:
                 link.close()
         elif link.server is not server:
@@ -254,12 +270,22 @@ class Links:
         for link in self._links.values():
             link.close()
 
-    def _find_relay(self, target: bytes) -> ServerEntry | None:
+    def suspect_network(self, since: float) -> None:
+        """A connection has been dead since then, though its server is up. After two, the idle ones are taken for dead.
+
+        Each would otherwise cost most of a second when it is next used, and one save uses several in turn.
+        """
+        before, self._suspected_at = self._suspected_at, self._host.now()
+        if self._suspected_at < before + _TOGETHER_S:
+            for link in list(self._links.values()):
+                link.drop_if_idle_since(since)
+
+    def find_relay(self, target: Link) -> ServerEntry | None:
         """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one."""
         reached = [
             link
-            for key, link in self._links.items()
-            if key != target and link.route is Route.DIRECT and link.silent_s() <= link.overdue_s()
+            for link in self._links.values()
+            if link is not target and link.route is Route.DIRECT and link.silent_s() <= link.overdue_s()
         ]
         nearest = sorted(reached, key=lambda link: link.least_s)[:_RELAY_CHOICES]
         return self._host.random.choice(nearest).server if nearest else None

@@ -15,10 +15,12 @@ import time
 from collections.abc import Callable
 from typing import Protocol, cast
 
+from tenfold.base import system
 from tenfold.net import tcp, tuning
+from tenfold.net.bulk import BULK, PIECE, BulkSender, Traffic
 from tenfold.net.certificate import certificate, pem
 from tenfold.net.channel import Accepted, Caller, Channel, Receiver
-from tenfold.net.frames import PREFIX, FrameReader
+from tenfold.net.frames import PREFIX, FrameReader, FrameTooLongError
 from tenfold.net.hello import hello
 from tenfold.net.tunnel import Tunnel
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -49,7 +51,7 @@ class Pipe(Protocol):
 class TlsChannel(asyncio.Protocol):
     """What both ends do."""
 
-    def __init__(self, context: ssl.SSLContext, receiver: Receiver | None) -> None:
+    def __init__(self, context: ssl.SSLContext, receiver: Receiver | None, traffic: Traffic) -> None:
         self.arrivals = 0
         self._receiver = receiver
         self._loop = asyncio.get_running_loop()
@@ -60,9 +62,24 @@ class TlsChannel(asyncio.Protocol):
         self._open = False
         self._corked: list[bytes] | None = None
         """Ciphertext that waits for more, so that it leaves in fewer packets."""
+        self._traffic = traffic
+        self._bulk: BulkSender | None = None
+        self._pieces: bytearray | None = None
+        """What has come of a bulk frame."""
 
     def send(self, number: int, body: bytes) -> None:
-        if not (self._open and self._pipe):
+        if not self._open:
+            return
+        if number & BULK:
+            self._bulk = self._bulk or BulkSender(self._write, system.now, self._traffic)
+            self._bulk.add(number, body)
+        else:
+            if number:
+                self._traffic.small_at = system.now()
+            self._write(number, body)
+
+    def _write(self, number: int, body: bytes | memoryview) -> None:
+        if not self._pipe:
             return
         head = _SLICE_BYTES - PREFIX.size
         self._tls.write(PREFIX.pack(len(body), number) + body[:head])
@@ -81,13 +98,15 @@ class TlsChannel(asyncio.Protocol):
     def close(self) -> None:
         receiver, self._receiver = self._receiver, None
         pipe, self._pipe, self._open = self._pipe, None, False
+        self._bulk = self._pieces = None
         if pipe:
             pipe.abort()
         if receiver:
             self._loop.call_soon(receiver.on_close)
 
     def unsent_bytes(self) -> int:
-        return self._pipe.get_write_buffer_size() if self._pipe else 0
+        queued_bytes = self._bulk.queued_bytes if self._bulk else 0
+        return queued_bytes + self._pipe.get_write_buffer_size() if self._pipe else 0
 
     def limit_frames(self, max_bytes: int) -> None:
         self._frames.max_bytes = max_bytes
@@ -139,10 +158,28 @@ class TlsChannel(asyncio.Protocol):
         for number, body in self._frames.feed(record):
             if not self._receiver:
                 return
-            if number or body:
+            if number & BULK:
+                self._take_piece(self._receiver, number, body)
+            elif number or body:
                 self._receiver.on_frame(number, body)
             else:
                 self._pinged()
+
+    def _take_piece(self, receiver: Receiver, number: int, piece: bytes) -> None:
+        if number == PIECE and not piece:
+            if not self._bulk:
+                raise ConnectionAbortedError
+            self._bulk.acknowledged()
+            return
+        pieces, self._pieces = self._pieces or bytearray(), None
+        if len(pieces) + len(piece) > self._frames.max_bytes:
+            raise FrameTooLongError
+        self._write(PIECE, b"")
+        if number == PIECE:
+            pieces += piece
+            self._pieces = pieces
+        else:
+            receiver.on_frame(number, b"".join((pieces, piece)) if pieces else piece)
 
     def _opened(self) -> None:
         pass
@@ -154,8 +191,8 @@ class TlsChannel(asyncio.Protocol):
 class CallerChannel(TlsChannel):
     """The end that dialled. It sends nothing until the server has proved that it has `key`."""
 
-    def __init__(self, key: bytes, caller: Caller) -> None:
-        super().__init__(_caller_context(), caller)
+    def __init__(self, key: bytes, caller: Caller, traffic: Traffic) -> None:
+        super().__init__(_caller_context(), caller, traffic)
         self._key = key
         self._caller = caller
         self.abandon: Callable[[], object] | None = None
@@ -220,15 +257,15 @@ class ServerChannel(TlsChannel):
     """The end that accepted."""
 
     def __init__(self, context: ssl.SSLContext, accept: Accept, unfinished: _Unfinished) -> None:
-        super().__init__(context, None)
+        super().__init__(context, None, Traffic())
         self._accept = accept
         self._unfinished = unfinished
         self._awaited_bytes = 0
         self._unanswered_since: float | None = None
 
-    def send(self, number: int, body: bytes) -> None:
+    def _write(self, number: int, body: bytes | memoryview) -> None:
         self._unanswered_since = None
-        super().send(number, body)
+        super()._write(number, body)
 
     def close(self) -> None:
         self._unfinished.note(self, 0)
@@ -258,8 +295,9 @@ class ServerChannel(TlsChannel):
         elif self._loop.time() > self._unanswered_since + PULSE_S:
             self.ping()
         super().data_received(data)
-        if self._frames.awaited_bytes != self._awaited_bytes and self._open:
-            self._awaited_bytes = self._frames.awaited_bytes
+        awaited_bytes = self._frames.awaited_bytes + len(self._pieces or b"")
+        if awaited_bytes != self._awaited_bytes and self._open:
+            self._awaited_bytes = awaited_bytes
             self._unfinished.note(self, self._awaited_bytes)
 
     def pause_writing(self) -> None:
@@ -274,8 +312,8 @@ class ServerChannel(TlsChannel):
             self.ping()
 
 
-def dial(server: ServerEntry, caller: Caller) -> Channel:
-    channel = CallerChannel(server.key, caller)
+def dial(server: ServerEntry, caller: Caller, traffic: Traffic) -> Channel:
+    channel = CallerChannel(server.key, caller, traffic)
     channel.dial(server.address)
     return channel
 
@@ -290,10 +328,10 @@ class _ThroughRelay(Tunnel):
         self._start(self)
 
 
-def dial_through(relay: ServerEntry, identity: Identity, key: bytes, caller: Caller) -> Channel:
-    channel = CallerChannel(key, caller)
+def dial_through(relay: ServerEntry, identity: Identity, key: bytes, caller: Caller, traffic: Traffic) -> Channel:
+    channel = CallerChannel(key, caller, traffic)
     tunnel = _ThroughRelay(channel, encode(Onward(hello(identity, relay.key), key)))
-    tunnel.outer = dial(relay, tunnel)
+    tunnel.outer = dial(relay, tunnel, Traffic())
     channel.abandon = tunnel.abort
     return channel
 
