@@ -1,5 +1,6 @@
 /* The hashes that the native modules use. */
 
+#define Py_LIMITED_API 0x030B0000 /* So that one wheel serves every Python from 3.11 on. */
 #define PY_SSIZE_T_CLEAN
 #define OPENSSL_SUPPRESS_DEPRECATED /* SHA256_Init skips the provider look-up that EVP_Digest makes on every call. */
 #include <Python.h>

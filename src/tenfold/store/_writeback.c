@@ -1,7 +1,9 @@
 /* Linux's sync_file_range, which Python's os module lacks. */
 
+#define Py_LIMITED_API 0x030B0000 /* So that one wheel serves every Python from 3.11 on. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include <errno.h>
 #include <fcntl.h>
 
 static PyObject *start(PyObject *module, PyObject *args) {
