@@ -2,7 +2,8 @@
 
 import asyncio
 
-from tenfold.protocol.wire.messages import Write
+from tenfold.net.link import Link
+from tenfold.protocol.wire.messages import Fetch, Look, Refused, Report, Write
 from tests.simulation.world import simulated
 
 
@@ -60,6 +61,20 @@ async def test_idle_connections_go_with_those_that_were_found_dead(world):
     await files[0].append(b"A")
     await asyncio.sleep(2)
     assert not dead & connections(files[0].device)
+
+
+@simulated()
+async def test_a_request_is_repeated_on_the_new_connection_but_its_refusal_proves_nothing(world):
+    file = await connected_file(world)
+    link = Link(file.device.host, file.device.identity, world.roster.servers[0])
+    look, refused = Look(0, bytes(32)), Fetch(bytes(32), bytes(32), 0, 0, 1)
+
+    async def both():
+        return [type(reply) for reply in await asyncio.gather(link.ask(look, 60), link.ask(refused, 60))]
+
+    assert await file.device.run(both()) == [Report, Refused]
+    forget(file.device)
+    assert await file.device.run(both()) == [Report, type(None)]
 
 
 @simulated(seeds=range(3))

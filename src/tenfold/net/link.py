@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
+from functools import partial
 
 from tenfold.format.refusal import Refusal
 from tenfold.net.bulk import BULK
@@ -25,8 +26,13 @@ IDLE_S = 600.0
 REVIEW_S = 15.0
 REDIAL_S = (0.02, 1.0)
 _SMALL_FETCH_CHUNKS = 64
+_REPEATED_BYTES = 64 << 10
 _RELAY_CHOICES = 3
 _TOGETHER_S = 3.0
+
+
+def _unless_refused(on_reply: OnReply, reply: Message | None) -> None:
+    on_reply(None if isinstance(reply, Refused) else reply)
 
 
 class Link:
@@ -42,8 +48,8 @@ class Link:
         self._links = links
         self._connector = Connector(host, identity, self)
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
-        self._held: dict[int, bytes] = {}
-        """The requests among them that wait for a connection."""
+        self._bodies: dict[int, bytes] = {}
+        """Those that have yet to be sent, and the small ones that may have to be sent again."""
         self._number = 0
         self._round_trip = RoundTrip()
         self._opened_at: float | None = None
@@ -116,8 +122,8 @@ class Link:
         body = request if isinstance(request, bytes) else messages.encode(request)
         if current:
             current.channel.send(number, body)
-        else:
-            self._held[number] = body
+        if not current or len(body) <= _REPEATED_BYTES:
+            self._bodies[number] = body
 
     async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
         """The reply, or None if the connection fails or the time runs out."""
@@ -170,14 +176,14 @@ class Link:
 
     def on_open(self, round_trip_s: float) -> None:
         if self.connected:
-            self._lose_connection(failed=False)
+            self._prepare_to_repeat()
         self._opened_at = self._host.now()
         self._round_trip = RoundTrip()
         self._round_trip.add(round_trip_s)
-        held, self._held = self._held, {}
         assert self._connector.current
-        for number, body in held.items():
+        for number, body in self._bodies.items():
             self._connector.current.channel.send(number, body)
+        self._bodies = {number: body for number, body in self._bodies.items() if len(body) <= _REPEATED_BYTES}
         for observer in self.observers:
             observer()
 
@@ -196,6 +202,7 @@ class Link:
             self.reset()
             return
         on_reply, sent_at = entry
+        self._bodies.pop(number, None)
         self._heard_at = self._host.now()
         if self.down:
             self.down, self.rejection, self._redial_s = False, None, REDIAL_S[0]
@@ -208,8 +215,21 @@ class Link:
     def on_close(self) -> None:
         self._lose_connection(failed=bool(self._waiting) or not self.connected)
 
+    def _prepare_to_repeat(self) -> None:
+        """A new connection takes over. Every request may be carried out twice, as a caller's retry would have it.
+
+        But a refusal then no longer shows that nothing was done, so the caller gets None for it.
+        """
+        for number, (on_reply, sent_at) in list(self._waiting.items()):
+            if number in self._bodies:
+                self._waiting[number] = partial(_unless_refused, on_reply), sent_at
+            else:
+                del self._waiting[number]
+                self.backlog -= sent_at is not None
+                asyncio.get_running_loop().call_soon(on_reply, None)
+
     def _lose_connection(self, *, failed: bool) -> None:
-        waiting, self._waiting, self._held = self._waiting, {}, {}
+        waiting, self._waiting, self._bodies = self._waiting, {}, {}
         self.backlog, self._opened_at = 0, None
         if failed:
             self.down = True
@@ -222,7 +242,7 @@ class Link:
 
     def _congested(self) -> bool:
         current = self._connector.current
-        unsent_bytes = current.channel.unsent_bytes() if current else sum(map(len, self._held.values()))
+        unsent_bytes = current.channel.unsent_bytes() if current else sum(map(len, self._bodies.values()))
         return (
             len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
             or self.silent_s() > QUIET_S
