@@ -112,8 +112,8 @@ def test_webdav(device, directory, unused_tcp_port):
 
 
 def test_the_keys_are_private_and_the_other_commands_run(device, tmp_path):
-    """Wine keeps access control lists as modes."""
-    assert [path for path in (device.home, device.home / "keys.json") if path.stat().st_mode & 0o077] == []
+    others = 0o007 if isinstance(device, Windows) else 0o077  # Wine keeps a user's rules in the group's bits too.
+    assert [path for path in (device.home, device.home / "keys.json") if path.stat().st_mode & others] == []
     assert b"the keys are private" in device.cli("doctor").stdout
     device.cli("status")
     (tmp_path / "table.csv").write_text(

@@ -132,9 +132,12 @@ def _rules(path: str | Path) -> "security.ACL | None":
 
 
 def _set_rules(path: str | Path, rules: "security.ACL | None") -> None:
-    what = security.DACL_SECURITY_INFORMATION | security.PROTECTED_DACL_SECURITY_INFORMATION
+    """Exactly these, with none inherited from the folder above."""
+    descriptor = security.SECURITY_DESCRIPTOR()
+    descriptor.SetSecurityDescriptorDacl(True, rules, False)
+    descriptor.SetSecurityDescriptorControl(security.SE_DACL_PROTECTED, security.SE_DACL_PROTECTED)
     with _as_os_error(path):
-        security.SetNamedSecurityInfo(str(path), security.SE_FILE_OBJECT, what, None, None, rules, None)
+        security.SetFileSecurity(str(path), security.DACL_SECURITY_INFORMATION, descriptor)
 
 
 @contextmanager

@@ -17,6 +17,9 @@ from tenfold.errors import TenfoldError
 P = ParamSpec("P")
 T = TypeVar("T")
 
+_INTERRUPT_S = 0.2
+"""On Windows, Ctrl-C takes effect only between waits."""
+
 
 class _Workers(ThreadPoolExecutor):
     """Python shuts every pool down when the main thread ends, while other threads and exit handlers still save."""
@@ -31,14 +34,14 @@ class _Workers(ThreadPoolExecutor):
 
 class LoopThread:
     def __init__(self) -> None:
-        self.loop = system.new_event_loop()
-        self.loop.set_default_executor(_Workers())
         self._pid = os.getpid()
         self._stopping = threading.RLock()  # The garbage collector may close a file while this is held.
         self._stopped = False
         self._calls: set[asyncio.Task[None]] = set()
-        self._thread = threading.Thread(target=self._serve, name="tenfold", daemon=True)
+        made: Future[asyncio.AbstractEventLoop] = Future()
+        self._thread = threading.Thread(target=self._serve, args=(made,), name="tenfold", daemon=True)
         self._thread.start()
+        self.loop = made.result()
 
     @property
     def usable(self) -> bool:
@@ -78,7 +81,8 @@ class LoopThread:
                 raise TenfoldError("the connection is closed")
             self.loop.call_soon_threadsafe(begin)
         try:
-            done.acquire()
+            while not done.acquire(timeout=_INTERRUPT_S):
+                pass
         except BaseException:
             self.loop.call_soon_threadsafe(lambda: task.cancel())
             raise
@@ -95,8 +99,16 @@ class LoopThread:
             self.loop.call_soon_threadsafe(self.loop.stop)
         self._thread.join()
 
-    def _serve(self) -> None:
+    @staticmethod
+    def _serve(made: Future[asyncio.AbstractEventLoop]) -> None:
+        try:
+            loop = system.new_event_loop()  # Made on the main thread, Windows' would take that thread's signals.
+        except Exception as error:
+            made.set_exception(error)
+            return
+        loop.set_default_executor(_Workers())
+        made.set_result(loop)
         # Leaving the runner cancels whatever is left, which releases those who wait for it.
-        with asyncio.Runner(loop_factory=lambda: self.loop):
-            asyncio.set_event_loop(self.loop)
-            self.loop.run_forever()
+        with asyncio.Runner(loop_factory=lambda: loop):
+            asyncio.set_event_loop(loop)
+            loop.run_forever()
