@@ -1,0 +1,76 @@
+# One reconciler
+
+## The problem
+
+Joining and repair each compared digests and then listed what differed, in code of their own. A listing read a row from disk for
+every file in a bucket, on all ten holders, so a full server that had missed ten minutes of saves took over half an hour to count again.
+Most of repair's half existed only to avoid such listings: it waited for a difference to repeat, remembered the harmless ones, and kept
+1,024-bit sums so that differences could be subtracted safely.
+
+## What changed the question
+
+Once the store kept every head in memory, a needless listing cost a few kilobytes and no seek. All the machinery for avoiding one could go.
+
+| Option for joining | Bytes for 7,320 missed files among 222,000, by arithmetic | Verdict |
+|---|---|---|
+| Ask each holder what changed since a stored number, and check by digests | 4.5 MB of heads from nine, and 4.8 MB of statements | Not built. Both ends must keep numbers across restarts, and any harmless difference, old disk or lie fails the check, so it needs the next row as well |
+| Hash ranges on the fly, and list each differing cell once | 2 MB of hashes, 6 MB of heads, and the same statements | Chosen. It needs no state, and is its own check |
+
+Change numbers are used where they win outright: between comparisons, to tell the others what has changed. There they need not outlive
+the process.
+
+A digest is now the plain hash of the very list. That is what lets one source's list speak for every holder that announced the same hash.
+With sums, anyone could make a false list add up, so four holders had to send each one. The stored sums are gone from the store.
+
+## Measured
+
+`python -m bench.field restart --servers 10`: 222,000 shares on each server, 33 saves and 33 reads a second, a hard disk and a 100/20 line.
+The machine was shared with other work.
+
+| | Release 0.1.0 | Now |
+|---|---|---|
+| Counts again after | Not within the 60 s watched | 16.6 s, including its start |
+| The others' save p99 in the first 20 s, against calm | Already 6.1 s in the calm; 12.8 s over the minute after | 456 ms against 357 |
+| Received meanwhile, including members' requests | | 22 MB |
+
+## Decisions within it
+
+- **The feed goes to all nine holders.** Three would do for honest ones, but choosing them needed rules for absent partners, for how far back a
+  new partner starts, and for who keeps the counts. Nine cost 3% of a 5 Mbit/s uplink, and each is told at a moment of its own.
+- **The hash of what a server knows leaves out which shares it holds.** Otherwise every holder would fetch a waiting stand-in's 19,500 states
+  at each restart. For an unsaved version it matters who has which share, so those states are fetched from everyone.
+- **A group's spare copies are asked for file by file,** with the request that `tenfold repair` already used. That removed the second kind.
+- **Freeing.** Two random chunks miss one rotten chunk in a thousand 998 times in 1,000. Fetching the whole share would double a hand-over's
+  traffic, and a keyed hash works only between equal versions. No proof binds a liar afterwards anyway. So the successor reads its own copy back,
+  which catches every honest fault for no traffic.
+
+## Votes and bytes
+
+With two holders away a save needs seven of eight, and with three, all seven. In a simulated storm on home lines (30 servers, five paused, 40
+saves a second), the save p99 was 261 ms in the calm and 268 ms from 20 s on; with another seed, 120 and 127 ms.
+
+One of 13 simulated servers was switched off for 25 minutes, while 25 small edits were made to 20 files of 1 MiB. Release 0.1.0 moved 301% of
+its shares' bytes for it. Now 1.5% move, and a night would add only its further edits.
+
+The time to replace four holders of an empty group, in the simulator, and what was cut:
+
+| Step | Before | After |
+|---|---|---|
+| Noticing | 7.2 s | 5.2 s |
+| The poll, waiting for stragglers | 1.1 s | 1.1 s |
+| Endorsers each probe the silent holder | 2.1 s | None, for those that have missed its heartbeats |
+| Bid, adoption and publication | 2.4 s | 2.4 s |
+
+Adoption first checked every signature twice, on the event loop. It now does so once, in threads.
+
+## Wrong guesses
+
+- That the holders should compare with a newcomer. Each of nine then listed its whole table over its uplink, just when saves needed it.
+- That a server which lacks something always has a peer whose state differs. One that loses a copy to rot, or frees a spare, differs from
+  nobody's feed. It now follows its own changes too.
+- That a first review could simply wait 20 s for the join. A holder that cannot join, for want of a quorum, must still repair at once.
+
+## Left
+
+A stand-in keeps the headers that it adopted after it has handed its slot back. That makes the next absence cheap, but a server can come to hold
+heads for all 21 councils in ten that it sits on, which is twice a full server's memory for them.
