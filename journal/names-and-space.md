@@ -46,10 +46,12 @@ Two things went wrong on the way:
   found it within 100 seeds (`mv a/x e/` against `rm e`). Such a token is now listed as negative.
 
 `tests/members/test_directory_races.py` cuts 16 commands off before and after each of their saves, and races 18 sets of
-commands. It passed with 1,000 seeds; the suite runs 80.
+commands. It passed with 1,000 seeds; the suite runs 80. On the real client in the simulator, seven devices in turn die
+while their last messages reach only some servers, and another must bring usage back to one empty directory on all ten:
+24 seeds passed, and the suite runs 3.
 
-One leak is left by design: directories that hold hard links to each other in a ring keep each other alive. `ln` refuses
-to count a name that would close a ring, but two devices that race, or a later move, can still make one.
+One leak is left by design: directories that hold hard links to each other in a ring keep each other alive. `ln` does
+not count a name that would close a ring, and `mv` refuses to close one, but two devices can still do so at the same moment.
 
 ## Deleted files
 

@@ -221,6 +221,14 @@ async def test_links_survive_the_removal_of_their_other_names():
     await tree.assert_all_can_be_freed()
 
 
+async def test_a_directory_is_not_moved_under_one_that_is_linked_into_it():
+    """The two would keep each other for ever."""
+    tree = await Tree.make(0)
+    await tree.run("ln c a/c")
+    assert "into itself" in str((await tree.run("mv a c/d/a"))[0])
+    await tree.assert_all_can_be_freed()
+
+
 async def test_a_file_whose_servers_are_away_is_freed_by_a_later_visit():
     tree = await Tree.make(0)
     grid = MemoryGrid(tree.world)

@@ -9,7 +9,8 @@ import pytest
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.wire.messages import Stored
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
+from tenfold.protocol.wire.messages import Announce, Stored, Write
 from tenfold.protocol.wire.status_messages import GetUsage, Leave, Usage
 from tenfold.server.limits.audit import Finding
 from tests.simulation.by_hand import Hand
@@ -183,3 +184,80 @@ def test_an_edit_that_only_some_servers_refuse_has_a_certain_outcome(accepting):
         assert len(await (await world.device().open(file.cap)).read()) == size
 
     run()
+
+
+async def plant(grid):
+    """A tree of a few pages. Returns its cap."""
+    root = grid.path((await grid.create(directory=True)).cap)
+    await (root / "a/b").mkdir(parents=True)
+    await asyncio.gather(*((root / "a" / f"{number:0100}").create(b"x") for number in range(40)))
+    await (root / "a/b/file").create(bytes(FILE_BYTES))
+    await grid.chores.finished()
+    return root.root
+
+
+async def clear(grid, top):
+    for entry in await grid.directory(top).tidy():
+        await grid.directory(top).remove(entry.name, recursive=True)
+    await grid.chores.finished()
+
+
+def holds_only_an_empty_directory(world):
+    return all(server.server.store.usage(MEMBER) == FILE_OVERHEAD_BYTES for server in world.servers)
+
+
+@simulated(converges=False)
+async def test_far_over_quota_a_member_still_removes_names(world):
+    device = world.device()
+    top = await device.run(plant(device.grid))
+    await set_quota(world, 0)
+    for number in range(0, 40, 3):
+        await device.run((device.grid.path(top) / "a" / f"{number:0100}").remove())
+    await device.run(clear(device.grid, top))
+    await world.until(lambda: holds_only_an_empty_directory(world))
+
+
+@simulated(converges=False, seeds=range(3))
+async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(world):
+    """Its last messages reach only some of the servers, and it is never seen again."""
+    maker, rng = world.device(), world.random
+    top = await maker.run(plant(maker.grid))
+    for change in (
+        lambda root: (root / "new").create(bytes(FILE_BYTES)),
+        lambda root: (root / "a/b/file").create(b"other", replace=True),
+        lambda root: (root / "a/c/d").mkdir(parents=True),
+        lambda root: (root / "link").link(root / "a/b/file"),
+        lambda root: (root / "a/b").rename(root / "b"),
+        lambda root: (root / "a" / f"{0:0100}").remove(),
+        lambda root: (root / "a").remove(recursive=True),
+    ):
+        device = world.device()
+        device.latency_s = 0.05
+        running = device.run(change(device.grid.path(top)))
+        await asyncio.sleep(rng.uniform(0.2, 1.2))
+        rule = world.hold(Write, Announce, sources=[device], targets=rng.sample(world.servers, rng.randrange(10)))
+        await asyncio.sleep(0.1)
+        device.kill()
+        running.cancel()
+        rule.lift()
+    heir = world.device()
+    await heir.run(clear(heir.grid, top))
+    await world.until(lambda: holds_only_an_empty_directory(world))
+
+
+@simulated(converges=False)
+async def test_removing_while_four_disks_are_full_leaks_nothing(world):
+    device = world.device()
+    top = await device.run(plant(device.grid))
+    for server in world.servers[:4]:
+        server.drive.fill()
+    file = device.grid.path(top) / "a/b/file"
+    error = await outcome(device.run(file.remove()))
+    await outcome(device.run((device.grid.path(top) / "a").remove(recursive=True)))
+    device.kill()
+    world.calm()
+    heir = world.device()
+    if isinstance(error, RefusedError | UnavailableError):
+        assert await heir.run((heir.grid.path(top) / "a/b/file").find())
+    await heir.run(clear(heir.grid, top))
+    await world.until(lambda: holds_only_an_empty_directory(world))

@@ -195,7 +195,11 @@ async def _clear_the_way(trail: Trail, destination: Upkeep, directory: Entry) ->
     """
     for _ in range(ATTEMPTS):
         entries = await trail()
-        if any(above.cap == directory.cap for above in entries):
+        # A directory with several names may also lie under the one that is being moved, by a path other than this.
+        linked = any(above.register for above in entries) and directory.counted
+        if any(above.cap == directory.cap for above in entries) or (
+            linked and await contains(destination.session, directory.write_cap, destination.cap)
+        ):
             raise PathError(f"{directory.name!r} cannot be moved into itself")
         stamped = [(holder.cap, above.name) for holder, above in pairwise(entries) if above.mover and holder.cap]
         if not stamped and entries[-1].cap == destination.cap:
