@@ -175,8 +175,7 @@ async def check_totals(store, files):
 async def check_live_bytes(store):
     """On a store at rest: each pack's count is the sum over the rows, and covers what a walk of every tree finds."""
     parts, counted, found = store._parts, Counter(), set()
-    for head in parts.heads.all.values():
-        row = decode_row(head.row)
+    for row in map(decode_row, parts.heads.rows.values()):
         counted.update(row.used)
         rooted = trees.decode(row.trees)
         for tip, _, _ in list(trees.tips(rooted)):

@@ -189,8 +189,11 @@ def test_a_map_is_pieced_together_from_its_mirrors_and_can_be_filled_in_once_bot
         one, other = (find_all(machine, "pack", hashes[5, segment]) for segment in (1, 30))
         flip(machine, [one[0], other[1]])
         assert not await machine.run(unsound_chunks(await machine.start(), file))
-        machine.kill()
+        await machine.run(machine.store.close())
         flip(machine, [one[1]])
+        assert not await machine.run(unsound_chunks(await machine.start(), file)), "it has been written again"
+        machine.kill()
+        flip(machine, find_all(machine, "pack", hashes[5, 1]))
         await machine.run(refill(await machine.start(), file))
 
     simulate(scenario)

@@ -10,10 +10,9 @@ from functools import partial
 
 from tenfold.store import cells, frames
 from tenfold.store.frames import Frame, Label
-from tenfold.store.volume import Volume
+from tenfold.store.volume import READ_BYTES, Volume
 
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
-READ_BYTES = 8 << 20
 
 
 def _names(generation: int) -> tuple[str, str]:

@@ -10,7 +10,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.store import trees
 from tenfold.store.errors import ForgottenError
 from tenfold.store.files import EMPTY_STATE, FILE_BYTES, File
-from tenfold.store.heads import Row, encode_row
+from tenfold.store.heads import Row
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.manifest import MANIFEST_NAMES
 from tenfold.store.parts import Parts
@@ -53,27 +53,21 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
         pack.counted = size
     files.written, parts.writing_bytes = number, 0
     parts.checkpoints.advance(number)
-    for index, file in dirty.items():
-        if not rows[index] and file.changed_in == number and index in parts.heads.all:
-            parts.heads.remove(index)
+    for file in dirty.values():
         files.settle(file)
     await catalog.remove_old()
 
 
 def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:
     """Put a file as it is now in the table of heads, and count the bytes that it uses."""
-    head, lasting = parts.heads.all.get(file.index), file.lasting()
+    lasting, row = file.lasting(), None
     encoded, _, used = trees.encode([version.rooted for version in lasting])
-    raw = b""
-    if head and (lasting or file.state != EMPTY_STATE):
+    if lasting or file.state != EMPTY_STATE:
         now, pinned = parts.volume.now(), tuple(version.copy for version in lasting[len(file.state.copies) :])
-        row = Row(head.change, head.summary, msgspec.Raw(file.state.encode()), file.charges, dict(used))
-        row.trees, row.loose_nodes = msgspec.Raw(encoded), loose_nodes
+        row = Row(msgspec.Raw(file.state.encode()), msgspec.Raw(encoded), file.charges, dict(used), loose_nodes)
         row.pins = {pin: until - now for pin, until in file.pins.items()}
         row.pinned = FileState(pinned).encode() if pinned else b""
-        raw = encode_row(row)
-    if head:
-        parts.heads.put_row(file.index, raw, loose_nodes)
+    raw = parts.heads.put_row(file.index, row)
     parts.packs.count(used, 1)
     parts.packs.count(file.used, -1)
     file.size = len(raw) + FILE_BYTES
@@ -90,7 +84,7 @@ def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
     if catalog.copied is not None:
         indexes, size, catalog.copied = heads.between(catalog.copied, LAST_INDEX), 0, None
         for index in indexes:
-            if row := heads.all[index].row:
+            if row := heads.rows[index]:
                 rows[index] = row
                 size += len(row)
             if size > COPIED_BYTES:

@@ -2,7 +2,6 @@
 
 import itertools
 
-from tenfold.store.heads import decode_row
 from tenfold.store.packs import MIN_PACK_BYTES, Pack
 from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
@@ -10,7 +9,7 @@ from tenfold.store.regions import regions_of
 MIN_DEAD_BYTES = 128 << 10
 BUSY_SLACK_BYTES = 32 << 20
 BATCH_BYTES = 32 << 20
-MAX_LOOSE_NODES = 1_000_000
+MAX_LOOSE_NODES = 600_000
 """In all rows together. Each takes about 45 bytes."""
 FOLDED_AT_ONCE = 256
 ROWS_PER_STEP = 64
@@ -70,8 +69,8 @@ async def _empty(parts: Parts, batch: list[Pack]) -> None:
 
 async def _users(parts: Parts, victims: set[int]) -> list[bytes]:
     users = []
-    for step, (index, head) in enumerate(list(parts.heads.all.items())):
-        if head.row and not victims.isdisjoint(decode_row(head.row).used):
+    for step, index in enumerate(list(parts.heads.rows)):
+        if (row := parts.heads.row(index)) and not victims.isdisjoint(row.used):
             users.append(index)
         if not step % ROWS_PER_STEP:
             await parts.volume.breathe()

@@ -17,7 +17,7 @@ from tenfold.store.heads import Heads, Pins, Row, decode_row
 from tenfold.store.packs import OFFSET_BITS
 from tenfold.store.trees import Block, Rooted, Tree
 
-CACHED_BYTES = 8 << 20
+CACHED_BYTES = 4 << 20
 """Of the rows that are kept decoded though nothing needs them."""
 FILE_BYTES = 1024
 GRACE_S = 5.0
@@ -33,8 +33,8 @@ def key_of(copy: Copy) -> CopyKey:
     return copy.header.id, copy.share
 
 
-def state_of(row: Row) -> FileState:
-    return FileState.decode(bytes(row.state)) if row.change else EMPTY_STATE
+def state_of(row: Row | None) -> FileState:
+    return FileState.decode(bytes(row.state)) if row else EMPTY_STATE
 
 
 class Version(msgspec.Struct, eq=False, gc=False):
@@ -54,21 +54,21 @@ class Version(msgspec.Struct, eq=False, gc=False):
 class File:
     __slots__ = "changed_in", "charges", "frame", "index", "needs", "pins", "size", "state", "used", "versions"
 
-    def __init__(self, index: bytes, raw: bytes, now: float) -> None:
-        row = decode_row(raw) if raw else Row()
+    def __init__(self, index: bytes, raw: bytes) -> None:
+        row = decode_row(raw) if raw else None
         self.index = index
         self.state = state_of(row)
-        self.charges = row.charges
-        self.used, self.size = row.used, len(raw) + FILE_BYTES
+        self.charges = row.charges if row else {}
+        self.used, self.size = row.used if row else {}, len(raw) + FILE_BYTES
         """As of its row."""
-        self.pins: Pins = {pin: now + left_s for pin, left_s in row.pins.items()}
-        """When each ends."""
+        self.pins: Pins = dict(row.pins) if row else {}
+        """When each ends. A row with pins is decoded at the start, when the store's clock shows zero."""
         self.versions: dict[CopyKey, Version] = {}
-        if row.change:
+        if row:
             copies = self.state.copies + (FileState.decode(row.pinned).copies if row.pinned else ())
             packs = frozenset(row.used)
             for at, (copy, (tree, _)) in enumerate(zip(copies, trees.decode(row.trees), strict=True)):
-                self.versions[key_of(copy)] = Version(copy, tree, packs, None if at < len(self.state.copies) else now)
+                self.versions[key_of(copy)] = Version(copy, tree, packs, None if at < len(self.state.copies) else 0.0)
         self.frame = 0
         """The log frame that makes the state durable, together with the checkpoint `needs`."""
         self.needs = 0
@@ -88,9 +88,11 @@ class File:
     def sources(self, state: FileState, delta: Delta | None) -> list[CopyKey]:
         """The copies that a new state is made from."""
         new = (delta.version, delta.share) if delta else None
-        keys = [key for copy in state.copies if (key := key_of(copy)) != new]
-        if delta:
-            keys += [(other, delta.share) for other in (delta.base, *(other for other, _ in delta.grafts)) if other]
+        keys = [key for key in map(key_of, state.copies) if key != new]
+        if delta and delta.base:
+            keys.append((delta.base, delta.share))
+        if delta and delta.grafts:
+            keys += [(other, delta.share) for other, _ in delta.grafts]
         return keys
 
     def _subtree(self, version_id: bytes | None, share: int, level: int, index: int) -> Tree:
@@ -137,8 +139,7 @@ class Files:
         if file := self._idle.get(index):
             self._idle.move_to_end(index)
             return file
-        head = self._heads.all.get(index)
-        file = File(index, head.row if head else b"", 0.0)
+        file = File(index, self._heads.rows.get(index, b""))
         if file.pins:  # Only at the start, since it then stays busy.
             self.busy[index], self._pinned[file] = file, None
             self._pin_count += len(file.pins)
@@ -233,8 +234,8 @@ class Files:
             for key, version in file.versions.items():
                 if key[0] in freed and version.superseded_at is not None:
                     self._superseded.append((version.superseded_at, file, key))
-            head = self._heads.all.get(file.index)
-            if head and (file.changed_in > self.written or (head.row and decode_row(head.row).pins)):
+            row = self._heads.row(file.index)
+            if file.changed_in > self.written or (row and row.pins):
                 self.touch(file)
                 changed = True
             self.settle(file)

@@ -69,7 +69,7 @@ class Folder:
                 if chunks > CONVERTED_CHUNKS:
                     chunks = 0
                     await checkpoint(parts)
-                    logger.info("converted %d files", len(parts.heads.all))
+                    logger.info("converted %d files", len(parts.heads.rows))
         for kind, key, *rest in entries:
             if kind:
                 self._meta[key] = rest[0]

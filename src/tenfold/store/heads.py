@@ -1,6 +1,12 @@
-"""The table of every file's row, in memory, so that saying which version is newest never waits for the disk."""
+"""The table of every file's row, in memory, so that saying which version is newest never waits for the disk.
+
+A row is one string of bytes, since each further object would cost a full server 10 MB or more. It starts with the
+file's *head*: its change number and its summary.
+"""
 
 import bisect
+import itertools
+import struct
 from array import array
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -8,26 +14,24 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.protocol.file.summary import exists, is_current
+from tenfold.protocol.file.summary import SUMMARY_BYTES, exists, is_current
 
-_NO_TREES = msgspec.Raw(b"\xc0")
 SPARE_CHANGES = 1024
+_HEAD = struct.Struct(f"<Q{SUMMARY_BYTES + 1}p")
 
 Pins = dict[tuple[bytes, bytes], float]
 """By version and holder."""
 
 
 class Row(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
-    """All that the store knows of one file."""
+    """All that the store knows of one file, after its head."""
 
-    change: int = 0
-    summary: bytes = b""
-    state: msgspec.Raw = _NO_TREES
+    state: msgspec.Raw
+    trees: msgspec.Raw
+    """One for each copy in the state, and then for each of `pinned`."""
     charges: dict[bytes, int] = {}
     used: dict[int, int] = {}
     """The bytes in each pack that its trees use."""
-    trees: msgspec.Raw = _NO_TREES
-    """One for each copy in the state, and then for each of `pinned`."""
     loose_nodes: int = 0
     """How many of their nodes could be moved into maps."""
     pins: Pins = {}
@@ -36,15 +40,12 @@ class Row(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     """Superseded copies that those keep, encoded as a state."""
 
 
-encode_row = msgspec.msgpack.Encoder().encode
-decode_row = msgspec.msgpack.Decoder(Row).decode
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Row).decode
 
 
-class Head(msgspec.Struct, gc=False):
-    change: int
-    summary: bytes
-    row: bytes
-    """As of the last checkpoint that wrote it. The two fields above are always current."""
+def decode_row(raw: bytes) -> Row:
+    return _decode(memoryview(raw)[_HEAD.size :])
 
 
 class Totals(NamedTuple):
@@ -63,7 +64,10 @@ def _kind(summary: bytes) -> int:
 
 class Heads:
     def __init__(self) -> None:
-        self.all: dict[bytes, Head] = {}
+        self.rows: dict[bytes, bytes] = {}
+        """As of the checkpoint that last wrote each. Empty until one has."""
+        self._newer: dict[bytes, tuple[int, bytes]] = {}
+        """The heads that have changed since."""
         self._arranged = False
         self._order: list[bytes] = []
         self._kinds = bytearray()
@@ -77,10 +81,31 @@ class Heads:
         """Files with loose nodes, the longest unchanged first."""
         self.loose_nodes = 0
 
-    def put_row(self, index: bytes, raw: bytes, loose_nodes: int) -> None:
-        head = self.all[index]
-        self.row_bytes += len(raw) - len(head.row)
-        head.row = raw
+    def head(self, index: bytes) -> tuple[int, bytes]:
+        """A file's change number and summary."""
+        return self._newer.get(index) or _HEAD.unpack_from(self.rows.get(index) or bytes(_HEAD.size))
+
+    def row(self, index: bytes) -> Row | None:
+        raw = self.rows.get(index)
+        return decode_row(raw) if raw else None
+
+    def put_row(self, index: bytes, row: Row | None) -> bytes:
+        """Returns it as it goes into the catalog. None removes a file."""
+        if index not in self.rows:
+            return b""
+        raw = _HEAD.pack(*self.head(index)) + _encode(row) if row else b""
+        self.count(index, len(raw) - len(self.rows[index]), row.loose_nodes if row else 0)
+        if row:
+            self.rows[index] = raw
+        else:
+            at = bisect.bisect_left(self._order, index)
+            self._changed[bisect.bisect_left(self._numbers, self.head(index)[0])] = b""
+            del self.rows[index], self._order[at], self._kinds[at]
+        self._newer.pop(index, None)
+        return raw
+
+    def count(self, index: bytes, more_bytes: int, loose_nodes: int) -> None:
+        self.row_bytes += more_bytes
         self.loose_nodes += loose_nodes - self.loose.pop(index, 0)
         if loose_nodes:
             self.loose[index] = loose_nodes
@@ -88,34 +113,33 @@ class Heads:
     def arrange(self) -> None:
         """Call it when the store has been opened. Until then changes may come in any order, and are not listed."""
         self._arranged = True
-        self._order = sorted(self.all)
-        self._kinds = bytearray([_kind(self.all[index].summary) for index in self._order])
-        self._changed = sorted(self.all, key=lambda index: self.all[index].change)
-        self._numbers = array("Q", [self.all[index].change for index in self._changed])
+        self._order, numbers = sorted(self.rows), array("Q")
+        for number, summary in map(self.head, self._order):
+            numbers.append(number)
+            self._kinds.append(_kind(summary))
+        by_number = sorted(range(len(numbers)), key=numbers.__getitem__)
+        self._changed = [self._order[at] for at in by_number]
+        self._numbers = array("Q", map(numbers.__getitem__, by_number))
 
     def change(self, index: bytes, number: int, summary: bytes) -> None:
-        if not self._arranged:
-            self.all[index] = Head(number, summary, self.all[index].row if index in self.all else b"")
-            return
-        at, head = bisect.bisect_left(self._order, index), self.all.get(index)
-        if head:
-            self._changed[bisect.bisect_left(self._numbers, head.change)] = b""
-            head.change, head.summary, self._kinds[at] = number, summary, _kind(summary)
-        else:
-            self.all[index] = Head(number, summary, b"")
-            self._order.insert(at, index)
-            self._kinds.insert(at, _kind(summary))
-        self._numbers.append(number)
-        self._changed.append(index)
-        if len(self._changed) > 2 * len(self.all) + SPARE_CHANGES:
-            self._numbers = array("Q", [n for n, changed in zip(self._numbers, self._changed, strict=True) if changed])
-            self._changed = list(filter(None, self._changed))
+        if self._arranged:
+            self._list(index, number, _kind(summary))
+        self.rows.setdefault(index, b"")
+        self._newer[index] = number, summary
 
-    def remove(self, index: bytes) -> None:
-        """A file whose row is empty."""
+    def _list(self, index: bytes, number: int, kind: int) -> None:
         at = bisect.bisect_left(self._order, index)
-        self._changed[bisect.bisect_left(self._numbers, self.all.pop(index).change)] = b""
-        del self._order[at], self._kinds[at]
+        if index in self.rows:
+            self._changed[bisect.bisect_left(self._numbers, self.head(index)[0])] = b""
+            self._kinds[at] = kind
+        else:
+            self._order.insert(at, index)
+            self._kinds.insert(at, kind)
+        self._numbers.append(number)
+        self._changed.append(self._order[at])
+        if len(self._changed) > 2 * len(self.rows) + SPARE_CHANGES:
+            self._numbers = array("Q", itertools.compress(self._numbers, self._changed))
+            self._changed = list(filter(None, self._changed))
 
     def charge(self, charges: Mapping[bytes, int], sign: int) -> None:
         for member, size in charges.items():

@@ -19,7 +19,7 @@ from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.disk import QUICK_SYNC_S
 from tenfold.store.frames import Frame, Label
-from tenfold.store.volume import Volume
+from tenfold.store.volume import READ_BYTES, Volume
 
 LOG_NAMES = ("log-a", "log-b")
 MIN_LOG_BYTES = 32 << 10
@@ -87,45 +87,56 @@ class Log:
 
     async def recover(self, start: int) -> tuple[list[Replayed], bool]:
         """The frames from this number on, and whether every frame that was ever synced is among them."""
-        files = [await self._volume.read(name, 0, size) for name, size in zip(LOG_NAMES, self.sizes, strict=True)]
-        found: dict[int, Frame] = {}
-        sectors: dict[int, list[tuple[int, int]]] = {}
-        for file, data in enumerate(files):
-            for sector, cell in enumerate(cells.scan(data)):
-                if cell and start - 1 <= (number := frames.number_of(cell)) < start + _NUMBERS:
-                    if number not in found:
-                        found[number], sectors[number] = Frame(number), []
-                    found[number].add(cell)
-                    sectors[number].append((file, sector * CELL_BYTES))
+        found, last, last_sectors = await self._scan(start)
         self._number = start
         replayed, spans = [], []
-        whole, last = bool(found) and min(self.sizes) >= MIN_LOG_BYTES, max(found, default=0)
-        for number, frame in sorted(found.items()):
+        whole, torn = bool(found) and min(self.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
+        for number in sorted(found):
+            frame = found.pop(number)
             label = frame.label()
             if number < start or not label:
                 continue
             file, checkpoint, record_bytes, checksum = label.own
             end = label.offset + _layout(record_bytes, frame.mirror_bytes(label))[2]
             whole &= end + BLOCK_BYTES <= self.sizes[file]
-            records = files[file][label.offset : label.offset + record_bytes].ljust(record_bytes, b"\0")
+            records = await self._volume.read(LOG_NAMES[file], label.offset, record_bytes)
             if number < last or (frame.whole and zlib.crc32(records) == checksum):
                 whole &= number == self._number
                 replayed.append(Replayed(label, list(frame.items(label)), records))
-                spans.append((file, label.offset, files[file][label.offset : end]))
+                spans.append((file, label.offset, end - label.offset))
                 self._file, self._offset, self._number, self.checkpoint = file, end, number + 1, checkpoint
         whole &= last <= self._number
         self._oldest_file = spans[0][0] if spans else 0
         self.synced.advance(self._number - 1)
         if whole:
-            torn = found.get(self._number)
-            leftovers = sectors[self._number] if torn and not torn.is_mark else []
-            await self._volume.write(partial(self._vouch, spans, leftovers))
+            leftovers = last_sectors if torn and last == self._number else []
+            await self._vouch(spans, leftovers)
         return replayed, whole
 
-    def _vouch(self, spans: list[tuple[int, int, bytes]], leftovers: list[tuple[int, int]]) -> None:
+    async def _scan(self, start: int) -> tuple[dict[int, Frame], int, list[tuple[int, int]]]:
+        """What there is of each frame from just before `start`; the highest number; and where that one's cells lie."""
+        found: dict[int, Frame] = {}
+        last, sectors = 0, list[tuple[int, int]]()
+        for file, name in enumerate(LOG_NAMES):
+            for offset in range(0, self.sizes[file], READ_BYTES):
+                data = await self._volume.read(name, offset, min(READ_BYTES, self.sizes[file] - offset))
+                for sector, cell in enumerate(cells.scan(data)):
+                    if cell and start - 1 <= (number := frames.number_of(cell)) < start + _NUMBERS:
+                        (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
+                        if number > last:
+                            last, sectors = number, []
+                        if number == last:
+                            sectors.append((file, offset + sector * CELL_BYTES))
+        return found, last, sectors
+
+    async def _vouch(self, spans: list[tuple[int, int, int]], leftovers: list[tuple[int, int]]) -> None:
         """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
-        for file, offset, data in spans:
-            self._volume.disk.write(LOG_NAMES[file], offset, data)
+        for file, offset, length in spans:
+            data = await self._volume.read(LOG_NAMES[file], offset, length)
+            await self._volume.write(partial(self._volume.disk.write, LOG_NAMES[file], offset, data))
+        await self._volume.write(partial(self._sync_and_mark, leftovers, bool(spans)))
+
+    def _sync_and_mark(self, leftovers: list[tuple[int, int]], has_frames: bool) -> None:
         for name in LOG_NAMES:
             self._volume.sync(name)
         # The next frame has a torn one's number, and their cells must not mix.
@@ -133,7 +144,7 @@ class Log:
             self._volume.disk.write(LOG_NAMES[file], offset, frames.mark(self._number))
         for file in {file for file, _ in leftovers}:
             self._volume.sync(LOG_NAMES[file])
-        if spans:
+        if has_frames:
             self._mark_end(self._file, self._offset, self._number)
 
     def restart(self) -> None:

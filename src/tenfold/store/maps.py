@@ -7,7 +7,7 @@ from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, Text
 from tenfold.store.packs import Packs
 from tenfold.store.trees import Map, Mapped, Rooted, Tree
 
-CACHED_NODES = 300_000
+CACHED_NODES = 200_000
 
 Loaded = dict[int, list[Rooted]]
 """Maps' trees by place. A map that is lost has none."""
@@ -31,6 +31,8 @@ class Maps:
         self._packs = packs
         self._cache: OrderedDict[int, tuple[list[Rooted], int]] = OrderedDict()
         self._cached_nodes = 0
+        self.worn: set[int] = set()
+        """The places of maps in which a cell has been found rotten, though not in both mirrors."""
 
     def cached(self, map_: Map) -> list[Rooted] | None:
         if found := self._cache.get(map_.place):
@@ -40,14 +42,17 @@ class Maps:
     async def load(self, map_: Map) -> list[Rooted]:
         if cached := self.cached(map_):
             return cached
-        text = Text(map_.length)
-        for place in map_.place, map_.place + _stride(map_.length):
-            for cell in cells.scan(await self._packs.read(place, cells.encoded_bytes(map_.length))):
-                if cell and cell[0] == map_.place:
-                    text.cells[cell[1]] = cell[3]
-            if text.whole:
-                return self.cached(map_) or self._remember(map_, trees.decode(text.data()))
-        return []
+        text, size, stride = Text(map_.length), cells.encoded_bytes(map_.length), _stride(map_.length)
+        both = await self._packs.read(map_.place, stride + size)
+        first, second = both[:size], both[stride:]
+        for cell in cells.scan(first if first == second else first + second):
+            if cell and cell[0] == map_.place:
+                text.cells[cell[1]] = cell[3]
+        if not text.whole:
+            return []
+        if first != second:
+            self.worn.add(map_.place)
+        return self.cached(map_) or self._remember(map_, trees.decode(text.data()))
 
     def append(self, found: list[Rooted], chunks: int) -> Map:
         packs = self._packs

@@ -46,6 +46,11 @@ class Reading:
         self._found: dict[Node, tuple[Tree, int]] = {(top, 0): (tree, top)}
         """For each node, its own subtree or else the tip that it lies under, with that one's level."""
 
+    @property
+    def is_worn(self) -> bool:
+        """Whether it has come through a map that should be written again."""
+        return not self._maps.worn.isdisjoint(self._loaded)
+
     async def read(self, first: int, count: int, nodes: list[Node]) -> tuple[bytes, list[bytes]]:
         while True:
             try:

@@ -16,7 +16,7 @@ from tenfold.store import format1
 from tenfold.store.catalog import CATALOG_NAME
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Run
-from tenfold.store.heads import Head, decode_row
+from tenfold.store.heads import decode_row
 from tenfold.store.log import LOG_NAMES, Replayed
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.parts import LOST, Parts, Saved
@@ -103,7 +103,7 @@ async def _begin(parts: Parts) -> None:
 
 
 async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
-    heads, rows = parts.heads, dict[bytes, bytes]()
+    heads, rows = parts.heads, parts.heads.rows
     async for label, frame in parts.catalog.recover():
         parts.log.change = label.change
         if not label.offset:  # A generation starts with every meta value.
@@ -116,18 +116,15 @@ async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
             else:
                 lost.discard(index)
                 rows[index] = raw
-    pinned = []
+                if not raw:
+                    del rows[index]
     for index, raw in rows.items():
-        if raw:
-            row = decode_row(raw)
-            heads.all[index] = Head(row.change, row.summary, b"")
-            heads.put_row(index, raw, row.loose_nodes)
-            heads.charge(row.charges, 1)
-            parts.packs.count(row.used, 1)
-            if row.pins:
-                pinned.append(index)
-    for index in pinned:
-        parts.files.get(index)
+        row = decode_row(raw)
+        heads.count(index, len(raw), row.loose_nodes)
+        heads.charge(row.charges, 1)
+        parts.packs.count(row.used, 1)
+        if row.pins:
+            parts.files.get(index)
 
 
 def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]) -> None:
@@ -137,8 +134,8 @@ def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]) -> N
         if item is None:
             lost.add(index)
             continue
-        saved, head = _decode_saved(item), parts.heads.all.get(index)
-        if saved.needs > finished or (head and head.change >= saved.change):
+        saved = _decode_saved(item)
+        if saved.needs > finished or parts.heads.head(index)[0] >= saved.change:
             continue
         delta, runs, at = saved.delta, [], saved.records_at
         for run in delta.runs if delta else ():

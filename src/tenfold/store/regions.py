@@ -118,6 +118,8 @@ class Regions:
                 return region
 
     def _is_due(self, nodes: int, maps: dict[Map, int]) -> bool:
+        if any(map_.place in self._maps.worn for map_ in maps):
+            return True
         if any(map_.chunks - used > max(WASTED_CHUNKS, map_.chunks // 8) for map_, used in maps.items()):
             return True
         if nodes <= max(ROW_NODES, min(sum(map_.nodes for map_ in maps) // 4, MAX_LOOSE_NODES)):
@@ -130,6 +132,7 @@ class Regions:
         if not (self._is_due(nodes, maps) or (nodes > ROW_NODES and not only_if_due)):
             return nodes if nodes > ROW_NODES else 0
         region = await self._unfolded(index, number, lambda map_: True, list(maps))
+        self._maps.worn -= {map_.place for map_ in maps}
         if any(itertools.islice(trees.tips(region.trees), ROW_NODES // 2, None)):
             region.fold(self._maps)
         return 0

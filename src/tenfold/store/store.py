@@ -17,7 +17,7 @@ from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
 from tenfold.store.errors import DamagedError, DiskFullError, StoreError
 from tenfold.store.files import EMPTY_STATE, state_of
-from tenfold.store.heads import Totals, decode_row
+from tenfold.store.heads import Totals
 from tenfold.store.parts import LOST, Parts
 from tenfold.store.recovery import recover
 from tenfold.store.upkeep import Upkeep
@@ -73,14 +73,12 @@ class Store:
 
     def head(self, index: bytes) -> FileState:
         """The same, for a passing look."""
-        if file := self._files.cached(index):
-            return file.state
-        head = self._heads.all.get(index)
-        return state_of(decode_row(head.row)) if head and head.row else EMPTY_STATE
+        file = self._files.cached(index)
+        return file.state if file else state_of(self._heads.row(index))
 
     def heads(self, lo: bytes, hi: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Storage indexes from `lo` up to `hi`, in order, with their summaries."""
-        found = ((index, self._heads.all[index].summary) for index in self._heads.between(lo, hi))
+        found = ((index, self._heads.head(index)[1]) for index in self._heads.between(lo, hi))
         return list(itertools.islice((entry for entry in found if entry[1]), limit))
 
     async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
@@ -101,7 +99,7 @@ class Store:
 
     def incomplete(self) -> list[bytes]:
         """Files with a copy that lacks some chunks."""
-        wanting = [index for index, head in self._heads.all.items() if is_wanting(head.summary)]
+        wanting = [index for index in self._heads.rows if is_wanting(self._heads.head(index)[1])]
         return [index for index in wanting if any(copy.missing for copy in self.head(index).copies)]
 
     @property
@@ -116,8 +114,8 @@ class Store:
 
     def changes(self, since: int, limit: int) -> list[tuple[int, bytes, bytes]]:
         """The files whose last change has a higher number, oldest first: that number, the index and the summary."""
-        heads = ((index, self._heads.all[index]) for index in itertools.islice(self._heads.since(since), limit))
-        return [(head.change, index, head.summary) for index, head in heads]
+        heads = ((index, self._heads.head(index)) for index in itertools.islice(self._heads.since(since), limit))
+        return [(number, index, summary) for index, (number, summary) in heads]
 
     def usage(self, member: bytes) -> int:
         return self._heads.usage[member]
@@ -235,7 +233,10 @@ class Store:
             found = self._files.get(index).versions[version, share]
             packs, removals = found.packs, parts.packs.removals
             try:
-                result = await parts.reading(found).read(first, count, nodes)
+                result = await (reading := parts.reading(found)).read(first, count, nodes)
+                if reading.is_worn:
+                    parts.touch(self._files.get(index))
+                    parts.wake()
                 if not parts.packs.any_removed(packs, removals):
                     return result
             except DamagedError:

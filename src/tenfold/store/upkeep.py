@@ -111,7 +111,7 @@ class Upkeep:
     def _should_renew(self) -> bool:
         parts, catalog = self._parts, self._parts.catalog
         meta_bytes = sum(len(key) + len(value) for key, value in parts.meta.items())
-        live = parts.heads.row_bytes + 2 * (LABEL_ENTRY_BYTES * len(parts.heads.all) + meta_bytes)
+        live = parts.heads.row_bytes + 2 * (LABEL_ENTRY_BYTES * len(parts.heads.rows) + meta_bytes)
         slack = live // 4 + IDLE_CATALOG_SLACK_BYTES if self._is_idle() else live * 3 // 4 + CATALOG_SLACK_BYTES
         wanted = catalog.worn or catalog.size > live + slack
         return wanted and catalog.copied is None and parts.volume.disk.free_bytes() > 3 * live + CATALOG_SLACK_BYTES

@@ -27,6 +27,8 @@ MIN_BALLAST_BYTES = 128 << 10
 MAX_BALLAST_BYTES = 32 << 20
 JOB_BYTES = 1 << 20
 """The most that background work moves in one turn at the arm: about as long as a seek takes."""
+READ_BYTES = 4 << 20
+"""At a time, while the store is being opened."""
 RETRY_S = 1.0
 GIVE_WAY_S = 0.001
 STEPS_PER_TURN = 4
