@@ -116,7 +116,8 @@ async def shares_of(client: tenfold.Grid, file: tenfold.File) -> int:
     inquiry = Inquiry(client.peers, file.cap.index)
     await inquiry.take([*inquiry.holders.servers, *client.peers.groups.stand_ins(file.cap.index)])
     header = inquiry.newest_recoverable()
-    return len(recovery.placed(inquiry.sources(header))) if header else 0
+    sources = inquiry.sources(header) if header else []
+    return len(recovery.placed(source for source in sources if not inquiry.replies[source[0]].incomplete))
 
 
 async def stand_in(grid: LocalGrid, client: tenfold.Grid, options: argparse.Namespace) -> dict[str, object]:

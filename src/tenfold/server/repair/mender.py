@@ -36,6 +36,7 @@ _IN_FLIGHT_TRIES = 2
 class Mender:
     def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace, jobs: Jobs) -> None:
         self.rebuilt = 0
+        """How often a share has been made complete."""
         self._filler = Filler(shares, pace, jobs)
         self._shares = shares
         self._store = shares.store
@@ -59,7 +60,7 @@ class Mender:
 
     async def _mend(self, job: Job) -> None:
         """First the newest version, which is quick. Then whatever the copies lack, a window at a time."""
-        start, rebuilt = 0, self.rebuilt
+        start = 0
         unread: int | None = None
         while self._is_wanted(job):
             if job.verify:
@@ -73,7 +74,7 @@ class Mender:
                 start = sum(window[-1])
                 if self._filler.window(job, start):
                     continue
-                self.rebuilt += self.rebuilt == rebuilt
+                self.rebuilt += not self._filler.window(job, 0)
             if unread is not None:
                 start = 0
                 continue
@@ -268,8 +269,8 @@ class Mender:
         with condemning(self._store, header):
             await pull.begin(inquiry.fetcher(header), inquiry.fetcher(saved) if saved else None, at_once)
         job.in_vain = 0
-        self.rebuilt += 1
         state = await self._learn_floor(job, inquiry)
+        self.rebuilt += not accept.to_fill(state, job.share)
         job.again |= header.version < state.floor()
 
     async def _place_spare(self, job: Job, inquiry: Inquiry, header: Header) -> None:
