@@ -5,7 +5,7 @@ from functools import partial
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file import accept
-from tenfold.protocol.wire.messages import Done, Part
+from tenfold.protocol.wire.messages import Done, GetHashes, Part
 from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, offers, record, repair, restored, rot
@@ -206,3 +206,28 @@ async def test_repair_finds_rot_that_the_samples_miss(world):
     (await rot_chunks(world, file, {server: [6000] for server in holders[:5]})).release()
     assert (await repair(world, file)).shares == 10
     assert [await record(server, file, 6000) for server in holders[:5]] == good
+
+
+@simulated()
+async def test_sound_records_whose_hashes_have_rotted_still_count(world):
+    """Eight servers each lose a chunk and its leaf, and so cannot prove any chunk of that segment by themselves."""
+    content = world.random.randbytes(MIB)
+    file = await world.device().create(content)
+    await restored(world, file)
+    holders = world.holders(file)
+    header = await head(holders[0], file)
+    await asyncio.sleep(15)
+    no_repair = world.hold(Supply, GetHashes, sources=holders)
+    for share, server in enumerate(holders[:8]):
+        chunk = 40 + share
+        [leaf] = await server.run(server.server.store.nodes(header.index, header.id, share, [(0, chunk)]))
+        good = await record(server, file, chunk)
+        server.kill()
+        server.rot(leaf)
+        server.rot(good[100:140])
+        server.start()
+        await world.until(lambda server=server: server.server and server.standing(file).witness)
+    assert (await check(world, file)).shares == 2
+    no_repair.release()
+    await restored(world, file, limit_s=40)
+    assert await (await world.device().open(file.cap)).read() == content

@@ -24,6 +24,11 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def count(self) -> int:
         return len(self.leaves) // HASH_BYTES
 
+    def part(self, first: int, count: int) -> "Run":
+        start, stop = first - self.first, first - self.first + count
+        records = self.records[start * RECORD_BYTES : stop * RECORD_BYTES]
+        return Run(first, records, self.leaves[start * HASH_BYTES : stop * HASH_BYTES])
+
     def check(self, chunks: int) -> None:
         lengths = self.count * RECORD_BYTES, self.count * HASH_BYTES
         if (len(self.records), len(self.leaves)) != lengths or not 0 <= self.first <= chunks - self.count:

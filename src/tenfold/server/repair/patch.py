@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tenfold.format import tree
-from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
+from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import any_hashes
@@ -118,9 +118,7 @@ class Patch:
                 leaves = part.leaves[start * HASH_BYTES : (start + count) * HASH_BYTES]
                 if tree.cover_hashes(first, leaves)[node] != hashed:
                     continue
-                if isinstance(part.data, Extent):
-                    return part.data.under(node, hashed)
-                return Run(first, part.data.records[start * RECORD_BYTES : (start + count) * RECORD_BYTES], leaves)
+                return part.data.under(node, hashed) if isinstance(part.data, Extent) else part.data.part(first, count)
         return None
 
     async def _whole_in(self, source: Copy, nodes: dict[Node, bytes]) -> list[Node]:

@@ -1,13 +1,13 @@
 """Getting one share of one file from other servers' shares: a version's first copy, or the chunks that one lacks."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
 
 from tenfold.base.waiting import together
-from tenfold.format import tree
-from tenfold.format.chunks import SEGMENT_CHUNKS
+from tenfold.format import tree, validate
+from tenfold.format.chunks import HASH_BYTES, SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import Side, difference, unsaved_chunks
@@ -20,6 +20,7 @@ from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Fit, Patch
 from tenfold.server.repair.supply import Intake
 from tenfold.server.serving.shares import Shares, Step
+from tenfold.store.store import DamagedError, Run
 
 WINDOW_CHUNKS = 8192
 """How many chunks are fetched before they are put into the copy."""
@@ -47,6 +48,17 @@ def window_of(spans: Sequence[Span]) -> list[Span]:
             window.append((first, min(count, room)))
             room -= window[-1][1]
     return window
+
+
+def _aligned(spans: Sequence[Span], portion_chunks: Callable[[], int]) -> Iterator[Span]:
+    """In portions that start at multiples of their size, so that their proofs are short."""
+    for first, count in spans:
+        stop = first + count
+        while first < stop:
+            size = portion_chunks()
+            count = min(stop - first, size - first % size)
+            yield first, count
+            first += count
 
 
 class Pull:
@@ -113,13 +125,28 @@ class Pull:
                         same.append((other, await difference(self._side(fetcher), self._side(other), lost)))
                 self._patch.learn(fetcher.header, fetcher.nodes)
                 lost = await self._fetch(fetcher, lost, same)
+            for span in lost:
+                await self._salvage(fetcher, span)
         except Exception:
             await self.commit()
             raise
         await self.commit()
-        for first, count in lost:  # Perhaps this disk only failed to read them.
-            for at in range(first, first + count, MAX_SUPPLY_CHUNKS):
-                await self._shares.examine(self._index, self._share, (at, min(MAX_SUPPLY_CHUNKS, first + count - at)))
+
+    async def _salvage(self, fetcher: Fetcher, span: Span) -> None:
+        """This disk may have sound records after all: only their hashes had rotted, or it failed to read for a time."""
+        header = fetcher.header
+        for first, count in _aligned([span], lambda: SEGMENT_CHUNKS):
+            with suppress(DamagedError, KeyError, FetchError):
+                records = await self._store.read(self._index, header.id, self._share, first, count)
+                if records == bytes(len(records)):
+                    continue
+                leaves = validate.leaves_of(records, self._share)
+                proved = await self._side(fetcher).hashes([(0, first + at) for at in range(count)])
+                self._patch.learn(header, fetcher.nodes)
+                sound = (at for at in range(count) if leaves.startswith(proved[0, first + at], at * HASH_BYTES))
+                for at, length in tree.merge((at, 1) for at in sound):
+                    run = Run(first, records, leaves).part(first + at, length)
+                    await self._patch.add(run, in_memory=False)
 
     async def commit(self) -> None:
         """Put what is at hand into every copy that lacks it, including those that writes have made meanwhile."""
@@ -209,16 +236,6 @@ class Pull:
         small = self._patch.is_empty and tree.total(wanted) <= MAX_SUPPLY_CHUNKS
         lost: list[Span] = []
 
-        def portions() -> Iterator[Span]:
-            """Aligned, so that their proofs are short."""
-            for first, count in wanted:
-                stop = first + count
-                while first < stop:
-                    size = intake.portion_chunks()
-                    count = min(stop - first, size - first % size)
-                    yield first, count
-                    first += count
-
         async def take(span: Span) -> None:
             self._hold(fetcher)
             if fetched := await intake.records(*span):
@@ -232,7 +249,7 @@ class Pull:
                 lost.append(span)
 
         try:
-            await together(map(take, portions()), _PORTIONS_AT_ONCE)
+            await together(map(take, _aligned(wanted, intake.portion_chunks)), _PORTIONS_AT_ONCE)
         except BaseException:
             if small:  # Its parts are in memory, where those of many waiting jobs would add up.
                 self._patch.close()
