@@ -109,3 +109,11 @@ async def test_the_floors_of_format_1_still_hold(home):
             with pytest.raises(tenfold.UnavailableError):
                 await (await grid.open(cap.read_cap())).read()
         assert not (home / "floors").exists()
+
+
+async def test_the_next_run_knows_who_holds_the_file(home):
+    async with tenfold.connect(home) as grid:
+        index = (await grid.create()).cap.index
+        holders = grid.peers.groups.holders(index)
+    async with tenfold.connect(home) as grid:
+        assert grid.peers.groups.holders(index) == holders

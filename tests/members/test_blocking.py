@@ -12,7 +12,8 @@ from tenfold.client.api import blocking
 
 
 @pytest.mark.parametrize(
-    ("name", "internal"), [("Grid", set()), ("File", {"create"}), ("GridPath", {"holder", "known_trail"})]
+    ("name", "internal"),
+    [("Grid", set()), ("File", {"create", "drain"}), ("GridPath", {"file", "holder", "known_trail"})],
 )
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {

@@ -62,7 +62,7 @@ def _expects_only_four(survey):
 _NO_POLL = swap("peers.groups.Groups.confirm", agree)
 
 BUGS = {
-    "quorum-of-six": swap("peers.round.WRITE_QUORUM", 6),
+    "quorum-of-six": swap("protocol.file.witnesses.WRITE_QUORUM", 6),
     "read-from-three": together(
         swap("protocol.file.reading.READ_QUORUM", 3), swap("peers.survey.READ_QUORUM", 3), _NO_POLL
     ),
@@ -84,7 +84,7 @@ BUGS = {
     "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "lambda *_: None"),
     "read-unchecked": swap("peers.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
     "vote-without-catching-up": swap("server.membership.adopting.Adoption.run", agree),
-    "count-non-witnesses": edit("peers.round.Round.receive", "standing.witness and ", ""),
+    "count-non-witnesses": edit("protocol.file.witnesses.Witnesses.add", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
     "never-rest": edit(
         "server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "self._onlooker = False; (rest_s *"

@@ -262,7 +262,7 @@ async def a_claim_hides_behind_an_unsaved_version(world):
 
 
 NO_POLL = edit("peers.groups:Groups.confirm", "if quorum.is_polled(view, dict.fromkeys(slots, True)):", "if True:")
-ANY_STAMP = edit("peers.round:Round.receive", "setdefault(standing.stamp,", "setdefault(0,")
+ANY_STAMP = edit("protocol.file.witnesses:Witnesses.add", "setdefault(standing.stamp,", "setdefault(0,")
 NO_JOIN = edit("server.membership.seat:Seat.restate", "witness = ", "witness = self.slot != NO_SLOT or ")
 
 SCHEDULES = [

@@ -88,3 +88,47 @@ async def test_a_second_read_fetches_nothing_unless_the_file_has_changed(world):
     assert not carried
     await created.write(10_000, b"changed")
     assert await file.read(9_990, 20) == content[9_990:10_000] + b"changed" + content[10_007:10_010]
+
+
+@simulated(seeds=range(3))
+async def test_a_write_that_was_overtaken_brings_the_next_claim_back_with_it(world):
+    created, content, file = await elsewhere(world)
+    await file.write(50_000, b"first")
+    await created.write(50_005, b"rival")
+    await asyncio.sleep(100)
+    assert await waited_for(world, file, lambda: file.write(50_010, b"again")) == [Write]
+    assert await created.read(49_999, 17) == content[49_999:50_000] + b"firstrivalagain" + content[50_015:50_016]
+
+
+@simulated()
+async def test_an_edit_follows_a_first_save_that_is_not_yet_confirmed(world):
+    _, _, file = await elsewhere(world)
+    writes = world.hold(Write, sources=[file.device])
+    saves = [file.append(b"A")]
+    await asyncio.sleep(0.5)
+    saves.append(file.append(b"B"))
+    await asyncio.sleep(0.5)
+    assert len(writes.caught) == 20
+    writes.release()
+    first, second = await asyncio.gather(*saves)
+    assert second.sequence == first.sequence + 1
+
+
+@simulated()
+async def test_a_producer_that_drains_waits_for_the_grid(world):
+    device, started = world.device(), []
+    file = await device.run(device.grid.create())
+
+    async def produce():
+        for _ in range(2000):
+            started.append(asyncio.create_task(file.append(b"x")))
+            await file.drain()
+        await asyncio.gather(*started)
+        return await file.stat()
+
+    writes = world.hold(Write)
+    producing = device.run(produce())
+    await asyncio.sleep(1)
+    assert len(started) < 600
+    writes.release()
+    assert (await producing).size == 2000

@@ -152,7 +152,8 @@ async def test_a_claim_is_granted_only_above_the_head_and_the_held_claim_or_agai
     await asyncio.sleep(2)
     assert not await hand.claim(server, number, rival)
     assert not await hand.claim(server, number - 1)
-    assert await hand.claim(server, number + 1, rival)
+    assert not await hand.claim(server, number + 16, rival), "that number is promised to the claim's session"
+    assert await hand.claim(server, number + 17, rival)
     assert not await hand.claim(server, number)
 
 

@@ -12,10 +12,13 @@ from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused, Write
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
+
+Request = Message | bytes | Callable[[], bytes]
+"""It may be encoded already, or be a function that encodes it once there is a connection."""
 
 MAX_UNSENT_BYTES = 16 << 20
 QUIET_S = 1.0
@@ -26,6 +29,8 @@ IDLE_S = 600.0
 REVIEW_S = 15.0
 REDIAL_S = (0.02, 1.0)
 _SMALL_FETCH_CHUNKS = 64
+_SMALL_WRITE_BYTES = 36 << 10
+"""More than any write that another may follow."""
 _REPEATED_BYTES = 64 << 10
 _RELAY_CHOICES = 3
 _TOGETHER_S = 3.0
@@ -33,6 +38,13 @@ _TOGETHER_S = 3.0
 
 def _unless_refused(on_reply: OnReply, reply: Message | None) -> None:
     on_reply(None if isinstance(reply, Refused) else reply)
+
+
+def _is_bulk(request: Request, body: bytes) -> bool:
+    """Whether other requests may overtake it, and its reply."""
+    if isinstance(request, Fetch):
+        return request.count > _SMALL_FETCH_CHUNKS
+    return isinstance(request, Part) or (isinstance(request, Write) and len(body) > _SMALL_WRITE_BYTES)
 
 
 class Link:
@@ -50,6 +62,7 @@ class Link:
         self._waiting: dict[int, tuple[OnReply, float | None]] = {}
         self._bodies: dict[int, bytes] = {}
         """Those that have yet to be sent, and the small ones that may have to be sent again."""
+        self._unmade: dict[int, Callable[[], bytes]] = {}
         self._number = 0
         self._round_trip = RoundTrip()
         self._opened_at: float | None = None
@@ -100,8 +113,8 @@ class Link:
         self._review_later()
         return True
 
-    def send(self, request: Message | bytes, on_reply: OnReply, *, patient: bool = False) -> None:
-        """Send a request, which may be encoded already. `on_reply` is called once, later.
+    def send(self, request: Request, on_reply: OnReply, *, patient: bool = False) -> None:
+        """Send a request. `on_reply` is called once, later.
 
         A server may sit on a `patient` request without seeming slow.
         """
@@ -116,10 +129,12 @@ class Link:
                 self._connector.watch()
             self.backlog += 1
         number = self._number = self._number % (BULK - 2) + 1
-        if isinstance(request, Part) or (isinstance(request, Fetch) and request.count > _SMALL_FETCH_CHUNKS):
+        if callable(request) and not current:
+            self._unmade[number], request = request, b""
+        body = request() if callable(request) else request if isinstance(request, bytes) else messages.encode(request)
+        if _is_bulk(request, body):
             number |= BULK
         self._waiting[number] = on_reply, None if patient else now
-        body = request if isinstance(request, bytes) else messages.encode(request)
         if current:
             current.channel.send(number, body)
         if not current or len(body) <= _REPEATED_BYTES:
@@ -181,6 +196,8 @@ class Link:
         self._round_trip = RoundTrip()
         self._round_trip.add(round_trip_s)
         assert self._connector.current
+        unmade, self._unmade = self._unmade, {}
+        self._bodies |= {number: make() for number, make in unmade.items() if number in self._bodies}
         for number, body in self._bodies.items():
             self._connector.current.channel.send(number, body)
         self._bodies = {number: body for number, body in self._bodies.items() if len(body) <= _REPEATED_BYTES}
@@ -230,7 +247,7 @@ class Link:
 
     def _lose_connection(self, *, failed: bool) -> None:
         waiting, self._waiting, self._bodies = self._waiting, {}, {}
-        self.backlog, self._opened_at = 0, None
+        self.backlog, self._opened_at, self._unmade = 0, None, {}
         if failed:
             self.down = True
             self._dial_at = self._host.now() + self._redial_s

@@ -19,6 +19,7 @@ from tenfold.protocol.wire.messages import Message, Refused
 
 T = TypeVar("T")
 
+EDITED_CHUNKS = 3
 _ROTTEN = "part of the file is damaged on too many servers; if that lasts, 'tenfold revive CAP FILE' saves it anew"
 
 
@@ -48,10 +49,10 @@ class ShedFetchError(FetchError, OverloadedError):
 def spares(count: int) -> int:
     """How many more servers than needed to ask for this many chunks.
 
-    One in a hundred loses a packet or waits for its disk, so a small fetch has one to spare. A second would cost its
-    server a seek, and is seldom needed.
+    Some lose a packet or wait for their disks, so a small fetch has one to spare. Each costs its server a seek, so only
+    the smallest, which an edit waits for, have two.
     """
-    return int(count <= SEGMENT_CHUNKS)
+    return (count <= SEGMENT_CHUNKS) + (count <= EDITED_CHUNKS)
 
 
 class Gathering(Generic[T]):
@@ -84,7 +85,7 @@ class Gathering(Generic[T]):
         self._signal = Signal()
         self._shed = self._disowned = 0
         self._lacking: list[bytes] = []
-        self._spare = 0 if suppliers.thrifty else spares(count)
+        self._spare = 0 if suppliers.thrifty else min(needed, spares(count))
         self._reply_bytes = count * RECORD_BYTES
         self._ask(suppliers.by_cost(suppliers.sources, span))
 
@@ -144,7 +145,8 @@ class Gathering(Generic[T]):
                 if len(shares) >= wanted:
                     return
                 if source not in self._asked and (repeats or source[1] not in shares):
-                    self._peers.link(source[0]).send(self._request(source[1]), partial(self._receive, source))
+                    link, take = self._peers.link(source[0]), partial(self._receive, source)
+                    link.send(self._request(source[1]), take if self._bulk else self._peers.delays.timed(link, take))
                     self._asked.add(source)
                     self._awaited.append(source)
                     shares.append(source[1])

@@ -37,6 +37,7 @@ class Groups:
         self._serial = roster.serial
         self._bits = roster.placement.bits
         self._groups: dict[int, Known] = {}
+        self._recall: Callable[[Group], View | None] = lambda group: None
         self._of: Callable[[bytes], Known] = self._remembered
 
     @property
@@ -46,6 +47,13 @@ class Groups:
     def share(self, contacts: Contacts, known: Callable[[bytes], Known]) -> None:
         """Inside a server, use its views and addresses and keep none."""
         self._contacts, self.book, self._of = contacts, contacts.book, known
+
+    def recall_with(self, recall: Callable[[Group], View | None]) -> None:
+        """On a device, begin each group with the view that an earlier process left."""
+        self._recall = recall
+
+    def views(self) -> dict[Group, View]:
+        return {known.group: known.view for known in self._groups.values()}
 
     def link(self, key: bytes) -> Link:
         return self._contacts.link(key)
@@ -114,6 +122,9 @@ class Groups:
                 raise UnavailableError("the cooperative does not have ten servers yet")
             group = Group.of(index, self._bits)
             known = self._groups[group.prefix] = Known(self._contacts, group, View.first(self.book.roster, group))
+            if recalled := self._recall(group):
+                with suppress(Refusal):
+                    known.believe(recalled)
         return known
 
     def _refreshing(self, index: bytes) -> asyncio.Task[None]:

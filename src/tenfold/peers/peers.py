@@ -6,6 +6,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
 from tenfold.net.link import QUIET_REQUESTS, Link, Links
+from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
 from tenfold.peers.retries import Retries
 from tenfold.protocol.membership.roster import Identity, Roster
@@ -26,6 +27,7 @@ class Peers:
         self.key = identity.signer.key
         self.timeout_s = timeout_s
         self.retries = Retries(host)
+        self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
         self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
@@ -41,6 +43,9 @@ class Peers:
         if self._revision is not self.groups.book.revision:
             self._links, self._revision = {}, self.groups.book.revision
         return self._links.get(key) or self._links.setdefault(key, self.groups.link(key))
+
+    def cost_s(self, key: bytes) -> float:
+        return self.delays.cost_s(self.link(key))
 
     async def ask(self, key: bytes, request: Message, timeout_s: float) -> Message | None:
         return await self.link(key).ask(request, timeout_s)

@@ -2,17 +2,16 @@
 
 from functools import partial
 
-from msgspec.structs import replace
-
 from tenfold.base.waiting import Signal
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
+from tenfold.net.link import Request
 from tenfold.peers.peers import Peers
-from tenfold.peers.timing import LATE_S, MOMENT_S
+from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
-from tenfold.protocol.membership import eras, quorum
+from tenfold.protocol.file.witnesses import Witnesses
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import Message, Refused
 
@@ -33,8 +32,6 @@ def is_shed(reply: Message | None) -> bool:
 
 
 class Round:
-    """A witness counts only in its own slot, and only with those that know of no higher bid for that slot."""
-
     def __init__(self, peers: Peers, index: bytes) -> None:
         self.peers = peers
         self.index = index
@@ -42,21 +39,16 @@ class Round:
         self.pending: dict[bytes, int] = {}
         """How many replies each server owes. One that has bid for a second slot is asked for both."""
         self.replies: dict[bytes, Message] = {}
-        self.counted: dict[bytes, Standing] = {}
-        """The largest set of witnesses that said yes under one view."""
-        self.complete = False
-        """Seven are counted."""
         self.shed = 0
         """How many servers refused because they are overloaded."""
         self.signal = Signal()
         self.started_at = peers.host.now()
-        self._asked_with = peers.groups.view(index)
-        self._by_view: dict[int, dict[bytes, Standing]] = {}
+        self._witnesses = Witnesses(peers.groups.view(index))
 
     def expect(self, key: bytes) -> None:
         self.pending[key] = self.pending.get(key, 0) + 1
 
-    def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
+    def send(self, key: bytes, request: Request, *, patient: bool = False) -> None:
         self.expect(key)
         self.peers.link(key).send(request, partial(self.receive, key), patient=patient)
 
@@ -71,35 +63,25 @@ class Round:
             standing: Standing | None = getattr(reply, "standing", None)
             if standing:
                 self.peers.groups.learn(self.index, key, standing)
-                if agrees and standing.witness and standing.slot >= 0 and self.holders.servers[standing.slot] == key:
-                    view = self._by_view.setdefault(standing.stamp, {})
-                    view[key] = standing
-                    if len(view) > len(self.counted):
-                        self.counted = view
-                    if len(self._by_view) > 1:
-                        self._count_across_views()
-                    self.complete = len(self.counted) >= WRITE_QUORUM
+                if agrees:
+                    self._witnesses.add(key, standing, self.peers.groups.view(self.index))
         self.signal.check()
-
-    def _count_across_views(self) -> None:
-        """Bids for other slots do not matter. If they did, one holder that kept bidding would stop every save."""
-        known, counted = self.peers.groups.view(self.index), {}
-        for stamp, standings in self._by_view.items():
-            for key, standing in standings.items():
-                own = standing.view or self._asked_with
-                if own.stamp == stamp and quorum.counts_in(known, own, standing.slot):
-                    counted[key] = replace(standing, stamp=known.stamp, view=known)
-        if len(counted) > len(self.counted):
-            self.counted = counted
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         """Take a reply in, and say whether it is the yes that this round asks for."""
         return False
 
     @property
+    def counted(self) -> dict[bytes, Standing]:
+        return self._witnesses.counted
+
+    @property
+    def complete(self) -> bool:
+        return self._witnesses.complete
+
+    @property
     def least_sequence(self) -> int:
-        """The witnesses vouch for no version below this number."""
-        return eras.least_sequence(self._asked_with, self.counted.values())
+        return self._witnesses.least_sequence
 
     @property
     def hopeless(self) -> bool:
@@ -122,7 +104,9 @@ class Round:
 
     async def linger(self) -> None:
         """Give the remaining servers about as long again as the others took."""
-        await self.signal.until(lambda: self.complete or not self.pending, self.elapsed_s() + MOMENT_S)
+        usual_s = quorum_round_trip_s(map(self.peers.link, self.holders.servers))
+        again_s = min(self.elapsed_s(), 2 * usual_s or LATE_S)  # Connecting does not take as long again.
+        await self.signal.until(lambda: self.complete or not self.pending, again_s + MOMENT_S)
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

@@ -9,7 +9,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import Span
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
-from tenfold.peers.timing import LATE_S, PIN_EVERY_S, cost_s
+from tenfold.peers.timing import LATE_S, PIN_EVERY_S
 from tenfold.protocol.file.reading import Source, distinct_shares
 from tenfold.protocol.wire.messages import Message, Pin, Pinned
 
@@ -40,7 +40,7 @@ class Suppliers:
 
     def by_cost(self, sources: list[Source], span: Span) -> list[Source]:
         def rank(source: Source) -> tuple[bool, float]:
-            return self.lacks(source, span), cost_s(self.peers.link(source[0])) + (source[0] in self.let_down)
+            return self.lacks(source, span), self.peers.cost_s(source[0]) + (source[0] in self.let_down)
 
         return sorted(sources, key=rank)
 

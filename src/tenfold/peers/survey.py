@@ -1,16 +1,17 @@
 """Asking a file's holders which version is current. `protocol/file/reading.py` makes the decision."""
 
-from collections.abc import Callable, Container
-from functools import partial
+from collections.abc import Callable, Container, Iterable
+from functools import cache, partial
 
 from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.peers.gathering import EDITED_CHUNKS
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
-from tenfold.peers.timing import LATE_S, MOMENT_S, cost_s
+from tenfold.peers.timing import LATE_S, MOMENT_S
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import READ_QUORUM, Answer, Choice, Source, Verdict
 from tenfold.protocol.membership import eras
@@ -50,15 +51,24 @@ class Survey(Round):
 
     def ask(self, request: Callable[..., Message], hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
-        plain = with_data = messages.encode(request(*NO_HINT))
         servers = list(dict.fromkeys(self.holders.servers))
         if hint[1]:
-            with_data = messages.encode(request(*hint))
-            servers.sort(key=lambda key: cost_s(self.peers.link(key)))
-            senders = NEEDED_SHARES + 1
-            self._hints = dict.fromkeys(servers[:senders], hint)
+            servers.sort(key=self.peers.cost_s)
+        encoded = cache(lambda hint: messages.encode(request(*hint)))
+
+        def body_for(key: bytes) -> bytes:
+            return encoded(self.hint_for(key, hint))
+
         for key in servers:
-            self.send(key, with_data if key in self._hints else plain, patient=patient)
+            link, take = self.peers.link(key), partial(self.receive, key)
+            self.expect(key)
+            link.send(partial(body_for, key), take if patient else self.peers.delays.timed(link, take), patient=patient)
+
+    def hint_for(self, key: bytes, hint: Hint) -> Hint:
+        """The first few to be asked get the hint. With no connections, those are the ones that connect first."""
+        if hint[1] and len(self._hints) < NEEDED_SHARES + 1 + (self.writing and hint[1] <= EDITED_CHUNKS):
+            self._hints[key] = hint
+        return self._hints.get(key, NO_HINT)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if not (isinstance(reply, Report) and (answer := self._answer(key, reply))):
@@ -102,7 +112,7 @@ class Survey(Round):
                         lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
                     )
                 case Verdict.ASK_AGAIN:
-                    self._ask_again()
+                    self._ask_again(self.answers)
                     pause_s = min(2 * pause_s or self.elapsed_s() + MOMENT_S, LATE_S / 8)
                     await self.signal.until(lambda: verdict() is not Verdict.ASK_AGAIN, min(pause_s, left_s))
                     overdue = left_s <= pause_s
@@ -127,11 +137,21 @@ class Survey(Round):
     async def offers(self, header: Header) -> list[tuple[int, messages.Records]]:
         """The hinted records that came with the answers, unchecked, each with its share number."""
 
-        def is_over() -> bool:
-            coming = sum(key in self.pending or key in self._asked_again for key in self._hints)
-            return not len(offers := self._offers(header)) < NEEDED_SHARES <= len(offers) + coming
+        def has_enough() -> bool:
+            return len(self._offers(header)) >= NEEDED_SHARES
 
-        await self.signal.until(is_over, self.elapsed_s())
+        def are_coming() -> bool:
+            coming = sum(key in self.pending or key in self._asked_again for key in self._hints)
+            return len(self._offers(header)) + coming >= NEEDED_SHARES
+
+        took_s = self.elapsed_s()
+        if not await self.signal.until(lambda: has_enough() or not are_coming(), took_s / 4 + MOMENT_S):
+            hint = next(iter(self._hints.values()))
+            others = sorted((key for key in self.answers if key not in self._hints), key=self.peers.cost_s)
+            more = others[: NEEDED_SHARES - len(self._offers(header))]
+            self._hints |= dict.fromkeys(more, hint)
+            self._ask_again(more)
+            await self.signal.until(lambda: has_enough() or not are_coming(), took_s)
         return self._offers(header)
 
     def is_settled(self, header: Header) -> bool:
@@ -165,7 +185,7 @@ class Survey(Round):
             answer.counts = key in self.counted and eras.reaches_back(self.counted[key], least)
         return [*self.answers.values(), *self._later]
 
-    def _ask_again(self) -> None:
+    def _ask_again(self, servers: Iterable[bytes]) -> None:
         def take(key: bytes, reply: Message | None) -> None:
             self._asked_again.remove(key)
             if isinstance(reply, Report) and (answer := self._answer(key, reply)):
@@ -175,7 +195,7 @@ class Survey(Round):
                 self._later.append(answer)
             self.signal.check()
 
-        for key in [key for key in self.answers if key not in self._asked_again]:
+        for key in [key for key in servers if key not in self._asked_again]:
             self._asked_again.add(key)
             request = Look(self.holders.stamp, self.index, *self._hints.get(key, NO_HINT))
             self.peers.link(key).send(request, partial(take, key))

@@ -22,6 +22,7 @@ CLOSING_S = 1.0
 """The longest that a device waits, as it ends, for requests that nothing depends on."""
 PIN_EVERY_S = 10.0
 _LEAST_TURN_S = 0.1
+_USUAL_ROUND_TRIP_S = 0.1
 _SLOWEST_UPLINK_BYTES_S = 50_000
 _USUAL_UPLINK_BYTES_S = 500_000
 _LONGEST_OUTAGE_S = 900.0
@@ -30,6 +31,18 @@ _LONGEST_OUTAGE_S = 900.0
 def quorum_round_trip_s(links: Iterable[Link]) -> float:
     """How long seven of these take to answer."""
     return sorted(link.round_trip_s for link in links)[WRITE_QUORUM - 1]
+
+
+def first_answers_s(links: Sequence[Link]) -> float:
+    """The same, with the time to connect where that is needed, and a guess for those never reached."""
+    if sum(link.connected for link in links) >= WRITE_QUORUM:
+        return quorum_round_trip_s(links)
+    return 3 * (quorum_round_trip_s(links) or _USUAL_ROUND_TRIP_S)
+
+
+def rival_s(links: Iterable[Link]) -> float:
+    """After a pause this long, another session may have claimed and saved."""
+    return _LEAST_TURN_S + quorum_round_trip_s(links)
 
 
 def responsive(links: Iterable[Link]) -> int:

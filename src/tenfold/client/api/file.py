@@ -45,6 +45,10 @@ class File(Reader):
         """Prepare in the background for an edit, which then takes one round trip less."""
         self._saver.claim_ahead()
 
+    async def drain(self) -> None:
+        """Wait until few edits are queued. A producer that does not await its edits calls this, to bound its memory."""
+        await self._saver.drain()
+
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         if not isinstance(self.cap, WriteCap):
             return await super().read(offset, length)
@@ -73,7 +77,7 @@ class File(Reader):
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
             edit = Edit(lambda draft: replace(draft, source, self._finder.read_key, progress), progress=progress)
-            edit.alone, edit.hint = True, hint_for(0, source.size)
+            edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
             return await self._change(edit, if_version)
 
     async def update(self, function: Callable[[bytes], bytes]) -> Stat:

@@ -43,6 +43,7 @@ class Grid:
         self.guesses = Guesses()
         self.secret = secret
         self.cache = DeviceCache(folder)
+        peers.groups.recall_with(self.cache.views.recall)
         self._announcer = Announcer(peers)
         self._files: WeakValueDictionary[Cap, File] = WeakValueDictionary()
         self._recent: deque[File] = deque(maxlen=_KEPT_WARM)
@@ -102,6 +103,7 @@ class Grid:
             await self._announcer.close()
         finally:
             self.peers.close()
+            self.cache.views.save(self.peers.groups.views())
             self.cache.close()
 
 

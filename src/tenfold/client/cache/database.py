@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 FILE = "device.db"
-TABLES = "floors", "contents", "sessions", "notes"
+TABLES = "floors", "contents", "sessions", "views", "notes"
 _BUSY_S = 0.1
 _CHECK_BYTES = 4
 

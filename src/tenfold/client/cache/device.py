@@ -11,6 +11,7 @@ from tenfold.client.cache.database import Database
 from tenfold.client.cache.floors import Floors
 from tenfold.client.cache.habits import Habits
 from tenfold.client.cache.sessions import Sessions
+from tenfold.client.cache.views import Views
 
 MAX_MEMORY_BYTES = 32 << 20
 MAX_DISK_BYTES = 256 << 20
@@ -24,6 +25,7 @@ class DeviceCache:
         self.database = Database(folder)
         self.floors = Floors(self.database, folder / "floors" if folder else None)
         self.sessions = Sessions(self.database, folder)
+        self.views = Views(self.database)
         self._files: OrderedDict[bytes, tuple[Contents, int]] = OrderedDict()
         """Each with the bytes that it is counted for, the least recently used first."""
         self._bytes = 0

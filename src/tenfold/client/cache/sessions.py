@@ -22,7 +22,7 @@ MAX_SESSIONS = 8192
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _SEAL_FILE = "device.seal"
 
-_Stored = tuple[bytes, int, bytes, int, bool, int]
+_Stored = tuple[bytes, int, bytes, int, int]
 
 
 class Sessions:
@@ -54,7 +54,7 @@ class Sessions:
         idle, self._idle = self._idle, {}
         rows = {
             index: msgspec.msgpack.encode(
-                (session.id, session.last_mark, claim.base.raw, claim.sequence, claim.leads, claim.current_us)
+                (session.id, session.last_mark, claim.base.raw, claim.sequence, claim.current_us)
             )
             for index, session in idle.items()
             if (claim := session.claim) and claim.base and not claim.base.deleted
@@ -78,8 +78,8 @@ class Sessions:
 
         if not (self._database.get("sessions", index) and self._database.changing(change) and taken[0]):
             return None
-        session_id, mark, base, sequence, leads, current_us = msgspec.msgpack.decode(taken[0], type=_Stored)
-        return Session(session_id, StandingClaim(Header.parse(base), sequence, leads, current_us), mark)
+        session_id, mark, base, sequence, current_us = msgspec.msgpack.decode(taken[0], type=_Stored)
+        return Session(session_id, StandingClaim(Header.parse(base), sequence, current_us), mark)
 
     def _renew_seal(self) -> None:
         assert self._seal

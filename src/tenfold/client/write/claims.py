@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -12,10 +13,10 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.edits import Edit
 from tenfold.errors import BygoneError, OverloadedError, UnavailableError
 from tenfold.format.crypto import Signer
-from tenfold.format.statements import Claim
+from tenfold.format.statements import Claim, Version
 from tenfold.peers import timing
 from tenfold.peers.round import TOO_MANY_SHED
-from tenfold.peers.survey import Hint, Survey
+from tenfold.peers.survey import NO_HINT, Hint, Survey
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
 from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor
@@ -27,12 +28,28 @@ class Overtaken(Exception):
     """Enough servers answered, but another session came first."""
 
 
-class _Proposal(Survey):
+class Proposal(Survey):
+    """One claim, and the answers to it."""
+
     writing = True
     claim: Claim
+    request: Callable[[int | None, int], Propose]
+    floor: Version
+    """What this device knew to be saved when it asked."""
+    have: bytes | None
+    is_fallback = False
+    """It went along with a write, and is answered only by the servers at which that was overtaken."""
 
     def expects_more(self) -> bool:
         return bool(self.pending)
+
+    def as_fallback(self, hint: Hint) -> dict[bytes, Propose]:
+        """The request for each holder's write to carry."""
+        self.is_fallback = True
+        servers = sorted(dict.fromkeys(self.holders.servers), key=self.peers.cost_s)
+        for key in servers:
+            self.expect(key)
+        return {key: self.request(*self.hint_for(key, hint)) for key in servers}
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
@@ -73,13 +90,29 @@ class Claims:
         """A number that another session has used or promised."""
         self.numbers.seen(sequence, self._peers.host.now())
 
-    async def claim(self, session: bytes, edit: Edit, losses: int, work_s: float) -> tuple[Snapshot | None, int]:
-        """One try for a base and the number to write above it. `work_s` is how long the last attempt took."""
-        proposal = self._proposal(session, losses)
-        turn_ms = min(int(1000 * timing.turn_s(self._round_trip_s, losses, work_s)), MAX_TURN_MS)
+    def prepare(self, session: bytes, hint: Hint, losses: int, work_s: float, *, ahead: bool = False) -> Proposal:
+        """A claim that is signed and not yet sent. `work_s` is how long the last attempt took."""
+        finder, host = self._finder, self._peers.host
+        proposal = Proposal(self._peers, finder.index, finder.take_let_down())
+        proposal.floor, proposal.have = finder.floor, finder.contents().version_with(*hint)
+        self.note(max(proposal.floor.sequence, proposal.least_sequence))
+        self._round_trip_s = timing.first_answers_s(finder.links())
+        sequence, self._waiting_with = self._waiting_with, 0
+        if sequence <= self.numbers.highest + PROMISED:
+            lead_us = int(1e6 * timing.backed_off(self._round_trip_s, losses)) + host.random.randint(1, 64)
+            sequence = self.numbers.next(host.now(), host.wall_us(), lead_us)
+        claim = proposal.claim = Claim.sign(self._signer, sequence, session)
+        self._peers.trust(claim)
+        turn_ms = 0 if ahead else min(int(1000 * timing.turn_s(self._round_trip_s, losses, work_s)), MAX_TURN_MS)
+        proposal.request = partial(Propose, proposal.holders.stamp, claim.raw, turn_ms, have=proposal.have, ahead=ahead)
+        return proposal
+
+    async def claim(self, proposal: Proposal, edit: Edit) -> Snapshot | None:
+        """One try for the proposal's number, and the base to write on under it."""
+        session = proposal.claim.session
         self._turn = session, proposal.holders.servers
-        if base := await self._ask(proposal, edit.hint, turn_ms):
-            return base, proposal.claim.sequence
+        if base := await self._ask(proposal, edit.hint):
+            return base
         # That a read could not fetch a version is no reason to give it up. Only this session's own attempts may go.
         hidden = any(other.session != session for other in proposal.passed_over)
         if edit.anew and not hidden and proposal.shed < TOO_MANY_SHED:
@@ -91,12 +124,12 @@ class Claims:
             raise UnavailableError(TOO_FEW_SHARES)
         elif not edit.creates:
             raise absent_error()
-        return None, proposal.claim.sequence
+        return None
 
     async def claim_ahead(self, session: bytes) -> tuple[Snapshot | None, int]:
         """The same, for an edit that may never come. Servers refuse it if another session seems to be at work."""
-        proposal = self._proposal(session, 0)
-        return await self._ask(proposal, (0, 0), 0, ahead=True), proposal.claim.sequence
+        proposal = self.prepare(session, NO_HINT, 0, 0, ahead=True)
+        return await self._ask(proposal, NO_HINT), proposal.claim.sequence
 
     def begin(self) -> bool:
         """A save begins. Whether the last one's turn has gone to a rival, and so its standing claim too."""
@@ -122,25 +155,11 @@ class Claims:
         if not self._pause:
             self._withdraw()
 
-    def _proposal(self, session: bytes, losses: int) -> _Proposal:
-        finder, host = self._finder, self._peers.host
-        proposal = _Proposal(self._peers, finder.index, finder.take_let_down())
-        self.note(max(finder.floor.sequence, proposal.least_sequence))
-        self._round_trip_s = timing.quorum_round_trip_s(finder.links())
-        sequence, self._waiting_with = self._waiting_with, 0
-        if sequence <= self.numbers.highest + PROMISED:
-            lead_us = int(1e6 * timing.backed_off(self._round_trip_s, losses)) + host.random.randint(1, 64)
-            sequence = self.numbers.next(host.now(), host.wall_us(), lead_us)
-        proposal.claim = Claim.sign(self._signer, sequence, session)
-        self._peers.trust(proposal.claim)
-        return proposal
-
-    async def _ask(self, proposal: _Proposal, hint: Hint, turn_ms: int, *, ahead: bool = False) -> Snapshot | None:
+    async def _ask(self, proposal: Proposal, hint: Hint) -> Snapshot | None:
         """Gets the claim granted, or raises. Returns the base, or None; the proposal's `choice` then says why."""
         finder, claim = self._finder, proposal.claim
-        floor, have = finder.floor, finder.contents().version_with(*hint)
-        request = partial(Propose, proposal.holders.stamp, claim.raw, turn_ms, have=have, ahead=ahead)
-        proposal.ask(request, hint, patient=True)
+        if not proposal.is_fallback:
+            proposal.ask(proposal.request, hint, patient=True)
         limit_s = timing.claim_s(finder.links())
         if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
             await proposal.linger()
@@ -150,7 +169,7 @@ class Claims:
         self.numbers.used(claim.sequence)  # Even if nothing is written under it, the next claim must be higher.
         self._granted_at = self._peers.host.now()
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
-        header = await proposal.decide(floor, unconfirmed=self.unconfirmed)
+        header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed)
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Overtaken
@@ -158,17 +177,17 @@ class Claims:
             return None
         if not proposal.is_settled(header):
             finder.note_saved(forced_floor(list(proposal.answers.values()), header))
-        return await finder.snapshot_of(proposal, header, offered=header.id != have)
+        return await finder.snapshot_of(proposal, header, offered=header.id != proposal.have)
 
-    def _setback(self, proposal: _Proposal) -> Exception:
+    def _setback(self, proposal: Proposal) -> Exception:
         if refusal := proposal.lasting_refusal():
             return refusal
         if proposal.shed >= (TOO_MANY_SHED if proposal.disputed() else 1):
             self._turn = self._turn and (self._turn[0], tuple(proposal.answers))
             return OverloadedError()
-        if proposal.disputed():
+        if proposal.disputed() or proposal.is_fallback:
             # Unless something higher has been granted, this claim is only queued, and keeps its place.
-            self._waiting_with = proposal.claim.sequence if self._turn else 0
+            self._waiting_with = proposal.claim.sequence if self._turn and not proposal.is_fallback else 0
             return Overtaken()
         return UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
 

@@ -13,7 +13,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
 
-SMALL_BYTES = 32 << 10
+SMALL_BYTES = 72 << 10
 """More than this takes about as long to send as to confirm, so nothing is gained by sending the next meanwhile."""
 
 Results = list[tuple[object, Exception | None]]
@@ -24,7 +24,7 @@ class Edit(Struct, eq=False):
     hint: Hint = NO_HINT
     """The chunks that it is likely to need."""
     size: int = 0
-    """About how many bytes it writes."""
+    """About how many bytes it writes, if that is known."""
     alone: bool = False
     """It gets a version of its own."""
     creates: bool = False
@@ -41,7 +41,7 @@ class Edit(Struct, eq=False):
 
     @property
     def may_follow(self) -> bool:
-        return 0 < self.size <= SMALL_BYTES and not self.alone
+        return self.size <= SMALL_BYTES and not self.creates
 
     def settle(self, outcome: tuple[object, Stat] | Exception) -> None:
         with contextlib.suppress(asyncio.InvalidStateError):

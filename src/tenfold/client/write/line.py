@@ -118,9 +118,8 @@ class Line:
         batch.chain = *(other.chain[-1] for other in ahead if other.chain), sent
         batch.attempts.note(mark, results, batch.chain)
 
-    def may_lead(self, batch: Batch) -> bool:
-        small = all(edit.may_follow for edit in batch.edits) and sum(edit.size for edit in batch.edits) <= SMALL_BYTES
-        return small and self.batches[-1] is batch
+    def may_lead(self, batch: Batch, changed_bytes: int) -> bool:
+        return changed_bytes <= SMALL_BYTES and self.batches[-1] is batch
 
     def lead(self, batch: Batch, sent: Snapshot) -> None:
         """Let others follow this version. That starts a moment later, so that edits made together go out together."""

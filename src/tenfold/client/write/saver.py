@@ -10,14 +10,15 @@ from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.author import Author
-from tenfold.client.write.claims import Claims, Overtaken
+from tenfold.client.write.claims import Claims, Overtaken, Proposal
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
 from tenfold.client.write.line import Batch, Line
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
-from tenfold.client.write.upload import Delivery, Upload, until_connected
+from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_connected
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import SESSION_BYTES, Header
 from tenfold.peers import timing
@@ -68,6 +69,8 @@ class _Save(Struct, eq=False):
     began_at: float
     delivered: set[tuple[bytes, int]] = field(default_factory=set)
     delivery: Delivery | None = None
+    fallback: Proposal | None = None
+    """A claim that went along with the last attempt, and that servers have begun to answer."""
     losses: int = 0
     work_s: float = 0.0
     error: UnavailableError = field(default_factory=UnavailableError)
@@ -102,7 +105,7 @@ class Saver:
     def start_new_file(self) -> None:
         """No claim can be lower than a file's first number, so the maker of its key needs none."""
         first = least_sequence(self._peers.groups.view(self._finder.index)) + 1
-        self._take_session().claim = StandingClaim(None, first, False, 0)
+        self._take_session().claim = StandingClaim(None, first, 0)
 
     @property
     def needs_claim(self) -> bool:
@@ -117,7 +120,7 @@ class Saver:
                 with contextlib.suppress(TenfoldError, Overtaken):
                     base, sequence = await self._claims.claim_ahead(session.id)
                     if base:
-                        session.claim = StandingClaim(base.header, sequence, False, self._host.wall_us())
+                        session.claim = StandingClaim(base.header, sequence, self._host.wall_us())
             finally:
                 self._put_session_back()
 
@@ -218,8 +221,10 @@ class Saver:
         return likely and not all(base.has(*edit.hint) for edit in save.batch.edits)
 
     async def _claim(self, save: _Save) -> Event:
-        base, sequence = await self._claims.claim(save.session.id, save.batch.edits[0], save.losses, save.work_s)
-        save.attempt = _Attempt(base, sequence, None, self._host.now())
+        edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
+        proposal = proposal or self._claims.prepare(save.session.id, edit.hint, save.losses, save.work_s)
+        base = await self._claims.claim(proposal, edit)
+        save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
         if base:
             save.session.note_base(base.header, self._host.now())
             self._line.fetch_ahead(base)
@@ -279,16 +284,20 @@ class Saver:
             self._line.note_sent(batch, attempt.base_header, header, delivery, attempt.results)
             self._claims.numbers.used(header.sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
+            fallback = self._add_fallback(save, delivery) if isinstance(upload, SmallUpload) else None
             upload.send(delivery, first.progress, more=more)
             sent = self._sent = upload.successor(delivery)
-            successor = StandingClaim(header, header.sequence + 1, True, self._host.wall_us())
-            leads = attempt.standing and attempt.standing.leads and not self._claims.contended
-            if leads := leads and self._line.may_lead(batch):
+            successor = StandingClaim(header, header.sequence + 1, self._host.wall_us())
+            leads = attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended
+            if leads := leads and self._line.may_lead(batch, len(draft.whole) * CHUNK_BYTES):
                 save.session.claim = successor
                 self._line.lead(batch, sent)
             if not await self._is_saved(save, delivery):
+                save.fallback = fallback if fallback and fallback.replies and not batch.stranded else None
                 return self._setback(save, delivery)
-        if not leads:
+        if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
+            save.session.claim = None
+        elif not leads:
             save.session.claim = successor
         save.session.saved_at = self._host.now()
         self._announcer.saved(self._author.signer, header)
@@ -296,6 +305,18 @@ class Saver:
         self._finder.note_own(sent)
         attempt.stat = sent.stat
         return Event.DONE
+
+    def _add_fallback(self, save: _Save, delivery: Delivery) -> Proposal | None:
+        """After a pause, a standing claim may have been overtaken. A claim that goes along then saves a round trip."""
+        attempt, hint = save.attempt, save.batch.edits[0].hint
+        if not (attempt.standing and attempt.base and self._line.is_first(save.batch)):
+            return None
+        if self._host.now() < save.session.saved_at + timing.rival_s(self._finder.links()):
+            return None
+        proposal = delivery.fallback = self._claims.prepare(save.session.id, hint, 0, 0)
+        self._claims.numbers.used(proposal.claim.sequence)
+        delivery.fallbacks = proposal.as_fallback(hint)
+        return proposal
 
     async def _is_saved(self, save: _Save, delivery: Delivery) -> bool:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
@@ -317,7 +338,7 @@ class Saver:
             return Event.OVERTAKEN
         if attempt.standing and not attempt.base and not delivery.highest:
             # The key is still new, and servers ration claims on unknown files.
-            save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, False, 0)
+            save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)
         if delivery.highest:
             self._claims.note(delivery.highest)
             save.work_s = self._host.now() - attempt.started_at

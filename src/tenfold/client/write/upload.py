@@ -24,7 +24,7 @@ from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
-from tenfold.protocol.wire.messages import Message, Refused, Stored, Write
+from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Write
 
 _AWAITED = WRITE_QUORUM + 1
 """In the slowest saves one of the nearest seven has lost a packet, so the eighth decides."""
@@ -61,12 +61,18 @@ class Delivery(Round):
         """The highest signed number among the rivals that overtook this version, or 0."""
         self.contended = False
         self.stored_by: set[bytes] = set()
-        self._beaten = False
-        """Seven have promised a rival a higher number, since it has signed a version under that."""
+        self.fallback: Round | None = None
+        """A claim that goes along, for the servers at which a rival has come first."""
+        self.fallbacks: dict[bytes, Propose] = {}
         self.tasks: list[asyncio.Task[None]] = []
         self.progressed_at = self.started_at
         self.silence_s = LATE_S
         """How long it may go without progress."""
+
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        if self.fallback and key in self.fallback.pending:
+            self.fallback.receive(key, reply.report if isinstance(reply, Stored | Refused) else None)
+        super().receive(key, reply)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Stored):
@@ -83,7 +89,6 @@ class Delivery(Round):
             own = isinstance(rival, Header) and rival.session == self.header.session
             if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and not own:
                 self.highest = max(self.highest, rival.sequence)
-                self._beaten |= not isinstance(rival, Claim)
         return False
 
     @property
@@ -94,12 +99,18 @@ class Delivery(Round):
 
     async def outcome(self) -> bool:
         """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""
+        groups = self.peers.groups
         while not (self.complete or self.hopeless or self.highest):
             left_s = self.progressed_at + self.silence_s - self.peers.host.now()
             if left_s <= 0:
                 return False
-            await self.signal.until(lambda: self.complete or self.hopeless or self.highest, left_s)
-        if not (self.complete or self._beaten):
+            await self.signal.until(lambda: self.complete or self.hopeless or self.highest, min(left_s, LATE_S))
+            if left_s > LATE_S and not self.complete and self.peers.host.now() >= self.progressed_at + LATE_S:
+                await groups.refresh(self.index)  # The silent ones may have been replaced.
+        if self.highest:  # The rival may have reached only a few.
+            round_trip_s = timing.quorum_round_trip_s(map(self.peers.link, self.holders.servers))
+            await self.signal.until(lambda: self.complete or self.hopeless, round_trip_s + timing.MOMENT_S)
+        elif not self.complete:
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
 
@@ -191,7 +202,10 @@ class SmallUpload(Upload):
         for share, key in delivery.order():
             base, base_header = self._base_for(key)
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
-            delivery.send(key, Write(stamp, header, base, share, runs, self._holes, self._hashes, more, base_header))
+            change = runs, self._holes, self._hashes
+            delivery.send(
+                key, Write(stamp, header, base, share, *change, more, base_header, delivery.fallbacks.get(key))
+            )
         sealed_bytes = sum(len(coded) for _, coded in self._coded)
         delivery.silence_s = timing.delivery_s(sealed_bytes * TOTAL_SHARES // NEEDED_SHARES)
 

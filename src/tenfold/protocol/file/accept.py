@@ -6,7 +6,7 @@ the next state and leaves the old one alone. Whether the owner has room is for `
 1. A share is kept only if it is newer than any ever held, or is the same again.
 2. An older version is dropped only once its writer has signed that a newer one is saved, and this server's copy of
    that one has every chunk that the older copy has.
-3. A claim is granted only above every number already promised. Holding version n promises the next few to its session.
+3. A claim is granted only above every number already promised. A claim or version n promises the next few too.
 4. A version is acknowledged only while nothing higher is known or promised.
 5. A copy may start without chunks that it has in common with a saved version, and without no others.
 
@@ -27,7 +27,7 @@ from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.view import Standing
 
 PROMISED = 16
-"""How many numbers above a saved version its session may use, each on the one before, without waiting for any."""
+"""How many numbers above a claim or a saved version its session may use, each on the one before."""
 MAX_HEADERS_BYTES = 3 << 19
 """A state that outgrew a message could be neither read, nor saved to, nor listed for a server that joins its group."""
 MAX_GAPS = 2048
@@ -184,7 +184,7 @@ def may_grant(state: FileState, claim: Claim) -> bool:
     # The held claim may have come from a peer and never been granted here, so it is no exception to the promise.
     if written and claim.sequence <= written + PROMISED:
         return False
-    return not state.claim or state.claim.id == claim.id or claim.sequence > state.claim.sequence
+    return not state.claim or state.claim.id == claim.id or claim.sequence > state.claim.sequence + PROMISED
 
 
 def with_claim(state: FileState, claim: Claim) -> FileState:

@@ -69,12 +69,13 @@ NEXT: dict[Step, dict[Event, Step]] = {
 
 
 class StandingClaim(Struct, frozen=True):
-    """A number that seven holders have promised to a session, and the base that it must build on. It is used once."""
+    """A number that seven holders have promised to a session, and the base that it must build on. It is used once.
+
+    With a base, the next few numbers are promised too, so other versions may follow before this one is confirmed.
+    """
 
     base: Header | None
     sequence: int
-    leads: bool
-    """The next few numbers are promised too, so other versions may follow this one before it is confirmed."""
     current_us: int
     """When the base was last seen to be current. By the time of day, which also counts a suspension."""
 

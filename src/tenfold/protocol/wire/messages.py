@@ -99,6 +99,8 @@ class Write(Message):
     """The session keeps its turn, because another write follows at once."""
     base_header: bytes = b""
     """For a server that may lack the base. If that is saved, the server takes the change and fetches the rest later."""
+    fallback: Propose | None = None
+    """If another session has come first, the server takes this too, and its reply has the `report`."""
 
 
 class Part(Message):
@@ -190,18 +192,6 @@ class Done(Message):
     pass
 
 
-class Refused(Message):
-    reason: str
-    """A `Reason`, or one from a later release."""
-    detail: str = ""
-    highest: bytes = b""
-    """With STALE, the signed statement that has the highest number."""
-    standing: Standing | None = None
-    """With WRONG_SHARE, so that the sender can learn who holds what."""
-    missing: Spans = msgspec.field(default_factory=list)
-    """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
-
-
 class Records(Message):
     first: Chunk
     records: bytes
@@ -225,6 +215,19 @@ class Report(Message):
     """The last of `copies` lacks some chunks, so other servers are likelier to have what is needed."""
 
 
+class Refused(Message):
+    reason: str
+    """A `Reason`, or one from a later release."""
+    detail: str = ""
+    highest: bytes = b""
+    """With STALE, the signed statement that has the highest number."""
+    standing: Standing | None = None
+    """With WRONG_SHARE, so that the sender can learn who holds what."""
+    missing: Spans = msgspec.field(default_factory=list)
+    """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
+    report: Report | None = None
+
+
 class Stored(Message):
     """The share is on disk. Only with `acknowledged` does that count toward a save."""
 
@@ -233,6 +236,7 @@ class Stored(Message):
     highest: bytes = b""
     contended: bool = False
     """Another session is waiting for its turn."""
+    report: Report | None = None
 
 
 class Hashes(Message):

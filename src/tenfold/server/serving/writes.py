@@ -1,12 +1,13 @@
 """The requests that change what a server holds. Every reply waits until its change is on disk."""
 
+from contextlib import suppress
 from functools import partial
 
 from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Claim, Header, Notice
+from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.format.tree import Node
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
@@ -31,6 +32,7 @@ from tenfold.server.serving.shares import Need, Rule, Shares, Step
 from tenfold.server.serving.staging import Staging
 from tenfold.server.serving.turns import Turns, is_at_rest
 from tenfold.server.serving.uploads import Uploads
+from tenfold.store.errors import DiskFullError
 from tenfold.store.store import Delta, Run
 
 _BLIND_CLAIMS = 1024
@@ -83,7 +85,13 @@ class Writes:
         return Done()
 
     async def write(self, peer: Connection, request: Write) -> Message:
-        return await self._store_version(peer, request)
+        reply = await self._store_version(peer, request)
+        if request.fallback and isinstance(reply, Stored | Refused) and reply.highest:
+            rival = parse_statement(reply.highest)
+            if not (isinstance(rival, Header) and rival.session == self._shares.header(request.header).session):
+                with suppress(Refusal, DiskFullError):
+                    reply.report = await self.propose(peer, request.fallback)
+        return reply
 
     async def commit(self, peer: Connection, request: Commit) -> Message:
         return await self._store_version(peer, request)
