@@ -30,6 +30,7 @@ class Suppliers:
         self._pinned_at = -PIN_EVERY_S
         self._searching: asyncio.Lock | None = None
         self._vain_searches = 0
+        self._vain_at = -LATE_S
 
     @property
     def recoverable(self) -> bool:
@@ -67,13 +68,16 @@ class Suppliers:
         def enough() -> bool:
             return distinct_shares(source for source in self.sources if source not in beyond) >= NEEDED_SHARES
 
+        if self.thrifty and beyond and self.peers.host.now() < self._vain_at + LATE_S:
+            return  # Repair goes on past each chunk that it cannot get, and must not search again for every one.
         # Many fetches fail together when a version goes, and one search answers them all.
         self._searching = self._searching or asyncio.Lock()
         behind, vain = self._searching.locked(), self._vain_searches
         async with self._searching:
             if self._vain_searches == vain and not (behind and enough()):
                 await self._search(enough)
-                self._vain_searches += not enough()
+                if not enough():
+                    self._vain_searches, self._vain_at = vain + 1, self.peers.host.now()
 
     async def _search(self, enough: Callable[[], bool]) -> None:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
