@@ -275,6 +275,23 @@ def test_a_store_does_without_its_manifests_or_either_mirror_of_its_catalog_and_
     simulate(scenario)
 
 
+def test_a_catalog_that_is_removed_under_a_running_store_is_made_again():
+    async def scenario(machine):
+        files = await saved_files(machine, count=3)
+        await asyncio.sleep(10)
+        await machine.run(files[0].edit(machine.store, 100, runs=[(5, 1)]))
+        for name in [name for name in machine.drive.files if name.startswith("catalog")]:
+            del machine.drive.files[name]
+        await asyncio.sleep(20)
+        machine.cut_power()
+        store = await machine.start()
+        assert not store.fresh
+        for file in files:
+            await machine.run(file.check(store, file.head.header.id))
+
+    simulate(scenario)
+
+
 def test_without_a_catalog_the_store_starts_empty_and_says_so(caplog):
     async def scenario(machine):
         await saved_files(machine)

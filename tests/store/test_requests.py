@@ -271,7 +271,7 @@ def test_a_long_pin_outlasts_a_restart_until_its_holder_ends_it():
         await file.check(store, pinned)
         store.pin(file.index, pinned, 0, b"holder")
         await asyncio.sleep(10)
-        assert not store.has(file.index, pinned, SHARE)
+        assert not store.copy(file.index, pinned, SHARE)
 
     async def scenario(machine):
         file = ModelFile(0)
@@ -279,6 +279,6 @@ def test_a_long_pin_outlasts_a_restart_until_its_holder_ends_it():
         machine.cut_power()
         await machine.run(read_and_release(await machine.start(), file, pinned))
         machine.cut_power()
-        assert not (await machine.start()).has(file.index, pinned, SHARE)
+        assert not (await machine.start()).copy(file.index, pinned, SHARE)
 
     simulate(scenario)

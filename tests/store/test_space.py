@@ -154,7 +154,7 @@ def test_a_pin_keeps_a_deleted_version_and_its_space_until_it_ends():
         with pytest.raises(KeyError):
             await store.read(file.index, unpinned, SHARE, 0, 1)
         await asyncio.sleep(15)
-        assert not store.has(file.index, pinned, SHARE)
+        assert not store.copy(file.index, pinned, SHARE)
         assert machine.disk_bytes < EMPTY_STORE_BYTES
 
     async def scenario(machine):

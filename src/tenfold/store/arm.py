@@ -22,7 +22,6 @@ class Urgency(enum.IntEnum):
     """Members' uploads and large reads."""
     REPAIR = 3
     CHECKPOINT = 4
-    """Hurried along as bulk is, while a save waits for it."""
     CLEANING = 5
     SCRUB = 6
 
@@ -57,7 +56,7 @@ class Arm:
         self.taken_at = 0.0
         self.member_at = -math.inf
         """When a save or a member's read last used the disk."""
-        self._hurried = False
+        self._hurried: set[Urgency] = set()
         self._queues: list[deque[tuple[asyncio.Future[None], float]]] = [deque() for _ in Urgency]
         self._ready_at = dict.fromkeys(_TERMS, -math.inf)
         self._reads_until = -math.inf
@@ -70,10 +69,13 @@ class Arm:
         queue = self._queues[Urgency.MEMBER]
         return len(queue), now - queue[0][1] if queue else 0.0
 
-    def hurry_checkpoint(self, hurried: bool, loop: asyncio.AbstractEventLoop) -> None:
-        if hurried != self._hurried:
-            self._hurried = hurried
-            self._ready_at[Urgency.CHECKPOINT] = -math.inf
+    def hurry(self, level: Urgency, hurried: bool, loop: asyncio.AbstractEventLoop) -> None:
+        """Hurried work does not rest. That is for when saves would otherwise wait for it, or be refused."""
+        if not hurried:
+            self._hurried.discard(level)
+        elif level not in self._hurried:
+            self._hurried.add(level)
+            self._ready_at[level] = -math.inf
             self._pass_on(loop)
 
     async def take(self, level: Urgency, loop: asyncio.AbstractEventLoop) -> None:
@@ -100,7 +102,7 @@ class Arm:
             self.member_at = now
         elif level is not None:
             for other, terms in _TERMS.items():
-                if other >= level and not (other == Urgency.CHECKPOINT and self._hurried):
+                if other >= level and other not in self._hurried:
                     self._ready_at[other] = now + terms.rest * took_s
         self._pass_on(loop)
 

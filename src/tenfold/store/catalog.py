@@ -116,6 +116,10 @@ class Catalog:
         self._sizes[generation] += len(data)
         self.number, self.log_start, self._oldest = self.number + 1, log_start, oldest
 
+    def check_sizes(self) -> None:
+        """The rows are all in memory, so files that were removed or cut under a running server can be made again."""
+        self.worn |= any(self._volume.size(name) < size for at, size in self._sizes.items() for name in _names(at))
+
     async def remove_old(self) -> None:
         for generation in [generation for generation in self._sizes if generation < self._oldest]:
             await self._remove(generation)

@@ -4,6 +4,8 @@ Saves go on meanwhile, so a row may be newer than the point at which the log was
 and recovery skips what the row already has.
 """
 
+from functools import partial
+
 import msgspec
 
 from tenfold.protocol.file.state import FileState
@@ -48,7 +50,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     await catalog.append(log.change, log_start, meta, list(rows.items()))
     await log.reach(log.finish_checkpoint(number))
     if not parts.volume.blocking:
-        await parts.volume.write(lambda: _check_names(parts))
+        await parts.volume.write(partial(_check_names, parts))
     for pack, size in sizes.items():
         pack.counted = size
     files.written, parts.writing_bytes = number, 0

@@ -209,9 +209,6 @@ class Store:
         found = self._files.get(index).versions.get((version, share))
         return found.copy if found else None
 
-    def has(self, index: bytes, version: bytes, share: int) -> bool:
-        return self.copy(index, version, share) is not None
-
     async def read(self, index: bytes, version: bytes, share: int, first: int, count: int) -> bytes:
         return (await self.read_with_nodes(index, version, share, first, count, []))[0]
 

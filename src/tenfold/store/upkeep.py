@@ -68,7 +68,7 @@ class Upkeep:
         parts = self._parts
         late = parts.log.end_after(0) > self._pressing_bytes
         waited_for = late or parts.needed_checkpoint > parts.checkpoints.value or parts.volume.closing
-        parts.volume.arm.hurry_checkpoint(waited_for, parts.volume.loop)
+        parts.volume.arm.hurry(Urgency.CHECKPOINT, waited_for, parts.volume.loop)
 
     async def _run(self) -> None:
         urgency.set(Urgency.CHECKPOINT)
@@ -93,6 +93,9 @@ class Upkeep:
     def _is_idle(self) -> bool:
         return self._saves == self._parts.saves and self._parts.volume.now() - self._last_save >= IDLE_S
 
+    def _is_short_of_room(self) -> bool:
+        return self._parts.free_bytes < self._parts.log_limit_bytes
+
     def _is_due(self) -> bool:
         parts = self._parts
         if self._is_idle() and not self._cleaner and (parts.files.dirty or parts.catalog.copied is not None):
@@ -100,7 +103,7 @@ class Upkeep:
         if parts.dirty_since is None:
             return False
         # Space comes back only with a checkpoint.
-        short_of_room = parts.files.dirty and parts.free_bytes < parts.log_limit_bytes
+        short_of_room = parts.files.dirty and self._is_short_of_room()
         return parts.volume.now() - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
@@ -118,6 +121,7 @@ class Upkeep:
 
     async def _checkpoint(self) -> None:
         self._hurry()
+        self._parts.catalog.check_sizes()
         await checkpoint(self._parts, renew=self._should_renew())
         self._hurry()
         if self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:  # The next checkpoint needs room too.
@@ -153,6 +157,8 @@ class Upkeep:
         if saves:
             self._last_save, self._tidy = now, False
         idle = self._is_idle() and not parts.files.dirty
+        if self._cleaner:
+            parts.volume.arm.hurry(Urgency.CLEANING, self._is_short_of_room(), parts.volume.loop)
         log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
         due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
