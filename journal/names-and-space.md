@@ -68,3 +68,24 @@ abuser can add about 300 MB a day to a grid of ten servers, until the cooperativ
 `cp -r` of an unchanged tree compared each file with the grid's by hashes, and saved an empty version and the entry.
 Trusting size and time, as rsync does, would skip a file that was changed and had its time put back. The entry now holds
 16 bytes of the content's hash, valid for one version, so a repeat reads the local file and asks for one header.
+
+## What it costs
+
+`python -m bench.field commands --easy`: 1,400 small files in 57 folders, 40 ms from 30 servers, with a 20 Mbit/s uplink.
+One run of each, on a busy machine. The last column also has the device's cache and standing claims.
+
+| | 0.1.0 | Hidden rows, a file at a time | And in batches of 32 |
+|---|---|---|---|
+| `cp -r` up | 26.1 s, 52 MB sent | 32.9 s, 55 MB | 23.3 s, 52 MB |
+| The same again, unchanged | 27.3 s | 2.8 s | 2.7 s |
+| `cp -r` down; again, unchanged | 8.6 s; 8.2 s | 5.9 s; 3.2 s | 6.7 s; 3.5 s |
+| `rm -r` | 31.6 s | 10.8 s | 8.8 s |
+| One `put` under a new name | 0.59 s | 0.72 s | 0.63 s |
+| One `mv` between directories | 0.87 s | 1.23 s | 1.16 s |
+| One `rm` | 0.69 s | 0.82 s | 0.76 s |
+
+I guessed that the directory's saves were a third of what an upload sends, and that batches would bring it to 40 MB. They
+saved 3 MB. What they gained was time: the uplink now stays full, at 18 Mbit/s. Going faster means sending less for a small
+file than 37 kB, most of which is whole 4 KiB chunks and ten signed headers.
+
+A single command is slower than it was, because it does its clean-up before it exits.

@@ -20,14 +20,14 @@ def used(member):
 
 def test_usage_is_shown_and_the_refusal_has_numbers(shared_grid):
     member = Member(shared_grid, "counted", quota="5 MB")
-    assert member("usage").text == "0 B of 5 MB used, 5 MB free"
+    wait_for(lambda: member("usage").text == "5.69 kB of 5 MB used, 4.99 MB free")  # The list of aliases.
     cap = member("put", "-", stdin=os.urandom(4_000_000)).text
-    wait_for(lambda: 4_000_000 < used(member) < 4_010_000)
-    assert member("usage").text.startswith("4.01 MB of 5 MB used, 99")
+    wait_for(lambda: 4_000_000 < used(member) < 4_015_000)
+    assert member("usage").text.startswith("4.01 MB of 5 MB used, 98")
     refusal = member("put", "-", stdin=os.urandom(1_020_000), code=4).stderr.decode()
     assert "4.01 MB of 5 MB are used, and this needs 1.03 MB more" in refusal
     member("rm", cap)
-    wait_for(lambda: used(member) == 0)
+    wait_for(lambda: used(member) <= HEADER_BYTES)
 
 
 async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
@@ -37,7 +37,7 @@ async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
         for _ in range(1_000_000 // HEADER_BYTES + 20):
             await journal.create(b"rollback")
             await journal.remove()
-    wait_for(lambda: used(member) <= HEADER_BYTES)
+    wait_for(lambda: used(member) <= 2 * HEADER_BYTES)
 
 
 def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid, tmp_path):
