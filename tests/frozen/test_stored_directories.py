@@ -5,6 +5,9 @@ import json
 import pytest
 
 import tenfold
+from tenfold.format.caps import parse_cap
+from tenfold.format.deed import owner_of
+from tests.frozen.archive import store_of
 from tests.live_grid import LiveGrid, wait_for
 
 
@@ -26,3 +29,15 @@ def test_old_entries_are_moved_linked_and_freed(frozen):
             with pytest.raises(tenfold.NotFoundError):
                 grid.open(frozen.files[place]["caps"][1]).read()
         wait_for(lambda: used() < before - sparse_bytes)
+
+
+async def test_a_file_that_an_earlier_release_deleted_is_no_longer_charged(frozen):
+    deleted, seen = parse_cap(frozen.deleted).index, 0
+    for holder in frozen.files["home:ledger"]["holders"]:
+        async with store_of(frozen.folder, holder) as store:
+            if not (head := (await store.load(deleted)).head):
+                continue
+            seen, owner = seen + 1, owner_of(head.deed).key
+            others = [index for index, _ in store.heads(b"", b"\xff" * 33, 1000) if index != deleted]
+            assert store.usage(owner) == sum([(await store.load(index)).charges().get(owner, 0) for index in others])
+    assert seen
