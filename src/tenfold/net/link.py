@@ -12,7 +12,7 @@ from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused, Write
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
@@ -29,8 +29,6 @@ IDLE_S = 600.0
 REVIEW_S = 15.0
 REDIAL_S = (0.02, 1.0)
 _SMALL_FETCH_CHUNKS = 64
-_SMALL_WRITE_BYTES = 36 << 10
-"""More than any write that another may follow."""
 _REPEATED_BYTES = 64 << 10
 _RELAY_CHOICES = 3
 _TOGETHER_S = 3.0
@@ -38,13 +36,6 @@ _TOGETHER_S = 3.0
 
 def _unless_refused(on_reply: OnReply, reply: Message | None) -> None:
     on_reply(None if isinstance(reply, Refused) else reply)
-
-
-def _is_bulk(request: Request, body: bytes) -> bool:
-    """Whether other requests may overtake it, and its reply."""
-    if isinstance(request, Fetch):
-        return request.count > _SMALL_FETCH_CHUNKS
-    return isinstance(request, Part) or (isinstance(request, Write) and len(body) > _SMALL_WRITE_BYTES)
 
 
 class Link:
@@ -132,7 +123,7 @@ class Link:
         if callable(request) and not current:
             self._unmade[number], request = request, b""
         body = request() if callable(request) else request if isinstance(request, bytes) else messages.encode(request)
-        if _is_bulk(request, body):
+        if isinstance(request, Part) or (isinstance(request, Fetch) and request.count > _SMALL_FETCH_CHUNKS):
             number |= BULK
         self._waiting[number] = on_reply, None if patient else now
         if current:

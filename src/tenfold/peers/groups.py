@@ -66,6 +66,10 @@ class Groups:
     def view(self, index: bytes) -> View:
         return self._of(index).view
 
+    def is_preferred(self, index: bytes, key: bytes) -> bool:
+        """Whether this server is one of the ten that hold the file when none is away."""
+        return any(server.key == key for server in self.roster.placement.preferred(self._of(index).group))
+
     def stand_ins(self, index: bytes) -> list[bytes]:
         """Other servers that may have shares: holders that are being replaced, then the rest of the council."""
         known = self._of(index)

@@ -40,6 +40,7 @@ class Survey(Round):
         self._let_down = let_down
         self._too_new: set[bytes] = set()
         self._hints: dict[bytes, Hint] = {}
+        self._likely_suppliers = 0
         self._reports: list[Report] = []
         self._later: list[Answer] = []
         self._asked_again: set[bytes] = set()
@@ -65,9 +66,14 @@ class Survey(Round):
             link.send(partial(body_for, key), take if patient else self.peers.delays.timed(link, take), patient=patient)
 
     def hint_for(self, key: bytes, hint: Hint) -> Hint:
-        """The first few to be asked get the hint. With no connections, those are the ones that connect first."""
-        if hint[1] and len(self._hints) < NEEDED_SHARES + 1 + (self.writing and hint[1] <= EDITED_CHUNKS):
+        """The first few to be asked get the hint. With no connections, those are the ones that connect first.
+
+        A stand-in may hold only recent changes, so it is not counted among those few.
+        """
+        wanted = NEEDED_SHARES + 1 + (self.writing and hint[1] <= EDITED_CHUNKS)
+        if hint[1] and self._likely_suppliers < wanted:
             self._hints[key] = hint
+            self._likely_suppliers += self.peers.groups.is_preferred(self.index, key)
         return self._hints.get(key, NO_HINT)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
@@ -153,6 +159,17 @@ class Survey(Round):
             self._ask_again(more)
             await self.signal.until(lambda: has_enough() or not are_coming(), took_s)
         return self._offers(header)
+
+    def incomplete(self, header: Header) -> list[Source]:
+        """The sources that say that they lack some chunks."""
+        reports = (
+            (key, reply) for key, reply in self.replies.items() if isinstance(reply, Report) and reply.incomplete
+        )
+        return [
+            (key, report.copies[-1][1])
+            for key, report in reports
+            if report.copies and report.copies[-1][0] == header.raw
+        ]
 
     def is_settled(self, header: Header) -> bool:
         """Whether every later version will descend from this one."""

@@ -103,9 +103,10 @@ class Finder:
         sources = survey.sources(header)
         snapshot = Snapshot(Fetcher(self.peers, header, sources), self.contents())
         snapshot.held_by = {key for key, _ in sources}
+        snapshot.fetcher.gaps = {source: [(0, header.chunks)] for source in survey.incomplete(header)}
         if self.latest and self.latest.header.id == header.id:
             snapshot.fetcher.add_sources(self.latest.fetcher.sources)
-            snapshot.fetcher.gaps = self.latest.fetcher.gaps
+            snapshot.fetcher.gaps |= self.latest.fetcher.gaps
         if not self.latest or header.version >= self.latest.header.version:
             self.latest = snapshot
         self._note_current(snapshot, survey.choice.floor)
