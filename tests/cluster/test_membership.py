@@ -113,3 +113,22 @@ def test_a_server_that_keeps_returning_is_not_replaced(make_grid):
         grid.start(holders[0])
     wait_for(lambda: json.loads(grid.cli("check", cap, "--json", code=None).stdout)["shares"] == 10)
     assert grid.holders(cap) == holders
+
+
+def test_four_backups_taken_from_running_servers_do_not_outvote_a_save(make_grid):
+    grid = make_grid()
+    cap = put(grid, b"old")
+    holders = holders_of(grid, cap)
+    missing, restored, down = holders[:3], holders[3:7], holders[7:]
+    grid.kill(*missing)
+    grid.pause(*restored)
+    backups = {index: grid.snapshot(index) for index in restored}
+    grid.resume(*restored)
+    put_patiently(grid, b"new", cap)
+    grid.kill(*restored, *down)
+    for index, backup in backups.items():
+        grid.restore(index, backup)
+    grid.start(*missing, *restored)
+    assert_unavailable(grid, cap)
+    grid.start(*down)
+    wait_for(lambda: grid.cli("get", cap, code=None).stdout == b"new")

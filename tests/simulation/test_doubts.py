@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 
 from tenfold.protocol.wire.group_messages import AskHistory
@@ -184,3 +185,19 @@ async def test_an_interrupted_write_heals_where_holders_are_gone_for_good(world,
         await world.add_servers(1)
     await asyncio.sleep(30 if ending == "revoked" else 1500)
     assert await read_from(world, file, world.servers) == b"v1"
+
+
+@simulated()
+async def test_a_doubt_as_the_first_release_stored_it_is_still_settled(world):
+    file, holders = await written_to(world, 2)
+    await cut_power(world, file, holders[7:])
+
+    async def store_as_before(store):
+        (key, raw), *_ = store.meta_items(b"doubt/")
+        store.put_meta(key, msgspec.msgpack.encode(msgspec.msgpack.decode(raw)[:4]))
+
+    for server in holders[2:7]:
+        await server.run(store_as_before(server.server.store))
+    world.calm()
+    await asyncio.sleep(15)
+    assert await read_from(world, file, holders) == b"v1"
