@@ -40,14 +40,14 @@ def is_polled(
 ) -> bool:
     """`informed` says, for each server that answered, whether it has itself finished a poll since it started.
 
-    However many are known to have been `emptied`, the others must be enough, unless nobody is left to wait for.
+    However many are known to have been `emptied`, the others must be enough, unless every holder has been heard.
     """
     for council in view.councils:
         answered = [member for member in council.members if member in informed]
         needed = len(council.members) - majority(council) + 1
         if sum(informed[member] for member in answered) >= needed:
             continue
-        everyone = all(member in informed or member in revoked for member in council.members)
+        everyone = all(holder in informed or holder in revoked for holder in view.servers)
         if len(answered) < needed + ROLLBACKS or not (
             everyone or sum(key not in emptied for key in answered) >= needed
         ):

@@ -19,7 +19,9 @@ log = logging.getLogger(__name__)
 _ROSTER = b"roster"
 _MOVES = b"moves"
 STRANGER_S = (0.5, 120.0)
-"""The first and the longest gap between greetings to a server drawn at random."""
+"""The first and the longest gap between greetings to servers drawn at random."""
+STRANGERS = 3
+"""One may be down, or be on no council and have nobody to pass the news to."""
 
 
 class Newsroom:
@@ -49,9 +51,13 @@ class Newsroom:
         if self._correct_own_address():
             self._announce(neighbours)
         self.keep()
-        for key in neighbours:
+        for key in neighbours or self._strangers():
             if key != self._local.key:
                 self._heartbeat.send(key)
+
+    def _strangers(self) -> list[bytes]:
+        servers = self._local.book.roster.servers
+        return [server.key for server in self._local.host.random.sample(servers, min(len(servers), STRANGERS))]
 
     async def run(self, neighbours: Callable[[], list[bytes]]) -> None:
         """A new server's neighbours may all be as new as it is, and a returning one's may all have moved."""
@@ -64,9 +70,9 @@ class Newsroom:
             fellows = self._heartbeat.shared()
             if not fellows or any(map(self._heartbeat.is_absent, fellows)):
                 gap_s = min(2 * gap_s, STRANGER_S[1])
-                key = local.host.random.choice(local.book.roster.servers).key
-                if key != local.key:
-                    self._heartbeat.send(key)
+                for key in self._strangers():
+                    if key != local.key:
+                        self._heartbeat.send(key)
             else:
                 gap_s = 10 * STRANGER_S[0]
 
