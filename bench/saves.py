@@ -30,7 +30,6 @@ from typing import Any
 import localgrid
 import uvloop
 from contents import Contents, Write, check_ledger
-from far_link import Conditions, FarLink
 from figures import FAILED, summary
 from pacing import Weighted, arrivals, open_loop, popular
 
@@ -66,23 +65,16 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=float, default=2, help="seconds of the same load before it")
     add("--aligned", action="store_true", help="offsets are multiples of 4 KiB, as from a mounted file system")
     add("--read-first", action="store_true", help="the saving device has just read the place that it changes")
-    add("--after-upload", action="store_true", help="the saving device has first uploaded a file of its own")
     add("--cold", action="store_true", help="each save is made by a new device with no connections")
     add("--fault", choices=FAULTS, help="what happens to three of the ten servers a third of the way through")
-    add(
-        "--link",
-        type=Conditions.parse,
-        metavar="MS,MBIT,LOSS",
-        help="round trip, uplink, percent lost: 40,20,0; or a round trip for each server: 20/60/100,20,1",
-    )
     add("--beside", type=size, metavar="SIZE", help="another device uploads files of this size throughout")
     add("--uvloop", action="store_true", help="run the devices on uvloop")
     add("--home", help="a device folder of a running grid; otherwise ten servers are started")
     add("--scratch", type=Path, help="where the grid and the files go")
     add("--seed", type=int, help="fixes the schedule and the offsets; the data is always fresh")
     options = parser.parse_args()
-    if (options.fault or options.link) and options.home:
-        parser.error("--fault and --link need a grid of the benchmark's own, so they cannot go with --home")
+    if options.fault and options.home:
+        parser.error("--fault needs a grid of the benchmark's own, so it cannot go with --home")
     return options
 
 
@@ -162,8 +154,6 @@ class Run:
         os.sync()
         async with tenfold.connect(self.home) as writer, tenfold.connect(self.home) as reader:
             self.ledger = await writer.create(b"")
-            if options.after_upload:
-                await writer.create(os.urandom(2 << 20))
             for subject in self.subjects:
                 subject.writer, subject.reader = await writer.open(subject.cap), await reader.open(subject.cap)
                 await subject.writer.write(0, await subject.reader.read(0, 1))
@@ -285,11 +275,10 @@ def main() -> None:
     options = parse_options()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with contextlib.ExitStack() as stack:
-        link = FarLink(options.link) if options.link else None
         grid = None if options.home else stack.enter_context(localgrid.fresh_grid(10, options.scratch))
         run = Run(options, grid.home if grid else options.home, grid)
         beside = uploading(options.beside, run.home, options.scratch) if options.beside else contextlib.nullcontext()
-        with beside as took_s, link.far_side() if link else contextlib.nullcontext():
+        with beside as took_s:
             report = (uvloop.run if options.uvloop else asyncio.run)(run.measure())
         if took_s:
             report["beside"] = {"mb_s": round(options.beside / took_s[0] / 1e6)}

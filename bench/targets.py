@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the rows of docs/performance.md one after another, and prints a line for each. The far rows need root.
+"""Runs the loopback rows of docs/performance.md one after another, and prints a line for each.
 
 A wait is printed as p50/p99/slowest in milliseconds, and an operation's cost as µs of the device's CPU, µs of each
 server's, and bytes sent.
@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 SAVES = "saves.py --sizes 64M --reads 0"
-FAR = f"{SAVES} --seconds 60 --link"
 GROUPS = {
     "sizes": {"sizes": "saves.py --sizes 1M,16M,128M,1G,2G --rate 0 --reads 0.3 --seconds 15"},
     "near": {
@@ -26,16 +25,6 @@ GROUPS = {
         "paused": f"{SAVES} --rate 0 --seconds 8 --fault pause",
         "killed": f"{SAVES} --rate 0 --seconds 8 --fault kill",
         "beside": f"{SAVES} --rate 50 --seconds 15 --beside 768M",
-    },
-    "far": {
-        "far": f"{FAR} 40,20,0 --rate 0",
-        "far-read": f"{FAR} 40,20,0 --rate 0 --read-first",
-        "far-cold": f"{FAR} 40,20,0 --rate 0 --cold",
-        "far-open": f"{FAR} 40,20,0 --rate 5",
-        "far-loss": f"{FAR} 40,20,1 --rate 5",
-        "far-uneven": f"{FAR} 38/22/57/100/29/44/51/100/33/26,20,0.3 --rate 5",
-        "far-after-upload": f"{FAR} 40,20,1 --rate 5 --after-upload",
-        "far-two-writers": f"{FAR} 40,20,0 --rate 5 --second-writer 0.5",
     },
     "core": {
         f"core-{edit}-{size}": f"one_server.py --size {size} --edit {edit}"

@@ -1,0 +1,56 @@
+# One round trip for a session's first save
+
+## The problem
+
+Members edit in short sittings, so one save in five is a session's first. Release 1 claimed for each of those, and again after 90 s
+of rest. In the field a claim costs as much as the write: ten syncs and the seventh holder's round trip. It also forgot all chunks
+when a file left its 64 most recent.
+
+## Option 1: skip the claim, as in Fast Paxos (modelled, not built)
+
+Send the version on the cached base, and let a holder acknowledge only the first child of that base. 7 + 7 + 7 > 20 makes it
+safe among honest servers. `python -m model.fast_path` counts what a third session can hear after two race and both die:
+
+| Acknowledgements needed | 0 liars, 3 silent | 1 liar, 2 silent | 2 liars, 1 silent | 3 liars |
+|---|---|---|---|---|
+| 7 | safe | 4 to 4 fits either | 4 to 4 | 4 to 4 |
+| 8 | safe | safe | safe | 5 to 5 |
+| 9 | safe | safe | safe | safe |
+
+With seven, the third session must either guess, and may drop a confirmed edit, or wait for ever. Nine is safe, but the ninth holder is
+the 250 ms one or is away for one file in four, and then it is two rounds after all. Repair would also have had to stop spreading the
+tie-break's winner, since it destroys the count. Rejected.
+
+## Option 2: keep the claim (chosen)
+
+Classic Paxos never said that a promise expires. The 90 s were there for another reason: a header remembers sessions by their
+last *number*, and drops those over two minutes old. A write under a day-old number would be forgotten at once, so with three
+holders silent its writer could not learn the outcome.
+
+- First try: use an old claim only on files with few writers and while eight holders respond. The existing test for exactly that case
+  failed, as it should have.
+- Second try: use the header's clock as the age. It is not unique within a session, and directories now set it back on purpose.
+- Kept: such a version lists its own session with a fresh *mark*. The format already allowed it, and it costs 16 bytes.
+
+To outlive its process, a claim has to be taken exactly once. A copied device folder would otherwise sign two versions under one number.
+A sync at each taking is portable, but a restored disk image defeats it. The boot id, with the inode and times of a file that each
+taking changes, defeats copies, backups and power cuts without a sync. It exists only on Linux, so elsewhere claims end with the process.
+
+One surprise: with a stored claim, a command wrote before it knew that only four servers were up, and exit 3 became exit 5. A write under a
+standing claim now waits for seven connections, which it could not have finished without.
+
+## Claiming while reading
+
+That leaves a device that has read a file and never written it. Claiming at every read would double the syncs, and take the claim from the
+file's real writer. So holders grant such a claim only on a file at rest, and a device asks only while at least half of its reads
+through write caps are followed by an edit. In the mixed load that is about one in nine, so devices there stop at once, and those
+first saves take two rounds. A program that reads and then writes, and the mount, get one.
+
+## The cache
+
+Release 1 kept chunks by position for one version, and copied what still held to the next: `twin`, `inherit`, `changes` and a
+`Lookahead` of 88 lines. Keeping nodes and chunks under their own hashes needs none of that. A lookup walks down from the signed root, so it is
+right for any version, including another device's.
+
+The cache can hide rot: `put` compared with it, and so confirmed a file whose kept chunk the servers had lost. It now asks three servers to
+vouch for the kept chunks beside the write, and sends everything if they cannot. `revive` empties the cache first.

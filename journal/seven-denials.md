@@ -1,0 +1,68 @@
+# Never older data: seven denials, and reads that stay
+
+## The problem
+
+Release 1 passed over a signed version once four witnesses denied it and the rest were 3 s late. Four is the right number
+among honest servers. But two liars that acknowledge without storing, with three honest holders that missed the save, make
+five denials of a confirmed version. A second device then built on the version before, and dropped a confirmed edit for good.
+It had seen the newer signed header, and chose to ignore it.
+
+Separately, 148 of 46,420 ledger reads under faults showed entries that were later dropped. A reader returned any version
+with three shares, saved or not.
+
+## Options for passing over
+
+| Rule | Safe with | Cost |
+|---|---|---|
+| Four denials when the rest are late (release 1) | No liars | None |
+| Seven denials, always (chosen) | Three liars | Below |
+| Seven denials, or the writer's signed word that it gave up | Three liars | A fourth kind of statement. It helps only when the writer is alive, and then it can pass over its own attempt without telling anyone. So that much was built, and no statement |
+
+`python -m tests.simulation.interrupted`: a write reaches some holders and its writer dies, while others are away. Seconds
+until a read succeeds. Ten servers and 24 gave the same.
+
+| Holders reached | None away | 1 | 2 | 3 |
+|---|---|---|---|---|
+| 1 | 0 | 0 | 0 | until one is back |
+| 2 | 0 | 0 | until one is back | until one is back |
+| 3 | 0 | 3.5 to 3.9 | 3.9 | 4.3 |
+| 4 | 3.0 | 3.0 | 3.0 | 3.0 |
+
+With 4% of servers away, two or more of the other eight are away for 3.8% of files, and three or more of nine for 0.4%. If a
+cut is as likely after any of the ten messages, 0.4% of writes that are cut off hide their file, until an absent holder returns
+or is revoked. A killed process does not cut a small write off, because the kernel has all ten messages within 200 µs. It takes
+a lost line or a closed lid within the 10 to 20 ms in which they leave.
+
+A wrong guess: I expected stand-ins to end the wait on a larger grid. They cannot. A stand-in that denied what its predecessor may have
+acknowledged would turn five denials into seven.
+
+## Options for a read that stays
+
+**Return the last settled version.** Wrong: the newer one may be saved, and only the notice missing.
+
+**Ask again from the start until the newest version is settled.** On a busy file there is always a newer one on its way.
+
+**Fix the lower bound by the first answers, and take any settled version at or above it** (chosen). Later answers add
+acknowledgements and notices but no denials. The next header names the one before as saved, so the second round ends it.
+
+Seven denials made the fallback simple. A version that four witnesses know cannot be passed over by any later claimant. So
+when seven acknowledgements never come (full disks, or a dead claimant's promise in the way), four are enough after 3 s. Recording
+at each server that it got a version only *after* a higher claim would decide that last case too. It would have to be cleared at every
+join, and covers only two devices that both stop within a round trip. It was not built.
+
+## The notice
+
+It used to wait 3 s, in the hope that the next header would make it needless. It now leaves before the call returns, at most one in
+20 ms for each file. That is ten more small messages for each save. It would also have been ten more syncs, so the store
+logs it without one.
+
+## The clock
+
+A device kept the difference between the highest number seen and its own clock, and added it to the clock. When the clock then
+stepped from 1970 to today, the step was added too. Now the highest number seen ages by the monotonic clock, and the time of day is
+only ever a candidate in a maximum.
+
+## A test that had to change
+
+`test_a_writer_stops_building_on_a_version_that_the_other_servers_cannot_get` had a version on five servers, three of them rotten, and
+expected a writer to pass it over. That is exactly a save with two liars. It now expects "unavailable", and that `replace` ends it.
