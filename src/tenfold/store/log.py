@@ -3,9 +3,6 @@
 Two files take turns and are overwritten in place, so a sync has no file size to commit. A frame takes whole blocks:
 first the records, which prove themselves, and then both mirrors of everything else. Frames are numbered from a random
 start that members cannot know, so their data cannot pass for a frame.
-
-After each sync a mark with the next number is written. So a bad frame with a higher number anywhere beyond it was once
-whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
 """
 
 import zlib
@@ -14,12 +11,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from tenfold.store import cells, frames
+from tenfold.store import frames
 from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.disk import QUICK_SYNC_S
-from tenfold.store.frames import Frame, Label
-from tenfold.store.volume import READ_BYTES, Volume
+from tenfold.store.frames import Label
+from tenfold.store.volume import Volume
 
 LOG_NAMES = ("log-a", "log-b")
 MIN_LOG_BYTES = 32 << 10
@@ -27,14 +24,8 @@ MAX_GROWTH_BYTES = 2 << 20
 GROWTH_PIECE_BYTES = 64 << 10
 MAX_INLINE_BYTES = 256 << 10
 FRAME_OVERHEAD_BYTES = 4 * BLOCK_BYTES
-_NUMBERS = 1 << 32
+NUMBERS = 1 << 32
 """No frame that is still needed lies further than this beyond a checkpoint."""
-
-
-class Replayed(NamedTuple):
-    label: Label
-    items: list[tuple[bytes, bytes | None]]
-    records: bytes
 
 
 class _Closed(NamedTuple):
@@ -51,7 +42,7 @@ def logged_bytes(item_bytes: int, record_bytes: int) -> int:
     return item_bytes * 17 // 8 + 256 + record_bytes
 
 
-def _layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int, int]:
+def layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int, int]:
     """Within a frame, where each mirror starts and where the frame ends."""
     first = round_up(record_bytes, CELL_BYTES)
     second = first + max(mirror_bytes, BLOCK_BYTES)
@@ -85,71 +76,15 @@ class Log:
 
     # ---- Opening ----
 
-    async def recover(self, start: int) -> tuple[list[Replayed], bool]:
-        """The frames from this number on, and whether every frame that was ever synced is among them."""
-        found, last, last_sectors = await self._scan(start)
-        self._number = start
-        replayed, spans = [], []
-        whole, torn = bool(found) and min(self.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
-        for number in sorted(found):
-            frame = found.pop(number)
-            label = frame.label()
-            if number < start or not label:
-                continue
-            file, checkpoint, record_bytes, checksum = label.own
-            end = label.offset + _layout(record_bytes, frame.mirror_bytes(label))[2]
-            whole &= end + BLOCK_BYTES <= self.sizes[file]
-            records = await self._volume.read(LOG_NAMES[file], label.offset, record_bytes)
-            if number < last or (frame.whole and zlib.crc32(records) == checksum):
-                whole &= number == self._number
-                replayed.append(Replayed(label, list(frame.items(label)), records))
-                spans.append((file, label.offset, end - label.offset))
-                self._file, self._offset, self._number, self.checkpoint = file, end, number + 1, checkpoint
-        whole &= last <= self._number
-        self._oldest_file = spans[0][0] if spans else 0
-        self.synced.advance(self._number - 1)
-        if whole:
-            leftovers = last_sectors if torn and last == self._number else []
-            await self._vouch(spans, leftovers)
-        return replayed, whole
-
-    async def _scan(self, start: int) -> tuple[dict[int, Frame], int, list[tuple[int, int]]]:
-        """What there is of each frame from just before `start`; the highest number; and where that one's cells lie."""
-        found: dict[int, Frame] = {}
-        last, sectors = 0, list[tuple[int, int]]()
-        for file, name in enumerate(LOG_NAMES):
-            for offset in range(0, self.sizes[file], READ_BYTES):
-                data = await self._volume.read(name, offset, min(READ_BYTES, self.sizes[file] - offset))
-                for sector, cell in enumerate(cells.scan(data)):
-                    if cell and start - 1 <= (number := frames.number_of(cell)) < start + _NUMBERS:
-                        (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
-                        if number > last:
-                            last, sectors = number, []
-                        if number == last:
-                            sectors.append((file, offset + sector * CELL_BYTES))
-        return found, last, sectors
-
-    async def _vouch(self, spans: list[tuple[int, int, int]], leftovers: list[tuple[int, int]]) -> None:
-        """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
-        for file, offset, length in spans:
-            data = await self._volume.read(LOG_NAMES[file], offset, length)
-            await self._volume.write(partial(self._volume.disk.write, LOG_NAMES[file], offset, data))
-        await self._volume.write(partial(self._sync_and_mark, leftovers, bool(spans)))
-
-    def _sync_and_mark(self, leftovers: list[tuple[int, int]], has_frames: bool) -> None:
-        for name in LOG_NAMES:
-            self._volume.sync(name)
-        # The next frame has a torn one's number, and their cells must not mix.
-        for file, offset in leftovers:
-            self._volume.disk.write(LOG_NAMES[file], offset, frames.mark(self._number))
-        for file in {file for file, _ in leftovers}:
-            self._volume.sync(LOG_NAMES[file])
-        if has_frames:
-            self._mark_end(self._file, self._offset, self._number)
+    async def resume(self, number: int, oldest_file: int, file: int, offset: int) -> None:
+        self._number, self._oldest_file, self._file, self._offset = number, oldest_file, file, offset
+        self.synced.advance(number - 1)
+        if offset:
+            await self._volume.write(partial(self._mark_end, file, offset, number))
 
     def restart(self) -> None:
         """Begin an empty log. What the files hold counts for nothing once a checkpoint has recorded its start."""
-        self._number = _NUMBERS + int.from_bytes(self._volume.disk.random(8)) % (frames.MAX_NUMBER // 2)
+        self._number = NUMBERS + int.from_bytes(self._volume.disk.random(8)) % (frames.MAX_NUMBER // 2)
         self._file = self._oldest_file = self._offset = 0
         self.synced.advance(self._number - 1)
 
@@ -204,7 +139,7 @@ class Log:
         own = self._file, self.checkpoint, len(records), zlib.crc32(records)
         label = Label(self._offset, self.change, self._meta, own)
         mirror = frames.encode(self._number, label, self._items)
-        first, second, end = _layout(len(records), len(mirror))
+        first, second, end = layout(len(records), len(mirror))
         gaps = first - len(records), second - first - len(mirror), end - second - len(mirror)
         pieces = [records, bytes(gaps[0]), mirror, bytes(gaps[1]), mirror, bytes(gaps[2])]
         self._frames.append(_Closed(self._number, self.change, self._file, self._offset, self._offset + end, pieces))

@@ -17,7 +17,8 @@ from tenfold.store.catalog import CATALOG_NAME
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Run
 from tenfold.store.heads import decode_row
-from tenfold.store.log import LOG_NAMES, Replayed
+from tenfold.store.log import LOG_NAMES
+from tenfold.store.log_reading import Replayed, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
 from tenfold.store.parts import LOST, Parts, Saved
 from tenfold.store.volume import Volume
@@ -66,7 +67,7 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     parts, lost = Parts(volume, capacity_bytes), set[bytes]()
     await _load_catalog(parts, lost)
     catalog, log = parts.catalog, parts.log
-    frames, log_whole = await log.recover(catalog.log_start) if catalog.number else ([], False)
+    frames, log_whole = await read_log(volume, log, catalog.log_start) if catalog.number else ([], False)
     whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number, bool(lost)
     finished = catalog.number
     catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)

@@ -1,0 +1,92 @@
+"""Reading the log at the start.
+
+After each sync a mark with the next number is written. So a bad frame with a higher number anywhere beyond it was once
+whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
+"""
+
+import zlib
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.store import cells, frames
+from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES
+from tenfold.store.frames import Frame, Label
+from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, layout
+from tenfold.store.volume import READ_BYTES, Volume
+
+Sector = tuple[int, int]
+"""A file of the log, and an offset in it."""
+
+
+class Replayed(NamedTuple):
+    label: Label
+    items: list[tuple[bytes, bytes | None]]
+    records: bytes
+    file: int
+    end: int
+
+
+async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed], bool]:
+    """The frames from this number on, and whether every frame that was ever synced is among them.
+
+    If so, they are durable on return, and the log goes on after them.
+    """
+    found, last, last_sectors = await _scan(volume, log, start)
+    whole, torn = bool(found) and min(log.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
+    replayed, following = [], start
+    for number in sorted(found):
+        frame = found.pop(number)
+        if number < start or not (label := frame.label()):
+            continue
+        file, checkpoint, record_bytes, checksum = label.own
+        end = label.offset + layout(record_bytes, frame.mirror_bytes(label))[2]
+        whole &= end + BLOCK_BYTES <= log.sizes[file]
+        records = await volume.read(LOG_NAMES[file], label.offset, record_bytes)
+        if number < last or (frame.whole and zlib.crc32(records) == checksum):
+            whole &= number == following
+            replayed.append(Replayed(label, list(frame.items(label)), records, file, end))
+            following, log.checkpoint = number + 1, checkpoint
+    whole &= last <= following
+    if whole:
+        await _write_again(volume, replayed)
+        if torn and last == following:
+            await volume.write(partial(_erase, volume, last_sectors, following))
+        files = (replayed[0].file, replayed[-1].file) if replayed else (0, 0)
+        await log.resume(following, *files, replayed[-1].end if replayed else 0)
+    return replayed, whole
+
+
+async def _scan(volume: Volume, log: Log, start: int) -> tuple[dict[int, Frame], int, list[Sector]]:
+    """What there is of each frame from just before `start`; the highest number; and where that one's cells lie."""
+    found: dict[int, Frame] = {}
+    last, sectors = 0, list[Sector]()
+    for file, name in enumerate(LOG_NAMES):
+        for offset in range(0, log.sizes[file], READ_BYTES):
+            data = await volume.read(name, offset, min(READ_BYTES, log.sizes[file] - offset))
+            for sector, cell in enumerate(cells.scan(data)):
+                if cell and start - 1 <= (number := frames.number_of(cell)) < start + NUMBERS:
+                    (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
+                    if number > last:
+                        last, sectors = number, []
+                    if number == last:
+                        sectors.append((file, offset + sector * CELL_BYTES))
+    return found, last, sectors
+
+
+async def _write_again(volume: Volume, replayed: list[Replayed]) -> None:
+    """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
+    for frame in replayed:
+        name, offset = LOG_NAMES[frame.file], frame.label.offset
+        await volume.write(
+            partial(volume.disk.write, name, offset, await volume.read(name, offset, frame.end - offset))
+        )
+    for name in LOG_NAMES:
+        await volume.write(partial(volume.sync, name))
+
+
+def _erase(volume: Volume, sectors: list[Sector], number: int) -> None:
+    """The next frame has a torn one's number, and their cells must not mix."""
+    for file, offset in sectors:
+        volume.disk.write(LOG_NAMES[file], offset, frames.mark(number))
+    for name in LOG_NAMES:
+        volume.sync(name)
