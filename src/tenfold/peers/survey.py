@@ -101,7 +101,8 @@ class Survey(Round):
                 self.choice = choose(overdue=overdue, unconfirmed=unconfirmed)
                 if self.choice.verdict is Verdict.ASK_AGAIN and self.choice.header:
                     self.choice = choose(overdue=True) if self.choice.header.version == returned else self.choice
-                if more and reading.within_era(self.choice, self.least_sequence).verdict is Verdict.BYGONE:
+                self.choice = reading.within_era(self.choice, self.least_sequence)
+                if self.choice.verdict is Verdict.BYGONE and more:
                     self.choice = Choice(Verdict.WAIT)  # Late answers may yet make seven that vouch for its era.
             return self.choice.verdict
 
@@ -129,7 +130,6 @@ class Survey(Round):
                     break
         if not (self.complete or self.shed >= TOO_MANY_SHED or await self._are_current()):
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
-        self.choice = reading.within_era(self.choice, self.least_sequence)
         return self.choice.header if self.choice.verdict is Verdict.FOUND else None
 
     def lasting_refusal(self) -> RefusedError | None:
