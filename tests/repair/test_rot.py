@@ -231,3 +231,28 @@ async def test_sound_records_whose_hashes_have_rotted_still_count(world):
     no_repair.release()
     await restored(world, file, limit_s=40)
     assert await (await world.device().open(file.cap)).read() == content
+
+
+@simulated()
+async def test_a_save_that_is_lost_from_the_log_costs_only_its_chunks(world):
+    file = await world.device().create(world.random.randbytes(2 * MIB))
+    await restored(world, file)
+    await asyncio.sleep(15)
+    server = world.holders(file)[3]
+    await file.write(5 * CHUNK_BYTES, b"lost from both mirrors")
+    await restored(world, file, limit_s=0.1)
+    signature = (await head(server, file)).raw[-64:]
+    for chunk in 100, 200, 300:
+        await file.write(chunk * CHUNK_BYTES, b"later")
+    await restored(world, file, limit_s=0.1)
+    server.kill()
+    for name, stored in server.drive.files.items():
+        for piece in (signature[:32], signature[32:]) if name.startswith("log") else ():
+            stored.data[:] = stored.data.replace(piece, bytes(32))
+    server.rotted = True
+    traffic = Traffic(world)
+    server.start()
+    await asyncio.sleep(20)
+    (copy,) = (await server.state(file.cap.index)).copies
+    assert not (copy.missing or await server.rotten_chunks(copy))
+    assert 0 < traffic.records_in[server] <= 2 * 3 * RECORD_BYTES

@@ -69,7 +69,7 @@ BUGS = {
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
     "prune-early": edit(
-        "protocol.file.accept._pruned",
+        "protocol.file.accept.pruned",
         "c.header.version >= floor or not _replaces(saved.get(c.share), c)",
         "c is state.copies[-1]",
     ),

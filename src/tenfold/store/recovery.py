@@ -9,13 +9,16 @@ import logging
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
+from tenfold.format import tree
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FileState
 from tenfold.store import format1
 from tenfold.store.catalog import CATALOG_NAME
 from tenfold.store.checkpoint import checkpoint
-from tenfold.store.delta import Run
+from tenfold.store.delta import Delta, Run
 from tenfold.store.heads import decode_row
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, read_log
@@ -73,8 +76,9 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)
     parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
     parts.checkpoints.advance(catalog.number)
+    gapped: set[bytes] = set()
     for frame in frames:
-        _replay(parts, frame, finished, lost)
+        _replay(parts, frame, finished, lost, gapped)
     parts.heads.arrange()
     log.synced_change.advance(log.change)
     if not whole:
@@ -128,12 +132,14 @@ async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
             parts.files.get(index)
 
 
-def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]) -> None:
+def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapped: set[bytes]) -> None:
+    """`gapped` has the files of which some earlier change was lost."""
     for key, value in frame.label.meta.items():
         parts.apply_meta(key, value)
     for index, item in frame.items:
         if item is None:
             lost.add(index)
+            gapped.add(index)
             continue
         saved = _decode_saved(item)
         if saved.needs > finished or parts.heads.head(index)[0] >= saved.change:
@@ -142,7 +148,28 @@ def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes]) -> N
         for run in delta.runs if delta else ():
             runs.append(Run(run.first, frame.records[at : at + run.count * RECORD_BYTES], run.leaves))
             at += run.count * RECORD_BYTES
-        delta = delta and msgspec.structs.replace(delta, runs=runs)
-        parts.apply(parts.files.get(index), saved.change, FileState.decode(bytes(saved.state)), delta, len(item))
+        delta = delta and replace(delta, runs=runs)
+        file, state = parts.files.get(index), FileState.decode(bytes(saved.state))
+        parts.apply(
+            file, saved.change, _over_gap(file.state, state, delta) if index in gapped else state, delta, len(item)
+        )
         lost.discard(index)
     parts.log.change = max(parts.log.change, frame.label.change)
+
+
+def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileState:
+    """A logged state, less the chunks that came with a lost change. Older copies stay, since they have the rest."""
+    copies = {(copy.header.id, copy.share): copy for copy in held.copies}
+    for copy in logged.copies:
+        key = copy.header.id, copy.share
+        lacking = list(copies[key].missing) if key in copies else [(0, copy.header.chunks)]
+        if delta and key == (delta.version, delta.share):
+            names = [*filter(None, [delta.base]), *(name for name, _ in delta.grafts)]
+            sources = [held.copy(name, delta.share) for name in names]
+            lacking = tree.merge(span for one in sources for span in (one.missing if one else [(0, delta.chunks)]))
+            lacking = tree.subtract(
+                lacking, tree.merge([*delta.holes, *((run.first, run.count) for run in delta.runs)])
+            )
+        missing = tree.clip(tree.merge([*copy.missing, *lacking]), 0, copy.header.chunks)
+        copies[key] = replace(copy, missing=tuple(missing))
+    return accept.pruned(replace(logged, copies=tuple(sorted(copies.values(), key=lambda copy: copy.header.version))))

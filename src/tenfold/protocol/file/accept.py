@@ -73,7 +73,7 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
         return state
     check_newer(state, header)
     doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.id != header.id)
-    kept = _pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version, state.receipt))
+    kept = pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version, state.receipt))
     if len(kept.copies) > 2 and not _fits(kept):
         raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
     return kept
@@ -97,7 +97,7 @@ def _with_missing(state: FileState, copy: Copy, missing: Sequence[Span]) -> File
     if tuple(missing) == copy.missing:
         return state
     copies = tuple(replace(copy, missing=tuple(missing)) if other is copy else other for other in state.copies)
-    return _pruned(replace(state, copies=copies))
+    return pruned(replace(state, copies=copies))
 
 
 def to_fill(state: FileState, share: int) -> list[Copy]:
@@ -115,7 +115,7 @@ def has_lost_change(state: FileState, copy: Copy) -> bool:
 
 def with_notice(state: FileState, notice: Notice | Header) -> FileState:
     """Learn that a version is saved."""
-    return _pruned(replace(state, notice=notice)) if notice.saved > state.floor() else state
+    return pruned(replace(state, notice=notice)) if notice.saved > state.floor() else state
 
 
 def with_doubt(state: FileState, header: Header) -> FileState:
@@ -123,7 +123,7 @@ def with_doubt(state: FileState, header: Header) -> FileState:
     if header.version < state.floor() or any(known.id == header.id for known in state.headers()):
         return state
     doubts = tuple(sorted((*state.doubts, header), key=lambda doubt: doubt.version))
-    doubting = _pruned(replace(state, doubts=doubts))
+    doubting = pruned(replace(state, doubts=doubts))
     return doubting if _fits(doubting) else state
 
 
@@ -161,7 +161,8 @@ def _replaces(saved: Copy | None, older: Copy) -> bool:
     return saved is not None and not (saved.missing and tree.intersect(saved.missing, older.present()))
 
 
-def _pruned(state: FileState) -> FileState:
+def pruned(state: FileState) -> FileState:
+    """Without what the floor has made needless."""
     floor = state.floor()
     saved = {copy.share: copy for copy in state.copies if _is_floor(copy.header, floor)}
     copies = tuple(c for c in state.copies if c.header.version >= floor or not _replaces(saved.get(c.share), c))
