@@ -20,7 +20,7 @@ from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
 from tenfold.server.serving.shares import Shares
 from tenfold.server.sync import table
 from tenfold.server.sync.comparison import Comparison, Difference
-from tenfold.server.sync.feed import GAP_S, Feed, tally_of
+from tenfold.server.sync.feed import Feed, tally_of
 from tenfold.server.sync.sources import Sources
 from tenfold.store.store import StoreError
 
@@ -28,6 +28,7 @@ JOIN_FIRST_S = 4.0
 """How long after a start the first reviews wait for the joins to begin. They then wait for those to end."""
 IN_FLIGHT_S = 1.0
 """Word of a save may overtake the save itself."""
+_REST_S = 2.0
 _RANGES_AT_ONCE = 2
 _COPY_TRIES = 3
 
@@ -189,7 +190,7 @@ class Reviews:
                     self._jobs.want(index, progress.slot, danger.ROUTINE)
         failed = progress.strangers.intersection(progress.present)
         progress.failing_since = min(progress.failing_since, started_at) if failed else math.inf
-        progress.rested_at = self._now() + min(GAP_S + max(0, self._now() - progress.failing_since) / 4, REVIEW_S)
+        progress.rested_at = self._now() + min(_REST_S + max(0, self._now() - progress.failing_since) / 4, REVIEW_S)
 
     async def compare(self, group: Group, keys: Sequence[bytes], take: Take) -> list[bytes]:
         """Returns those that answered throughout."""

@@ -26,10 +26,10 @@ from tenfold.server.repair.tallies import Tallies
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
-from tenfold.server.sync.feed import GAP_S, Feed
+from tenfold.server.sync.feed import Feed
 from tenfold.store.store import DiskFullError, StoreError
 
-TICK_S = GAP_S
+TICK_S = 2.0
 _MEMBERS_QUIET_S = 0.25
 _AFTER_NOTICE_S = 0.5
 """A notice may overtake the last of the writes that it speaks of."""

@@ -12,8 +12,9 @@ from tenfold.server.sync import table
 from tenfold.server.sync.sources import TIMEOUT_S
 from tenfold.store.store import Store, StoreError
 
-GAP_S = 2.0
-"""A busy file is told of once in this time, however often it changes."""
+GAP_S = 5.0
+"""A holder is told at most about this often. A notice usually shows it what it missed much sooner."""
+_SPREAD_S = 2.0
 _PAGE_GAP_S = 0.1
 """Between the pages of long backlogs, which leaves a slow line mostly to members."""
 
@@ -38,7 +39,7 @@ class Feed:
         self._tasks: Tasks[bytes] = Tasks()
 
     def tick(self, shared: Mapping[bytes, Sequence[Group]]) -> None:
-        """`shared` has each fellow holder, and the groups in which it is one. Call it every `GAP_S`."""
+        """`shared` has each fellow holder, and the groups in which it is one. Call it every few seconds."""
         self._shared = shared
         start = self._store.change_number if self._last_tick is None else self._last_tick
         self._told_up_to = {key: self._told_up_to.get(key, start) for key in shared}
@@ -61,11 +62,12 @@ class Feed:
 
     async def _tell(self, key: bytes) -> None:
         # Each holder at a moment of its own, since a burst would queue up in front of members' replies.
-        await asyncio.sleep(self._peers.host.random.uniform(0, 0.75 * GAP_S))
+        await asyncio.sleep(self._peers.host.random.uniform(0, _SPREAD_S))
         with suppress(StoreError):
             while key in self._shared and await self._tell_page(key):
                 async with self._backlog:
                     await asyncio.sleep(_PAGE_GAP_S)
+        await asyncio.sleep(GAP_S - _SPREAD_S)
 
     async def _tell_page(self, key: bytes) -> bool:
         """Returns whether there is more."""
