@@ -10,6 +10,7 @@ import sqlite3
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -279,6 +280,38 @@ def git(desk, folder):
     desk.made.slow(False)
     assert sh("git fsck --strict; git rev-list --count HEAD", desk.elsewhere(work)) == "2\n"
     return {"files": count, "status": status, "status_just_after_another_device": shared, "commit": commit}
+
+
+@row
+def freshness(desk, folder):
+    """One device keeps asking for a name, and must find it once the other has closed it. Times the other."""
+
+    def watch(part):
+        stale = 0
+        while True:
+            due = closed.is_set()
+            found = (part / "new").exists() and "new" in os.listdir(part)
+            stale += due and not (found and (part / "new").read_text() == part.name)
+            if due:
+                return stale
+
+    parts = [folder / str(number) for number in range(20)]
+    for part in parts:
+        part.mkdir()
+    desk.made.slow(True)
+    stale, waits, closed = 0, [], threading.Event()
+    with ThreadPoolExecutor() as pool:
+        for part in parts:
+            closed.clear()
+            watching = pool.submit(watch, part)
+            time.sleep(0.3 + desk.rng.random() / 5)
+            started_at = time.perf_counter()
+            desk.elsewhere(part / "new").write_text(part.name)
+            closed.set()
+            waits.append({"s": round(time.perf_counter() - started_at, 3)})
+            stale += watching.result()
+    assert not stale
+    return median_of(waits)
 
 
 @row
