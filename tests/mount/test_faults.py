@@ -4,10 +4,12 @@ import errno
 import os
 import random
 import signal
+import subprocess
 import time
 
 import pytest
 
+from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 from tenfold.protocol.wire.messages import PIN_S
 from tests.live_grid import LiveGrid, wait_for
 from tests.mount.mounting import at_once, needs_fuse, sh
@@ -61,6 +63,23 @@ def test_four_servers_down_fail_sync_close_and_mkdir(servers, start_mount):
     assert sh("cat synced closed retried good", mount.path).split() == ["old", "old", "new", "old"]
     assert "cannot save 'closed'" in mount.log
     assert mount.stop() == 0
+
+
+def test_a_large_save_outlasts_an_outage_and_its_program(servers, start_mount, tmp_path):
+    (tmp_path / "large").write_bytes(data := random.Random(0).randbytes(100_000_000))
+    mount = start_mount(servers.home, "home:")
+    with subprocess.Popen(["cp", tmp_path / "large", mount / "large"]) as copying:
+        wait_for(lambda: sum(path.stat().st_blocks for path in servers.folder.rglob("*") if path.is_file()) > 400_000)
+        servers.pause(*range(10))
+        try:
+            time.sleep(3 * DEFAULT_TIMEOUT_S + 5)
+            assert copying.poll() is None
+            copying.terminate()
+            assert copying.wait(60) == -signal.SIGTERM
+        finally:
+            servers.resume(*range(10))
+        assert (mount / "large").read_bytes() == data
+    assert servers.cli("get", "home:large").stdout == data
 
 
 def test_a_failure_in_the_background_is_reported_by_the_next_close(here, root):

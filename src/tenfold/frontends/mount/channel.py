@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import errno
 import os
+import signal
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
+from pathlib import Path
 
 from tenfold.errors import TenfoldError
 from tenfold.frontends.mount import kernel
@@ -27,6 +29,14 @@ Reply = bytes | memoryview | None
 Handler = Callable[[Request], Awaitable[Reply]]
 
 
+def _is_dying(thread: int) -> bool:
+    """The kernel turns every fatal signal into SIGKILL. A program that lives on must hear how its save ends."""
+    with contextlib.suppress(OSError):
+        pending = Path(f"/proc/{thread}/status").read_bytes().partition(b"SigPnd:")[2].split()[0]
+        return bool(int(pending, 16) >> signal.SIGKILL - 1 & 1)
+    return False
+
+
 class Channel:
     """Runs each request as a task. The kernel does without any operation that has no handler."""
 
@@ -37,6 +47,8 @@ class Channel:
         self._buffer = memoryview(bytearray(kernel.MAX_WRITE_BYTES + kernel.PAGE_BYTES))
         self._running: dict[int, asyncio.Task[None]] = {}
         self._waiting_for_locks: set[int] = set()
+        self._saving_for: dict[int, int] = {}
+        """The threads that wait in `close` or `fsync`, by request."""
         self._leaving = False
         self._ended: asyncio.Future[None] = asyncio.Future()
 
@@ -79,6 +91,8 @@ class Channel:
             self._running[number] = asyncio.create_task(self._answer(handler, number, Request(node, caller, body)))
             if operation == Op.SETLKW:
                 self._waiting_for_locks.add(number)
+            elif operation in (Op.FLUSH, Op.FSYNC):
+                self._saving_for[number] = caller
         elif operation == Op.FORGET:
             forget(node, *kernel.NUMBER.unpack(body))
         elif operation == Op.BATCH_FORGET:
@@ -88,6 +102,8 @@ class Channel:
             # Everything else ends by itself, and a save that was cut off would have an unknown outcome.
             if (interrupted := kernel.NUMBER.unpack(body)[0]) in self._waiting_for_locks:
                 self._running[interrupted].cancel()
+            elif interrupted in self._saving_for and _is_dying(self._saving_for[interrupted]):
+                self._send(interrupted, -errno.EINTR)  # The save goes on, but Ctrl-C need not wait out an outage.
         elif operation == Op.INIT:
             self._greet(number, body)
         else:
@@ -107,6 +123,7 @@ class Channel:
         finally:
             del self._running[number]
             self._waiting_for_locks.discard(number)
+            self._saving_for.pop(number, None)
             self._send(number, -code, reply or b"")
 
     def _greet(self, number: int, body: bytes) -> None:
