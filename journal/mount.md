@@ -15,9 +15,15 @@ The kernel keeps one page cache for each node, so a later open could not see a n
 ones. An open of an outdated node therefore answers `ESTALE`; the kernel looks the name up again and is given a new node. It
 retries only once, so the second open accepts the version that the first one found.
 
-That ruled out mfusepy, whose interface is paths: one node for each name. pyfuse3 has nodes, but had no wheel, so installing it
-needs a compiler and headers. The kernel's protocol is a stable set of structs, about 230 lines with its loop, and runs on the grid's
-own event loop. Neither library was timed. The price is that the mount is for Linux only.
+That ruled out mfusepy, whose interface is paths: one node for each name. pyfuse3 3.5 has nodes. A file system that does nothing but
+answer `stat`, on the same event loop, took in three alternating runs:
+
+| | µs for each request | Locks | Installing |
+|---|---|---|---|
+| pyfuse3 | 61, 70, 71 | never passed on: the kernel keeps them within the device | no wheel; needs a compiler and libfuse's headers |
+| The kernel's protocol, in about 260 lines | 20, 30, 30 | `fcntl` and `flock` | nothing |
+
+The time would be bearable. The missing locks are not, as the next section shows. The price is that the mount is for Linux only.
 
 ## Conditional saves are not enough
 
@@ -60,7 +66,7 @@ errors on a busy database:
 ## Speed
 
 On loopback the first version met its targets. A slow link showed what that hid: every lookup was two round trips, one after another.
-`bench/mount.py --link 40,20,0`, median of three, in ms:
+At 40 ms and 20 Mbit/s, median of three, in ms:
 
 | Program | At first | Names guessed from the listing, and opens trusting their lookup | Name and size asked together |
 |---|---|---|---|
@@ -93,7 +99,7 @@ cores that also ran the ten servers. In ms, median (worst):
 | `put -` from a pipe, 4 KiB | 30 | 87 (93) | 85 (109) |
 | The same, 8 MiB | 10 | 159 (243) | 159 (246) |
 | The same, 1 GiB | 3 | 5,202 (6,227) | 5,533 (7,218) |
-| `bench/mount.py`: a new small file | 4 | 12 (15) | 11 (12) |
+| A new small file on a mount | 4 | 12 (15) | 11 (12) |
 | The same: one SQLite `INSERT` | 4 | 34 (39) | 35 (37) |
 | `bench/frontends.py`: 4 KiB write, mount | 3 | 2.0 (2.2) | 2.0 (2.1) |
 | Upload of 1 MiB, mount | 3 | 28 (31) | 29 (30) |
@@ -108,7 +114,7 @@ That is about 0.2 ms for each MiB, which shows most where almost nothing is sent
 
 ## Wrong guesses
 
-- Setting a file's mode saves its directory, which moved the directory's time after rsync had set it. A time that was set is now carried over.
+- Setting a file's mode saves its directory, which moved the directory's time after rsync had set it. Such a save now keeps the time.
 - Retrying a failed save in the background seemed kind. It could save what `close` had already reported as failed, so retries stop once a program is told.
 - Bringing a file up to date at every lock would have changed it under a shared lock that was being upgraded. Only the first lock does so.
 

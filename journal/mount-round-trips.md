@@ -1,0 +1,59 @@
+# The mount: round trips that programs wait for
+
+## The problem
+
+On a home line a program's time on a mount is the number of its calls that go to the grid, one after another. A trace of each request
+that took over 15 ms, at 40 ms from every server, showed which they were:
+
+| Program | Requests that waited | Of those, names that do not exist |
+|---|---|---|
+| vim, one save | 41 | 17 |
+| `cp` of a small file | 3 | 1 |
+| SQLite, one commit | 10 | 3 |
+| `git commit` in 550 files | about 270 | about 100 |
+
+## Names that do not exist
+
+An open must see what another device has just closed, so "no such file" cannot be a guess. And the kernel does not say whether a lookup
+is for an open or for a create.
+
+| Option | Verdict |
+|---|---|
+| Ask every time | Built first. vim took 2.2 s even with every change down to one round trip |
+| Believe a missing name for a second, as NFS does | Breaks the promise |
+| Believe it only for the thread that has just asked | Still breaks it, within half a round trip, for a thread that watches a flag |
+| Read the caller's system call from `/proc` | Needs the right to trace it, which most systems deny |
+| Put off the create until `close` | `cp` and git create with `O_EXCL`, which must fail at once |
+| Servers call back on a change | A callback that is lost or late is a wrong answer |
+| Holders promise to acknowledge no other save for 300 ms | Chosen |
+
+The promise is a read lease that nobody has to give back, so it needs no message from the server and survives a dead reader. It is
+safe with three liars because seven promise, and a save needs seven. It costs another device up to 300 ms on one change. Holders then
+refuse it for a minute, so a directory that two devices use is as slow as before and no slower. Files are not hushed: that would put
+the delay on the main job, to save git the twenty times that it opens its settings.
+
+A holder that has restarted or been replaced has forgotten its promises, so a new witness waits 300 ms before it acknowledges a change.
+The first version waited for every file, which moved the timing of a scripted race so that a planted bug went unseen. A file that the
+witness has seen made needs no wait.
+
+## Walks
+
+`stat` may be a second old, so it can be asked for ahead. Guessing from the last listing did nothing for rsync and git, which stat names
+without listing. The mount now reads the directory itself and goes on into the next ones, six times as far as the program came in the
+last quarter of a second.
+
+The first version swept at every lookup that went to the grid. git's many missing names set it off again and again, and one `git status`
+fetched 42 MB of headers for 550 files. It now sweeps only when a file that exists has to be asked about.
+
+One question to each server about many files was planned, and not built. Requests on one connection already go side by side, so it would
+save no round trip. A reply is mostly a signed header, which it would not shorten.
+
+## SQLite
+
+Only the holder of a database's lock touches its journals, so the lease is also the right to know that they are missing. The lease is
+taken side by side with the look at the database, which counts if nobody else has had the lease meanwhile. That leaves five saves in
+a commit, all of which SQLite orders itself. With one spare journal, each commit waited for the last one's to be emptied, so two take turns.
+
+## Results
+
+RESULTS
