@@ -8,9 +8,9 @@ that took over 15 ms, at 40 ms from every server, showed which they were:
 | Program | Requests that waited | Of those, names that do not exist |
 |---|---|---|
 | vim, one save | 41 | 17 |
-| `cp` of a small file | 3 | 1 |
-| SQLite, one commit | 10 | 3 |
-| `git commit` in 550 files | about 270 | about 100 |
+| `git commit` in 550 files | over 200 | about a third |
+
+`cp` needs three for each small file, and one of them is such a name.
 
 ## Names that do not exist
 

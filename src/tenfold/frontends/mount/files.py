@@ -15,17 +15,17 @@ from functools import partial
 from typing import Any
 
 from tenfold.base.waiting import abandon
-from tenfold.client.directory.entry import Entry, State
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.borrowing import LEAST_BORROWED_BYTES
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import TenfoldError
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.open_files import OpenFiles
 from tenfold.frontends.mount.siblings import Siblings
-from tenfold.frontends.mount.view import Saved, View, extends
+from tenfold.frontends.mount.view import View, extends
 
 IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
@@ -40,8 +40,8 @@ class Files:
         self.unreported_losses = 0
         self._nodes = nodes
         self._grid = nodes.grid
-        self._open: dict[bytes, OpenFile] = {}
-        self.siblings = Siblings(nodes, self.is_open)
+        self.opened = OpenFiles(nodes)
+        self.siblings = Siblings(nodes, self.opened.is_open)
         self._ids = itertools.count(1)
         self._retries: dict[int, tuple[Node, float]] = {}
         """The threads whose open was sent back, each with the node that it will come back for."""
@@ -55,7 +55,7 @@ class Files:
             raise os_error(errno.EROFS)
         repeated = caller is not None and self._comes_back(caller, node)
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
-        async with self._using(node) as shared, shared.turn:
+        async with self.opened.using(node) as shared, shared.turn:
             if not (node.view and (repeated or node.removed)):
                 # The version whose size the kernel has just been told.
                 snapshot = shared.file.latest if (repeated or checked) and shared.file.last_seen == node.stat else None
@@ -71,7 +71,7 @@ class Files:
             return self._add_handle(node, shared, flags)
 
     async def open_new(self, node: Node, flags: int) -> Handle:
-        async with self._using(node) as shared:
+        async with self.opened.using(node) as shared:
             base = None if shared.make else shared.file.latest or await shared.current()
             node.view = View(self._grid, shared.file, base, shared.make)
             return self._add_handle(node, shared, flags)
@@ -126,7 +126,7 @@ class Files:
         """Lets those who only read see what other devices have appended, as `tail -f` expects."""
         if not (view := node.view) or not node.is_due:
             return
-        async with self._using(node) as shared:
+        async with self.opened.using(node) as shared:
 
             def only_read() -> bool:
                 return node.view is view and not any(handle.writes for handle in shared.handles if handle.view is view)
@@ -159,9 +159,17 @@ class Files:
 
     async def save_node(self, node: Node) -> None:
         if node.view and (node.view.changed_ns or node.view.failure):
-            async with self._using(node) as shared, shared.turn:
+            async with self.opened.using(node) as shared, shared.turn:
                 if node.view:
                     await self._save(node, node.view, shared)
+
+    @contextlib.asynccontextmanager
+    async def holding(self, node: Node) -> AsyncIterator[None]:
+        """Saves the file, and keeps programs from changing it meanwhile. This comes before any directory's turn."""
+        async with self.opened.using(node) as shared, shared.turn:
+            if node.view:
+                await self._save(node, node.view, shared)
+            yield
 
     @contextlib.asynccontextmanager
     async def guarded(self, *folders: Node | None) -> AsyncIterator[None]:
@@ -198,7 +206,7 @@ class Files:
         new = node.written_at != NEVER and view.is_first and view.size >= LEAST_BORROWED_BYTES
         alone = node.attached and not shared.lease and all(handle.node is node for handle in shared.handles)
         content = view.whole_content() if new and alone else None
-        return bool(content and await self.siblings.save(node, content, view.size, partial(self.repoint, node)))
+        return bool(content and await self.siblings.save(node, content, view.size, partial(self.opened.repoint, node)))
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:
@@ -232,7 +240,7 @@ class Files:
                 view.close()
                 node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
-        self._leave(shared)
+        self.opened.leave(shared)
 
     async def _last_save(self, handle: Handle) -> None:
         node, view = handle.node, handle.view
@@ -245,88 +253,7 @@ class Files:
         view.failure = view.failure or os_error(errno.EIO)
         node.incomplete = True
 
-    # ---- Files that lose or change their names ----
-
-    def is_open(self, entry: Entry) -> bool:
-        return bool(entry.cap and entry.cap.index in self._open)
-
-    def is_written(self, node: Node) -> bool:
-        shared = self._open.get(node.cap.index)
-        return bool(shared and any(handle.writes for handle in shared.handles))
-
-    def is_locked(self, node: Node) -> bool:
-        shared = self._open.get(node.cap.index)
-        return bool(shared and shared.lease)
-
-    def free(self, entry: Entry | None) -> None:
-        """Lets the file of an entry that was removed go, as soon as it is not open."""
-        if entry and entry.cap and (shared := self._open.get(entry.cap.index)):
-            shared.unlinked |= entry.sole_name
-        elif entry and entry.cap:
-            self._grid.chores.release(entry.cap)
-
-    def set_apart(self, node: Node) -> OpenFile | None:
-        """Parts those who have a file open from those who will. If some came by another name, they stay."""
-        shared = self._open.get(node.cap.index)
-        if not shared or any((one.node.parent, one.node.key) != (node.parent, node.key) for one in shared.handles):
-            return None
-        self._rekey(shared, os.urandom(16))
-        shared.unlinked = True
-        for handle in shared.handles:
-            handle.node.removed, handle.node.apart = True, shared.key
-        return shared
-
-    def repoint(self, node: Node, entry: Entry, saved: Saved) -> None:
-        """The node's content has been saved as another file, for which it stands from now on. It must be held."""
-        shared, cached = self._open[node.cap.index], bool(node.view) or node.cached_version == node.stat.version
-        node.entry, node.stat, node.named_at, node.measured_at = entry, saved.stat, now(), now()
-        node.cached_version = saved.stat.version if cached and saved.exact else ""
-        if node.view and node.cap.index not in self._open:
-            self._rekey(shared, node.cap.index)
-            shared.file = node.view.file = self._grid.file(node.cap)
-            shared.make = shared.newest = None
-            node.view.note_saved(saved)
-        elif node.view:
-            node.view.failure = os_error(errno.ESTALE)
-
-    @contextlib.asynccontextmanager
-    async def holding(self, node: Node) -> AsyncIterator[None]:
-        """Saves the file, and keeps programs from changing it meanwhile. This comes before any directory's turn."""
-        async with self._using(node) as shared, shared.turn:
-            if node.view:
-                await self._save(node, node.view, shared)
-            yield
-
     # ---- Internals ----
-
-    @contextlib.asynccontextmanager
-    async def _using(self, node: Node) -> AsyncIterator[OpenFile]:
-        key = node.apart or node.cap.index
-        shared = self._open.get(key) or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
-        if node.writable:
-            shared.file = self._grid.file(node.cap)
-            if node.parent and node.entry.state is State.NEW:
-                shared.make = partial(self._nodes.directory(node.parent).fill, node.entry)
-        shared.unlinked |= bool(node.apart)
-        shared.users += 1
-        try:
-            yield shared
-        except NotFoundError:
-            raise os_error(errno.ESTALE) from None
-        finally:
-            self._leave(shared)
-
-    def _rekey(self, shared: OpenFile, key: bytes) -> None:
-        self._open[key] = self._open.pop(shared.key)
-        shared.key = key
-
-    def _leave(self, shared: OpenFile) -> None:
-        shared.users -= 1
-        if not shared.users:
-            del self._open[shared.key]
-            if shared.timer:
-                shared.timer.cancel()
-            self._grid.chores.release(shared.file.cap)
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)

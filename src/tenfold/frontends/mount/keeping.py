@@ -70,7 +70,7 @@ class Keeping:
 
     def is_draft(self, node: Node) -> bool:
         """Whether this mount has just made the file, so that hardly anyone can have its cap."""
-        return now() - node.written_at < SAVE_S and node.entry.sole_name and not self._files.is_locked(node)
+        return now() - node.written_at < SAVE_S and node.entry.sole_name and not self._files.opened.is_locked(node)
 
     def successor_of(self, old: Node) -> Node | None:
         """The draft that has the name from which this file was just renamed."""
@@ -81,7 +81,7 @@ class Keeping:
     async def take_back(self, folder: Node, name: str, mode: int | None) -> Node | None:
         """If the name's file has just become a backup, gives it its name again and leaves a copy as the backup."""
         old = self._backup_of(folder, fold(name))
-        if not old or self._files.is_written(old):
+        if not old or self._files.opened.is_written(old):
             return None
         directory, file = self._nodes.directory(folder), self._grid.file(old.cap)
         lends = old.stat.size >= LEAST_BORROWED_BYTES and not old.entry.borrowed_key
@@ -163,7 +163,7 @@ class Keeping:
         self._retire(old)
         draft.detach()
         draft.parent, draft.key, draft.written_at = folder, fold(name), NEVER
-        self._files.repoint(draft, kept or renamed(old.entry), saved)
+        self._files.opened.repoint(draft, kept or renamed(old.entry), saved)
         if kept:
             folder.children[draft.key] = draft
         return True
@@ -231,7 +231,7 @@ class Keeping:
         """Those who have the old content open go on with it, as with a file that has lost its name."""
         old.detach()
         old.removed = True
-        if shared := self._files.set_apart(old):
+        if shared := self._files.opened.set_apart(old):
             self._locking.give_up(shared)
 
     @contextlib.asynccontextmanager

@@ -95,7 +95,7 @@ class Names:
                 if not draft.incomplete and await self._keeping.save_over(draft, node, draft.entry.name):
                     return
         directory = self._nodes.directory(parent)
-        reusable = bool(node and self._journals.is_reusable(node) and not self._files.is_open(node.entry))
+        reusable = bool(node and self._journals.is_reusable(node) and not self._files.opened.is_open(node.entry))
         link = node.entry if node and node.kind is not node.entry.kind else None
         if link and await self._nodes.kind_shown(parent, link) is Kind.DIRECTORY:
             parent.children.pop(fold(name), None)
@@ -105,7 +105,7 @@ class Names:
                 name,
                 recursive=bool(link),
                 seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
-                in_use=lambda entry: reusable or self._files.is_open(entry),
+                in_use=lambda entry: reusable or self._files.opened.is_open(entry),
             )
             self._drop(parent, name)
         self._journals.note(parent, name, missing=True)
@@ -113,7 +113,7 @@ class Names:
         if node and reusable and entry.sole_name and entry.cap == node.cap:
             self._journals.keep(parent, entry)
         else:
-            self._files.free(entry)
+            self._files.opened.free(entry)
 
     async def rename(self, parent: Node, name: str, new_parent: Node, new_name: str, *, replace: bool) -> None:
         """A file is saved before it is renamed, and one whose save failed does not take a good one's place."""
@@ -135,7 +135,7 @@ class Names:
                 self._nodes.directory(new_parent),
                 new_name,
                 replace=replace,
-                in_use=self._files.is_open,
+                in_use=self._files.opened.is_open,
                 trail=self._path(new_parent).trail,
                 wait=bool(node and node.kind is Kind.DIRECTORY),  # Until its old name is freed, it counts as linked.
             )
@@ -146,7 +146,7 @@ class Names:
                 new_parent.children[node.key] = node
                 self._keeping.note_new_name(parent, fold(name), node)
         self._journals.drop_those_of(parent, name)
-        self._files.free(displaced)
+        self._files.opened.free(displaced)
 
     # ---- Attributes ----
 
