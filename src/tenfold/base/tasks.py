@@ -27,6 +27,11 @@ class Tasks(Generic[K]):
             task = self._running[key] = asyncio.create_task(work)
             task.add_done_callback(lambda _: self._running.pop(key))
 
+    async def wait(self, key: K) -> None:
+        """Until that key's task has ended, if it has one."""
+        if task := self._running.get(key):
+            await asyncio.wait([task])
+
     async def close(self) -> None:
         await stop(self._running.values())
 

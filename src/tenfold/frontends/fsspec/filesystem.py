@@ -190,7 +190,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 async for part in parts:
                     await asyncio.to_thread(outfile.write, part)  # It may itself be a file on the grid.
             return
-        cap, lpath = await place.cap(), os.path.abspath(lpath)
+        cap, lpath = (await place.file()).cap, os.path.abspath(lpath)
         os.makedirs(lpath if cap.directory else os.path.dirname(lpath), exist_ok=True)
         if not cap.directory:
             with open_output(lpath) as out:

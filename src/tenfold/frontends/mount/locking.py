@@ -27,7 +27,7 @@ from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
 
-_LINGER_S = 0.05
+_LINGER_S = 0.02
 """A program that unlocks often locks again at once."""
 _BRIEF_WAIT_S = 0.3
 """Even a lock that must not block waits this long, for a lease that is already on its way back."""

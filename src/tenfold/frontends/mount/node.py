@@ -52,6 +52,8 @@ class Node:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held while a directory's entries are looked up or changed, so that no old answer overwrites a new one."""
     listed: list[str] = field(default_factory=list)
+    last_used: str = ""
+    """The name that was last found in a directory."""
     lookups: int = 0
     checked_for: int = 0
     """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""

@@ -51,6 +51,9 @@ class Nodes:
         node.lookups -= lookups
         if node.lookups <= 0 and node is not self.root:
             del self._known[node_id]
+            # The kernel forgets a node at once if it finds it in the place of another, and then asks again.
+            if node.entry.cap and node.stat.version:
+                self.ahead.stats.note(node.entry.cap, node.measured_at, node.stat)
             if not node.view:
                 node.detach()
 
@@ -80,6 +83,8 @@ class Nodes:
     async def look_up(self, parent: Node, name: str, caller: int) -> Node | None:
         """The node with its size and time. That a name does not exist is never taken from memory."""
         key = fold(name)
+        if known := parent.children.get(key):
+            await self._refreshed(known)
         node = known = parent.children.get(key)
         if not (node and node.believes(node.named_at)):
             node = await self._foreseen(parent, key)
@@ -87,16 +92,24 @@ class Nodes:
         if node:
             if node.kind is Kind.DIRECTORY and now() - node.named_at > FRESH_S:
                 self._refreshing.start((node, "name"), _quietly(partial(self.find, parent, name)))
-            if await self._measure_in_walk(node) and node.stat is NOTHING:
+            await self._measure_in_walk(node)
+            if node.stat is NOTHING and node.kind is not Kind.SYMLINK and not node.view:
                 node = None  # Its file is gone, and so most likely is the name.
         if not node:
             node, measured = await asyncio.gather(self.find(parent, name), self._measure_quietly(known))
             checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
         if node:
-            node.checked_for, node.spelling = caller * checked, name
+            node.checked_for, node.spelling, parent.last_used = caller * checked, name, name
             if node.kind is Kind.FILE:
                 self.ahead.note_look(parent.cap, node.cap)
         return node
+
+    async def _refreshed(self, node: Node) -> None:
+        """Waits for answers that are needed and already on their way."""
+        if not node.believes(node.named_at):
+            await self._refreshing.wait((node, "name"))
+        if node.is_due:
+            await self._refreshing.wait((node, "time"))
 
     async def find(self, parent: Node, name: str) -> Node | None:
         self.ahead.hush(parent.cap)
@@ -164,8 +177,18 @@ class Nodes:
     async def measure(self, node: Node) -> bool:
         """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
         if asks := self._must_ask(node):
+            self._refresh_below(node)
             await self._ask_about(node)
         return asks
+
+    def _refresh_below(self, folder: Node) -> None:
+        """After a pause, programs mostly come back along the same path. Its steps are asked about side by side."""
+        while (name := folder.last_used) and (node := folder.children.get(fold(name))):
+            if not node.believes(node.named_at):
+                self._refreshing.start((node, "name"), _quietly(partial(self.find, folder, name)))
+            if node.kind is not Kind.SYMLINK and node.is_due and not node.view:
+                self._refreshing.start((node, "time"), _quietly(partial(self._ask_about, node)))
+            folder = node
 
     async def _measure_in_walk(self, node: Node) -> bool:
         if node.parent and node.kind is Kind.FILE and self._must_ask(node):
