@@ -18,9 +18,8 @@ from tenfold.frontends.mount.view import NOTHING, View
 BEHIND_LINK = ".linked-"
 """A directory that also lives elsewhere is shown as a symlink, so that no program walks into it unasked. That leads
 to its name with this in front, which no listing shows."""
-KERNEL_S = 0.4
+KERNEL_S = 0.25
 """How long the kernel believes what it is told of a directory."""
-_DIRECTORY_FRESH_S = 2 - KERNEL_S
 
 
 class Borrowed(NamedTuple):
@@ -99,8 +98,11 @@ class Node:
         return not self.removed and not self.believes(self.measured_at)
 
     def believes(self, heard_at: float) -> bool:
-        fresh_s = _DIRECTORY_FRESH_S if self.kind is Kind.DIRECTORY else FRESH_S
-        return now() - heard_at < fresh_s and not (self.parent and heard_at < self.parent.doubted_at)
+        return now() - heard_at < FRESH_S and not (self.parent and heard_at < self.parent.doubted_at)
+
+    def is_outdated(self, stat: Stat) -> bool:
+        """Whether the entry has a time for a later version. Beside this one, it would show a time that never was."""
+        return self.entry.timed(0, stat).sequence < self.entry.sequence
 
     def lies_in(self, *folders: "Node | None") -> bool:
         return any(folder and self.parent and folder.cap == self.parent.cap for folder in folders)

@@ -17,7 +17,7 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.frontends.mount.ahead import FRESH_S, Ahead, Place
-from tenfold.frontends.mount.clock import now
+from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
 from tenfold.frontends.mount.node import BEHIND_LINK, Node, inode_number
@@ -66,7 +66,9 @@ class Nodes:
         node = parent.children.get(key)
         if not (node and node.entry.names_same(entry) and node.kind is kind):
             node = parent.children[key] = Node(next(self._ids), entry, parent, key, kind, inode_number(entry, kind))
-        node.entry, node.named_at = entry, now()
+        retimed, node.entry, node.named_at = node.entry.sequence != entry.sequence, entry, now()
+        if retimed and node.is_outdated(node.stat):
+            node.measured_at = NEVER
         return node
 
     def successor(self, old: Node, stat: Stat) -> Node:
@@ -90,7 +92,7 @@ class Nodes:
             node = await self._foreseen(parent, key)
         checked = False
         if node:
-            if node.kind is Kind.DIRECTORY and now() - node.named_at > FRESH_S:
+            if node.kind is Kind.DIRECTORY and now() - node.named_at > FRESH_S / 2:
                 self._refreshing.start((node, "name"), _quietly(partial(self.find, parent, name)))
             await self._measure_in_walk(node)
             if node.stat is NOTHING and node.kind is not Kind.SYMLINK and not node.view:
@@ -196,11 +198,12 @@ class Nodes:
         return await self.measure(node)
 
     def _must_ask(self, node: Node) -> bool:
-        if node.kind is Kind.DIRECTORY and not node.is_due and now() - node.measured_at > FRESH_S:
+        if node.kind is Kind.DIRECTORY and not node.is_due and now() - node.measured_at > FRESH_S / 2:
             self._refreshing.start((node, "time"), _quietly(partial(self._ask_about, node)))
         if node.kind is Kind.SYMLINK or node.view or not node.is_due:
             return False
-        if (seen := self.ahead.stats.get(node.cap)) and node.believes(seen.at) and not node.entry.register:
+        seen = self.ahead.stats.get(node.cap)
+        if seen and node.believes(seen.at) and not (node.entry.register or node.is_outdated(seen.value)):
             node.note(seen.value)
             node.measured_at, node.names = seen.at, 1
             return False
