@@ -56,4 +56,19 @@ a commit, all of which SQLite orders itself. With one spare journal, each commit
 
 ## Results
 
-RESULTS
+The figures are in [docs/mount.md](../docs/mount.md#speed). Four targets were missed narrowly, and what is left in each is saves that
+must come one after another:
+
+| Program | What is left | What would remove it |
+|---|---|---|
+| vim | 19 saves. Three make empty files that vim removes at once | Keeping an empty file ready in each directory |
+| `cp` | Two saves of 54 ms: the name, which `O_EXCL` needs, and the content | A smaller directory page. Sending one to ten servers takes 8 ms |
+| `rm` | One save for each file, and six round trips for each directory | Removing a directory without waiting for its files to be freed |
+| git | About twenty opens of small files in each command | Hushing files too |
+
+## Wrong guesses
+
+- Believing a directory for 1.6 s, with a refresh in the background, stayed within the manual's two seconds. But a fresh entry could then meet
+  an old version, and show a time that the directory never had. An entry whose time is for a later version now has the version asked for.
+- A save was taken to be exactly what was sent if its header named no newer editor. Once a session could leave a mark for itself, every
+  second save of an open file failed with `ESTALE`. It now looks only at other sessions.
