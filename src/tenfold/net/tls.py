@@ -12,7 +12,7 @@ import functools
 import os
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Protocol, cast
 
 from tenfold.base import system
@@ -339,13 +339,21 @@ def dial_through(relay: ServerEntry, identity: Identity, key: bytes, caller: Cal
 async def listen(address: str, identity: Identity, accept: Accept) -> asyncio.Server:
     context, unfinished = _context(ssl.PROTOCOL_TLS_SERVER), _Unfinished()
     context.num_tickets = 0
-    # OpenSSL takes a key only from a file. This one is in memory and has no name.
-    with open(os.memfd_create("key"), "wb", buffering=0) as file:
-        file.write(pem(identity.signer))
-        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    with _as_path(pem(identity.signer)) as certificate_path, _as_path(pem(identity.signer)) as key_path:
+        context.load_cert_chain(certificate_path, key_path)
     return await asyncio.get_running_loop().create_server(
         lambda: ServerChannel(context, accept, unfinished), sock=await tcp.listen(address), backlog=tcp.BACKLOG
     )
+
+
+@contextlib.contextmanager
+def _as_path(data: bytes) -> Iterator[str]:
+    """Python gives OpenSSL a key only by a file's name. A pipe has one, and keeps the key off the disk."""
+    reading, writing = os.pipe()
+    with open(reading, "rb"):
+        with open(writing, "wb") as pipe:
+            pipe.write(data)
+        yield f"/dev/fd/{reading}"
 
 
 def _context(protocol: ssl._SSLMethod) -> ssl.SSLContext:
