@@ -2,8 +2,10 @@
 
 import asyncio
 
+import pytest
+
 from tenfold.net.link import Link
-from tenfold.protocol.wire.messages import Fetch, Look, Refused, Report, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, Look, Refused, Report, Write
 from tests.simulation.world import simulated
 
 
@@ -63,18 +65,20 @@ async def test_idle_connections_go_with_those_that_were_found_dead(world):
     assert not dead & connections(files[0].device)
 
 
+@pytest.mark.parametrize("patient", [False, True])
 @simulated()
-async def test_a_request_is_repeated_on_the_new_connection_but_its_refusal_proves_nothing(world):
+async def test_requests_are_repeated_on_the_new_connection_where_a_refused_change_proves_nothing(world, patient):
     file = await connected_file(world)
     link = Link(file.device.host, file.device.identity, world.roster.servers[0])
-    look, refused = Look(0, bytes(32)), Fetch(bytes(32), bytes(32), 0, 0, 1)
+    requests = Look(0, bytes(32)), Fetch(bytes(32), bytes(32), 0, 0, 1), Announce(b"no notice")
 
-    async def both():
-        return [type(reply) for reply in await asyncio.gather(link.ask(look, 60), link.ask(refused, 60))]
+    async def kinds():
+        replies = await asyncio.gather(*(link.ask(request, 60, patient=patient) for request in requests))
+        return [type(reply) for reply in replies]
 
-    assert await file.device.run(both()) == [Report, Refused]
+    assert await file.device.run(kinds()) == [Report, Refused, Refused]
     forget(file.device)
-    assert await file.device.run(both()) == [Report, type(None)]
+    assert await file.device.run(kinds()) == [Report, Refused, type(None)]
 
 
 @simulated(seeds=range(3))

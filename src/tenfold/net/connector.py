@@ -4,7 +4,7 @@ Silence has many causes: a slow disk, a paused server, lost packets, a router th
 laptop on a new network, a broken route. So silence alone never ends a connection. It is replaced only when another one
 has been made while it still said nothing. Time goes in ticks, and a spell of silence has these steps:
 
-| Ticks | With no connection | With one that owes a reply |
+| Ticks | With no connection | With one, after a request |
 |---|---|---|
 | 0 | Dial | |
 | 1 | Dial through a relay as well | Ping |
@@ -99,6 +99,7 @@ class Connector:
         self._timer: asyncio.TimerHandle | None = None
         self._arrivals = 0
         self._silent_ticks = 0
+        self._expects_sign = False
         self._relay_at = 0.0
         self._relay_retry_s = RELAY_RETRY_S[0]
 
@@ -109,10 +110,12 @@ class Connector:
         """Begin a direct connection, in place of any attempt that is stuck. It takes over from a relayed one."""
         self._stop_dialling(Route.DIRECT)
         self._dial_directly()
-        self.watch()
+        if not self.current:
+            self.watch()
 
     def watch(self) -> None:
-        """Called when a reply becomes due."""
+        """Called with each request. Even one that a server may sit on is to be followed by some sign of life."""
+        self._expects_sign = True
         if not self._timer:
             self._arrivals = self.current.channel.arrivals if self.current else 0
             self._silent_ticks = 0
@@ -169,11 +172,13 @@ class Connector:
                 self._dial_directly()
             if self._silent_ticks >= _FIRST_RELAY:
                 self._dial_through_relay()
-        if not self._timer and (self.owner.backlog or (not self.current and self.is_dialling(Route.DIRECT))):
+        goes_on = (self.owner.backlog or self._expects_sign) if self.current else self.is_dialling(Route.DIRECT)
+        if goes_on and not self._timer:
             self._wind()
 
     def _check(self, current: _Dial) -> None:
-        silent = self.owner.backlog and current.channel.arrivals == self._arrivals
+        expects = self.owner.backlog > 0 or self._expects_sign
+        silent = self._expects_sign = expects and current.channel.arrivals == self._arrivals
         self._arrivals = current.channel.arrivals
         self._silent_ticks = self._silent_ticks + 1 if silent else 0
         spare = self._spare
@@ -195,7 +200,7 @@ class Connector:
     def _use(self, dial: _Dial) -> None:
         if self.current:
             self.current.channel.close()
-        self.current, self._spare = dial, None
+        self.current, self._spare, self._expects_sign = dial, None, False
         self._unwind()
         self.owner.on_open(dial.round_trip_s)
         if self.owner.backlog:

@@ -12,7 +12,7 @@ from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Part, Refused
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, GetHashes, Look, Message, Part, Refused
 
 OnReply = Callable[[Message | None], None]
 """Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
@@ -32,6 +32,13 @@ _SMALL_FETCH_CHUNKS = 64
 _REPEATED_BYTES = 64 << 10
 _RELAY_CHOICES = 3
 _TOGETHER_S = 3.0
+
+
+def _only_reads(body: bytes) -> bool:
+    try:
+        return isinstance(messages.decode_request(body), Look | Fetch | GetHashes)
+    except Refusal:
+        return False
 
 
 def _unless_refused(on_reply: OnReply, reply: Message | None) -> None:
@@ -117,8 +124,8 @@ class Link:
         if not patient:
             if not self.backlog:
                 self._heard_at = now
-                self._connector.watch()
             self.backlog += 1
+        self._connector.watch()
         number = self._number = self._number % (BULK - 2) + 1
         if callable(request) and not current:
             self._unmade[number], request = request, b""
@@ -226,11 +233,12 @@ class Link:
     def _prepare_to_repeat(self) -> None:
         """A new connection takes over. Every request may be carried out twice, as a caller's retry would have it.
 
-        But a refusal then no longer shows that nothing was done, so the caller gets None for it.
+        But a refusal then no longer shows that nothing was changed, so the caller gets None for it, except for reads.
         """
         for number, (on_reply, sent_at) in list(self._waiting.items()):
             if number in self._bodies:
-                self._waiting[number] = partial(_unless_refused, on_reply), sent_at
+                if not _only_reads(self._bodies[number]):
+                    self._waiting[number] = partial(_unless_refused, on_reply), sent_at
             else:
                 del self._waiting[number]
                 self.backlog -= sent_at is not None
