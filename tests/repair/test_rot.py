@@ -5,7 +5,7 @@ from functools import partial
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.file import accept
-from tenfold.protocol.wire.messages import Done, GetHashes, Part
+from tenfold.protocol.wire.messages import Done, Fetch, GetHashes, Part
 from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tests.history.convergence import eventually
 from tests.repair.scripts import MIB, Traffic, check, head, offers, record, repair, restored, rot
@@ -256,3 +256,17 @@ async def test_a_save_that_is_lost_from_the_log_costs_only_its_chunks(world):
     (copy,) = (await server.state(file.cap.index)).copies
     assert not (copy.missing or await server.rotten_chunks(copy))
     assert 0 < traffic.records_in[server] <= 2 * 3 * RECORD_BYTES
+
+
+@simulated(converges=False)
+async def test_a_holder_that_is_already_mending_some_rot_still_reads_its_whole_share(world):
+    file = await world.device().create(world.random.randbytes(MIB))
+    await restored(world, file)
+    server, hand = world.holders(file)[0], Hand(world, file)
+    good, header = await record(server, file, 200), await head(server, file)
+    no_repair = await rot_chunks(world, file, {server: [5, 200]})
+    await hand.ask(server, Fetch(header.index, header.id, 0, 5, 1))
+    await world.until(lambda: no_repair.caught)
+    world.loop.call_later(1, no_repair.release)
+    assert isinstance(await hand.ask(server, Mend(header.index, 0)), Done)
+    assert await record(server, file, 200) == good

@@ -189,17 +189,18 @@ async def repair(peers: Peers, index: bytes) -> Health:
         if not tasks:
             return health
         ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
-        replies: list[Message | None] = [Mending()]
+        replies: dict[Source, Message | None] = dict.fromkeys(tasks, Mending())
         deadline = now() + STALL_S + (inspection.header.size if inspection.header else 0) / _SLOWEST_BYTES_S
-        while any(isinstance(reply, Mending) for reply in replies):
+        while busy := [task for task, reply in replies.items() if isinstance(reply, Mending)]:
             if now() > deadline:
                 raise UnavailableError(f"{health.summary()}; the repair is slow, and the servers go on with it")
-            replies = await together((ask(key, Mend(index, share)) for key, share in tasks), len(tasks))
+            answers = await together((ask(key, Mend(index, share)) for key, share in busy), len(busy))
+            replies |= zip(busy, answers, strict=True)
         tried = True
         if health.shares > best:
             progressed_at, best = now(), health.shares
         if now() - progressed_at > STALL_S:
-            raise _stalled(health, replies)
+            raise _stalled(health, list(replies.values()))
         await asyncio.sleep(_PAUSE_S)
 
 

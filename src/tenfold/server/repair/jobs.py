@@ -51,6 +51,8 @@ class Job:
     """The share is not that of this server's slot."""
     verify: bool = False
     """Read the whole share for rot as well."""
+    verified: bool = False
+    """This run has begun to. Whoever waits for it asks again and again, and must not make it start over."""
     demanded: bool = False
     """Someone has asked for this very repair, or it mends rot. A stand-in does not put it off."""
     changes_only: bool = False
@@ -207,7 +209,7 @@ class Jobs:
 
     def _start(self, job: Job, lane: dict[Job, asyncio.Task[None]]) -> None:
         job.queued = False
-        job.running, job.again, job.due_at = True, False, _FAR
+        job.running, job.again, job.verified, job.due_at = True, False, False, _FAR
         lane[job] = asyncio.create_task(self._run(job))
 
     async def _run(self, job: Job) -> None:

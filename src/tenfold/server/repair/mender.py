@@ -64,7 +64,7 @@ class Mender:
         unread: int | None = None
         while self._is_wanted(job):
             if job.verify:
-                job.verify, unread = False, 0
+                job.verify, job.verified, unread, start = False, True, 0, 0
             if unread is not None and not start:
                 unread = await self._filler.verify(job, unread)
             inquiry = await self._inquiry(job)

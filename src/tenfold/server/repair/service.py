@@ -174,7 +174,7 @@ class Repair:
         job: Job | None
         if request.awaited:
             job = self.jobs.hurry(request.index, request.share)
-            job.verify = job.verify or not job.running
+            job.verify = not (job.running and job.verified)
         elif not (job := self.jobs.want(request.index, request.share, SAVABLE - 1)):
             raise queue_full()
         job.spare, job.demanded = spare, True
