@@ -69,6 +69,27 @@ whatever any copy lacks. Records are matched to a copy by hash, not by version.
 
 A copy lists at most 2,048 spans, since the list is logged with every change. Rot may take half of them, and the rest is found again.
 
+## Measured
+
+| | `021cdb1` | Now |
+|---|---|---|
+| Next save after four holders vanish, 256 MiB, in the field | 141 s | 10.9 s |
+| The same at 2 GB | 874 s (loopback, repair limited to 20 Mbit/s) | 13.1 s |
+| 0.3% of all sectors spoilt on ten servers | the 64 MiB file is gone | nothing lost, up to 6% |
+| A rebuild of 256 MiB | 1.091× | 1.091× |
+
+In the simulator with home lines, the stand-ins got their votes after 7.5 to 10.7 s, and the save followed 0.8 to 2.9 s later, at 4 MiB
+as at 200 MiB. So what is left is the time to notice that the holders are gone.
+
+At 10% the large file was at first lost in every run, where chance allows 0.06 chunks. Two faults multiplied the damage:
+
+- A segment that lost its stored leaves and one record could prove none of its other records. A peer's hashes now prove them.
+- A change that was lost from both mirrors of the log left all later ones with nothing under them, and the older copy was freed. It now
+  stays, and the server mends itself as if it had missed that edit.
+
+One multiplier is left. A map that loses the same sector of both mirrors costs its server 32 MiB of the file. The records are still on the
+disk, but nothing says where. That shows only from about 10%, where one run of two lost a file.
+
 ## Decoding once
 
 Not built. When 15% of the servers go, a group loses 1.5 shares on average. Separate rebuilds move 4.5 share sizes, and one stand-in
