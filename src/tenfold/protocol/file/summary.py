@@ -16,7 +16,7 @@ LOST = _PACKED.pack(b"\xff" * GIST_BYTES, 0, 0, b"", 0)
 
 
 class Summary(NamedTuple):
-    gist: bytes
+    digest: bytes
     """Equal on two servers that know of the same versions and claim, whichever shares they hold."""
     floor: int
     """The number of the newest version that is known to be saved."""
@@ -39,14 +39,14 @@ def summarize(state: FileState) -> bytes:
         return b""
     floor, newest = state.floor(), state.newest()
     known = sorted({header.id for header in state.headers() if header.version >= floor})
-    gist = hashlib.sha256(b"".join([floor.id, state.claim.id if state.claim else bytes(32), *known])).digest()
+    digest = hashlib.sha256(b"".join([floor.id, state.claim.id if state.claim else bytes(32), *known])).digest()
     complete = [copy.header.version for copy in state.copies if not copy.missing]
     held = max(complete, default=NO_VERSION)
     exists = newest is not None and not newest.deleted
     current = bool(complete) and held >= floor
     wanting = held < floor or bool(state.doubts) or len(complete) < len(state.copies)
     flags = _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
-    return _PACKED.pack(gist, floor.sequence, held.sequence, held.id, flags)
+    return _PACKED.pack(digest, floor.sequence, held.sequence, held.id, flags)
 
 
 def exists(summary: bytes) -> bool:

@@ -77,14 +77,15 @@ class Adoption:
         news = [
             one
             for one in differences
-            if any(_gist(theirs) not in (b"", _gist(one.own)) for theirs in one.theirs.values())
+            if any(_digest(theirs) not in (b"", _digest(one.own)) for theirs in one.theirs.values())
         ]
         for at in range(0, len(news), MAX_STATES):
             batch = news[at : at + MAX_STATES]
-            gists = {
-                one.file: {key: _gist(theirs) for key, theirs in one.theirs.items() if _gist(theirs)} for one in batch
+            digests = {
+                one.file: {key: _digest(theirs) for key, theirs in one.theirs.items() if _digest(theirs)}
+                for one in batch
             }
-            states = await self._sources.collect(gists, self._fetch)
+            states = await self._sources.collect(digests, self._fetch)
             for number, difference in enumerate(batch):
                 if not number % _FILES_BETWEEN_PAUSES:
                     await asyncio.sleep(0)
@@ -118,11 +119,11 @@ class Adoption:
                 self._sources.drop(key)
                 return {}
             for index, state in states.items():
-                fetched[index] = state, _gist(summarize(state)) if _is_settled(state) else None
+                fetched[index] = state, _digest(summarize(state)) if _is_settled(state) else None
         return fetched
 
 
-def _gist(summary: bytes) -> bytes:
+def _digest(summary: bytes) -> bytes:
     return b"" if summary == LOST else summary[:GIST_BYTES]
 
 
