@@ -4,7 +4,9 @@ import asyncio
 
 import pytest
 
-from tenfold.protocol.wire.messages import MAX_HUSH_MS, Hush, Hushed
+from tenfold.protocol.wire.messages import MAX_HUSH_MS, Announce, Fetch, Hush, Hushed, Look, Write
+from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.serving.hush import SHARED_S
 from tests.simulation.test_meddling_servers import always
 from tests.simulation.world import simulated
@@ -70,3 +72,25 @@ async def test_a_reader_delays_one_save_at_most(world):
         waits.append(now() - started_at)
         await asyncio.sleep(SHARED_S / 2)
     assert 0.15 < waits[0] < MAX_HUSH_MS / 1000 + 0.1 and max(waits[1:]) < 0.15
+
+
+@simulated(seeds=range(4))
+async def test_a_holder_that_has_only_heard_of_a_save_does_not_vouch_against_it(world):
+    """Three missed the save, three lie, and one has joined since and has yet to get its share."""
+    mine, theirs = await two_devices(world)
+    holders = world.holders(mine)
+    laggards, liars, joiner = holders[:3], holders[3:6], holders[6]
+    world.hold(Write, Announce, targets=laggards)
+    world.hold(Changed, Look, Supply, Fetch, sources=world.servers)
+    saved = await theirs.append(b"x")
+    joiner.kill()
+    joiner.wipe()
+    joiner.start()
+    await asyncio.sleep(SHARED_S + 1)
+    assert joiner.standing(mine).witness and not (await joiner.state(mine.cap.index)).copies
+    for liar in liars:
+        always(liar, Hush, Hushed(liar.standing(mine), 0, b""))
+    for _ in range(2):  # The first time may only connect to the one that has joined.
+        await asyncio.sleep(1)
+        await hushed(mine)
+    assert await mine.stat() == saved

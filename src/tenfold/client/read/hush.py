@@ -1,6 +1,6 @@
 """Knowing for a moment, without asking, that a version is still the last one saved.
 
-Seven holders each say which version is the highest that they have held, and promise to acknowledge no other
+Seven holders each say which version is the highest that they know of, and promise to acknowledge no other
 connection's save for a few round trips. A save needs seven acknowledgements, so four of them come from these holders,
 and at least one of the four is honest. Until the time is up, no save above those versions can have returned.
 """

@@ -244,7 +244,7 @@ class Hashes(Message):
 
 
 class Hushed(Message):
-    """The promise, with the highest version that the server has held."""
+    """The promise, with the highest version that the server knows of."""
 
     standing: Standing
     sequence: int

@@ -61,7 +61,9 @@ class Hushes:
         until[peer] = max(now + request.for_ms / 1000, until.get(peer, now))
         promised[index] = _Promises(now, until)
         promised.move_to_end(index)
-        return Hushed(self._standing(index, request.stamp), *state.high)
+        # A server that has joined since a save knows of it, but may have no share yet.
+        known = max(state.high, state.floor(), *(header.version for header in state.doubts))
+        return Hushed(self._standing(index, request.stamp), *known)
 
     def delaying(self, store: Handler) -> Handler:
         """Has the acknowledgements of a handler wait for the promises that others have."""
