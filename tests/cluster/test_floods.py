@@ -1,10 +1,15 @@
 """Thousands of requests at once wait their turn. They neither fail nor fill a server's memory."""
 
 import asyncio
+import contextlib
 import re
 from pathlib import Path
 
+import pytest
+
 import tenfold
+from tenfold.net.bulk import BULK
+from tenfold.peers.fetch import INLINE_CHUNKS
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, MAX_RUN_CHUNKS, Fetch
 from tests.cluster.raw import raw_member
@@ -28,6 +33,23 @@ async def test_small_requests_for_large_replies_take_little_memory_even_if_nobod
             for _ in range(1000):
                 assert (await next_frame(reader))[1].records == records
         assert peak_mib(grid.servers[raw.number(built.cap, 0)].pid) < 150
+
+
+@pytest.mark.parametrize("kind", [0, BULK])
+async def test_replies_that_lie_unread_on_many_connections_take_bounded_memory(make_grid, kind):
+    grid = make_grid()
+    with raw_member(grid) as raw:
+        built = await raw.store(raw.build(range(INLINE_CHUNKS)))
+        server, pid = raw.link(built.cap, 0).server, grid.servers[raw.number(built.cap, 0)].pid
+        fetch = Fetch(built.cap.index, built.header.id, 0, 0, INLINE_CHUNKS)
+        async with contextlib.AsyncExitStack() as stack:
+            for _ in range(32):
+                _, deaf = await stack.enter_async_context(greeted(raw.identity, server))
+                deaf.write(b"".join(frame(kind | number, fetch) for number in range(1, 331)))
+                async with greeted(raw.identity, server) as (reader, writer):
+                    writer.write(frame(1, fetch))
+                    assert (await next_frame(reader))[1].records == built.records(0)
+            assert peak_mib(pid) < 400
 
 
 async def test_more_saves_at_once_than_a_connection_carries_all_succeed(make_grid):

@@ -114,7 +114,9 @@ async def test_a_small_frame_overtakes_bulk(dial):
     assert [await inbox.get() for _ in frames] == frames[::-1]
 
 
-@pytest.mark.parametrize("pieces", [[b""], [bytes(MAX_FRAME_BYTES), b"!"]], ids=["unowed", "too long"])
+@pytest.mark.parametrize(
+    "pieces", [[b""], [bytes(MAX_FRAME_BYTES), bytes(2000)], [b"!"]], ids=["unowed", "too long", "too short"]
+)
 async def test_wrong_pieces_end_the_connection(dial, pieces):
     channel, inbox = await dial(lambda data: [data])
     for piece in pieces:

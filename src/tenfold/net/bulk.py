@@ -16,6 +16,8 @@ BULK = 1 << 31
 """Set in the number of a request that others may overtake, and so in that of its reply."""
 PIECE = (1 << 32) - 1
 """The number of every piece but a frame's last, which has the frame's own. An empty one is an acknowledgement."""
+LEAST_PIECE_BYTES = 1024
+"""Except for a frame's last. Each piece is acknowledged, and a peer that does not read must not pile those up."""
 
 BUSY_DELAY_S = 0.02
 QUIET_DELAY_S = 0.25

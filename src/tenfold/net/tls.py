@@ -17,7 +17,7 @@ from typing import Protocol, cast
 
 from tenfold.base import system
 from tenfold.net import tcp, tuning
-from tenfold.net.bulk import BULK, PIECE, BulkSender, Traffic
+from tenfold.net.bulk import BULK, LEAST_PIECE_BYTES, PIECE, BulkSender, Traffic
 from tenfold.net.certificate import certificate, pem
 from tenfold.net.channel import Accepted, Caller, Channel, Receiver
 from tenfold.net.frames import PREFIX, FrameReader, FrameTooLongError
@@ -171,6 +171,8 @@ class TlsChannel(asyncio.Protocol):
                 raise ConnectionAbortedError
             self._bulk.acknowledged()
             return
+        if number == PIECE and len(piece) < LEAST_PIECE_BYTES:
+            raise ConnectionAbortedError
         pieces, self._pieces = self._pieces or bytearray(), None
         if len(pieces) + len(piece) > self._frames.max_bytes:
             raise FrameTooLongError

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from typing import Any
@@ -35,6 +36,9 @@ MAX_STRANGERS = 1024
 MAX_REQUESTS = 16384
 MAX_REQUEST_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 32 << 20
+MAX_ALL_UNSENT_BYTES = 128 << 20
+_RECOUNT_BYTES = 32 << 20
+"""All connections' unsent replies are added up each time that this much more has been sent."""
 MAX_BULK_READS = 32
 MAX_BULK_READS_PER_CONNECTION = 8
 _DRAINED_BYTES = 2 << 20
@@ -68,6 +72,7 @@ class Connections:
         self.bulk_reads = asyncio.Semaphore(MAX_BULK_READS)
         self.member_request_at = -math.inf
         """On the event loop's clock. Repair gives way to members."""
+        self._uncounted_bytes = 0
 
     def accept(self, channel: Accepted) -> "Connection":
         if len(self.strangers) >= MAX_STRANGERS:
@@ -77,6 +82,26 @@ class Connections:
         connection = Connection(self, channel)
         self.strangers[connection] = None
         return connection
+
+    def note_reply(self, length: int) -> None:
+        """While too much lies unread, whoever has the most loses the connection that holds the most."""
+        self._uncounted_bytes += length
+        if self._uncounted_bytes < _RECOUNT_BYTES:
+            return
+        self._uncounted_bytes = 0
+        queues: dict[bytes, list[tuple[int, Connection]]] = {}
+        totals = Counter[bytes]()
+        for connection in self.admitted:
+            if unsent_bytes := connection.channel.unsent_bytes():
+                queues.setdefault(connection.admission.key, []).append((unsent_bytes, connection))
+                totals[connection.admission.key] += unsent_bytes
+        for queue in queues.values():
+            queue.sort(key=lambda entry: entry[0])
+        while totals.total() > MAX_ALL_UNSENT_BYTES:
+            [(key, _)] = totals.most_common(1)
+            unsent_bytes, connection = queues[key].pop()
+            totals[key] -= unsent_bytes
+            connection.channel.close()
 
     def drop_revoked(self) -> None:
         for connection in list(self.admitted):
@@ -268,4 +293,5 @@ class Connection:
         if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
             self.channel.close()
         else:
-            self.channel.send(number, messages.encode(reply))
+            self.channel.send(number, body := messages.encode(reply))
+            self._all.note_reply(len(body))
