@@ -21,7 +21,7 @@ LONGEST_CALL_S = 600.0
 CRAMPED = 0.2
 MILD = 0.15
 AT_HOME_TRIP_S = 0.1
-"""Schedules of this pace have home lines: limited bandwidth, and round trips of 20 to 250 ms."""
+"""Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
 def run_schedule(seed, only=None):
@@ -108,6 +108,8 @@ class Schedule:
     def _go_home(self, devices):
         for server in self.world.servers:
             settle_at_home(server, self.random)
+            if self.random.random() < 0.85:
+                server.drive.spin()
         for device in devices:
             device.latency_s = 0.001
             device.set_line(100, 20)
