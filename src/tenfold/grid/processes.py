@@ -26,6 +26,8 @@ from tenfold.server.logs import log_to_stderr
 
 LOG_FILE = "server.log"
 START_TIMEOUT_S = 120
+TOGETHER_S = 20
+"""How long a server that listens waits for those started with it. Polling them in vain would only slow them."""
 STOP_TIMEOUT_S = 10
 POLL_S = 0.01
 
@@ -88,16 +90,19 @@ def _detach(folders: Sequence[Path], serve: Serve, reporter: int) -> None:
     # These servers share the machine with their devices. One that woke would otherwise stop a device in mid-send.
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    barrier = os.pipe()
     for number, folder in enumerate(folders):
         if os.fork() == 0:
-            _exit_after(partial(_serve, serve, folder, number, reporter))
-    os.close(reporter)
+            _exit_after(partial(_serve, serve, folder, number, reporter, barrier))
+    for descriptor in (reporter, *barrier):
+        os.close(descriptor)
     with contextlib.suppress(ChildProcessError):
         while True:
             os.wait()
 
 
-def _serve(serve: Serve, folder: Path, number: int, reporter: int) -> None:
+def _serve(serve: Serve, folder: Path, number: int, reporter: int, barrier: tuple[int, int]) -> None:
+    """The `barrier` is a pipe, which ends once every server has closed its writing end."""
     os.setsid()
     with (folder / LOG_FILE).open("ab") as log:
         os.dup2(log.fileno(), 1)
@@ -108,6 +113,9 @@ def _serve(serve: Serve, folder: Path, number: int, reporter: int) -> None:
             if not pipe.closed:
                 with contextlib.suppress(BrokenPipeError), pipe:
                     pipe.write(f"{number} {' '.join(failure.split())}".encode()[: select.PIPE_BUF - 1] + b"\n")
+                os.close(barrier[1])
+                select.select([barrier[0]], [], [], TOGETHER_S)
+                os.close(barrier[0])
 
         try:
             serve(folder, report)

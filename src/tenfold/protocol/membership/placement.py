@@ -123,6 +123,7 @@ class Placement:
         self.rings = rings
         self.servers = servers
         self._councils: dict[Group, tuple[ServerEntry, ...]] = {}
+        self._groups: dict[bytes, list[Group]] = {}
 
     def council(self, group: Group) -> tuple["ServerEntry", ...]:
         """The group's ten preferred servers, and then up to eleven stand-ins, best first."""
@@ -145,6 +146,11 @@ class Placement:
 
     def groups_of(self, key: bytes) -> Iterator[Group]:
         """The groups that prefer a server."""
+        if key not in self._groups:
+            self._groups[key] = list(self._find_groups(key))
+        return iter(self._groups[key])
+
+    def _find_groups(self, key: bytes) -> Iterator[Group]:
         server = next((server for server in self.servers if server.key == key), None)
         if not server:
             return

@@ -160,9 +160,10 @@ class Membership:
 
     def _room(self) -> int:
         """A stand-in copies late, so this counts the space that its slots will take, judged by the shares here."""
-        store, seats = self._local.store, self.seats()
-        if store.free_bytes > store.used_bytes * (len(seats) + AMPLE_ROOM):
+        store = self._local.store
+        if store.free_bytes > store.used_bytes * (len(self._seats) + AMPLE_ROOM):
             return AMPLE_ROOM
+        seats = self.seats()
         totals = [store.totals(seat.group.lo, seat.group.hi) for seat in seats if seat.slot != NO_SLOT]
         here = sum(one.current / one.files if one.files else 1 for one in totals)
         return succession.room(store.free_bytes * max(here, 1) / max(store.used_bytes, 1) - (len(seats) - here))
