@@ -120,7 +120,7 @@ class Duty:
             await self._rejoin()
             if seat.witness and self._replacer.is_calm() and not has_loose_ends(seat):
                 return REPLACER_S
-        answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0)
+        answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0, self._replacer.worth_waiting_for())
         if seat.slot == NO_SLOT:
             return None
         if not seat.witness:

@@ -21,9 +21,9 @@ OTHER_HOLDERS_S = 0.5
 MAX_ROUNDS = 4
 
 
-async def look(seat: Seat, patience_s: float = 0.0) -> Answers:
+async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | None = None) -> Answers:
     """Poll the council. Here and in `publish`, current disks are relied on only once no more answers will come."""
-    answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s)
+    answers = await seat.poll(seat.is_polled, mend=True, patience_s=patience_s, awaited=awaited)
     if patience_s or not seat.is_polled(answers):
         council = seat.local.book.roster.placement.councillors(seat.group)
         seat.missed = [key for key in dict.fromkeys((*seat.view.everyone, *council)) if key not in answers]

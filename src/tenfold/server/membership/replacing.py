@@ -6,7 +6,7 @@ from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.view import NO_SLOT, Tenure
 from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import joining
-from tenfold.server.membership.heartbeat import Heartbeat
+from tenfold.server.membership.heartbeat import BEAT_TICKS, TICK_S, Heartbeat
 from tenfold.server.membership.seat import Seat
 
 REPLACER_S = 60.0
@@ -43,6 +43,12 @@ class Replacer:
             and not any(map(self._heartbeat.is_absent, seat.holders))
             and not self._local.leaving
         )
+
+    def worth_waiting_for(self) -> list[bytes]:
+        """In a poll. A holder that has left several heartbeats unanswered has had its time."""
+        seat = self._seat
+        keys = *seat.view.everyone, *self._local.book.roster.placement.councillors(seat.group)
+        return [key for key in keys if self._heartbeat.quiet_s(key) < (BEAT_TICKS + 2) * TICK_S]
 
     async def supervise(self, answers: Answers) -> tuple[float, bool]:
         """Act on a poll. Returns the longest rest before the next, and whether something may happen sooner."""
