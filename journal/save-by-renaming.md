@@ -61,6 +61,10 @@ Chunks are compared in place. One byte inserted in the middle of 20 MB costs 38 
 the shifted half goes first into the new file and then into the old. So if the new file's name shows what it is for, as `book.tmp`
 does, its new chunks are sealed under the sibling's key as well, and the servers copy them back at the rename.
 
+That shows the new content to the sibling's readers, if a server helps them. At first any file with a temporary name that resembled a
+sibling was treated so, and one chunk of zeros was resemblance enough. A review found that this could give an unrelated file away. Now only
+names that no person would choose count, and under any other the shifted part is sent twice.
+
 The design that would fix it, which is not built, has three parts:
 
 1. A chunk holds up to 4,096 bytes and says how many. Each node of the tree also commits to the bytes under it, so an offset is found by

@@ -7,6 +7,7 @@ import signal
 import pytest
 
 import tenfold
+from tenfold.format.caps import ReadCap
 from tests.mount.mounting import needs_fuse, sh, traffic
 
 pytestmark = needs_fuse
@@ -50,6 +51,29 @@ def test_programs_send_little(here, root, script):
     assert moved.sent < 1_000_000
     assert shared.read() == text[:-4] + b"mark"
     assert not script.startswith("mv") or (root / "book~").open().read() == text
+
+
+def test_sed_sends_shifted_content_only_once(here, root):
+    shared = (root / "book").create(text := OLD[: SIZE // 2].hex("\n", 40).encode())
+    with traffic(here.process.pid) as moved:
+        sh("sed -i '1s/^/ /' book", here.path)
+    assert moved.sent < 4.5 * SIZE
+    assert shared.read() == b" " + text
+
+
+@pytest.mark.parametrize("name", ["book.new", "book.part", ".book.secret", "tmpk2j3h4", "sedAb12Cd", "linked.tmp"])
+def test_a_siblings_key_does_not_unseal_what_only_the_new_file_has(here, grid, root, name):
+    lender = grid.create(OLD) if name == "linked.tmp" else (root / "book").create(OLD)
+    if name == "linked.tmp":
+        (root / "linked").link(grid.path(lender.cap))
+    write_synced(here / name, NEW)
+    entry = (root / name).entry()
+    assert entry.borrowed_key == lender.cap.read_cap().read_key
+    with tenfold.connect_blocking(grid.twin.folder) as other:
+        copy = other.open(ReadCap(entry.cap.index + entry.borrowed_key))
+        assert copy.read(0, 10) == OLD[:10]
+        with pytest.raises(tenfold.TenfoldError, match="does not unseal"):
+            copy.read(4_000_000, 5)
 
 
 def test_content_that_has_shifted_is_sent_only_once(here, root):

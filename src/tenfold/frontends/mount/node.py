@@ -60,6 +60,8 @@ class Node:
     """The Unicode form of its name by which it was last looked up."""
     named_by: int = 0
     """The thread that gave it its name, if that was through this mount."""
+    opened_by: int = 0
+    """The thread that last opened it."""
     named_at: float = NEVER
     measured_at: float = NEVER
     doubted_at: float = NEVER

@@ -179,6 +179,7 @@ class Operations:
             raise os_error(errno.EEXIST)  # It is copying two names that differ only in their Unicode form.
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)
+        handle.node.opened_by = request.caller
         return await self._opened(handle, flags)
 
     async def create(self, request: Request) -> Reply:

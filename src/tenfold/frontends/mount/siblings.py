@@ -21,7 +21,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write import borrowing
 from tenfold.client.write.borrowing import Lender
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
-from tenfold.format.caps import Cap, VerifyCap
+from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.frontends.mount import habits
 from tenfold.frontends.mount.node import Borrowed, Node
@@ -125,8 +125,9 @@ class Siblings:
             with contextlib.suppress(TenfoldError):
                 snapshot = await current(self._grid.file(entry.cap or folder.cap))
                 if size / 2 <= snapshot.size <= 2 * size:
-                    meant = habits.is_next_version(node.key, fold(entry.name), is_open=self._is_open(entry))
-                    return _Sibling(entry, snapshot, meant)
+                    key = fold(entry.name)
+                    meant = habits.is_next_version(node.key, key, read_by_its_maker=_maker_read(node, folder, key))
+                    return _Sibling(entry, snapshot, meant and entry.sole_name and isinstance(entry.cap, WriteCap))
             return None
 
         async def resembles(sibling: _Sibling) -> bool:
@@ -140,16 +141,15 @@ class Siblings:
         related, others = await self._candidates(node, folder)
         for entries in (related, others):
             siblings = sorted(filter(None, await each(entries, measure)), key=lambda one: abs(one.snapshot.size - size))
-            if meant := [sibling for sibling in siblings if sibling.next_version]:
+            if len(meant := [sibling for sibling in siblings if sibling.next_version]) == 1:
                 return meant[0]
             alike = await each(siblings[:_SAMPLED], resembles)
             if True in alike:
-                found = siblings[alike.index(True)]
-                return found._replace(next_version=habits.is_temporary(node.key))
+                return siblings[alike.index(True)]
         return None
 
     async def _candidates(self, node: Node, folder: Node) -> tuple[list[Entry], list[Entry]]:
-        """Those whose names are related or that are open, and then those that programs have looked at last."""
+        """Those with related names or that its maker has read, and then those that programs have looked at last."""
         known = {child.key: child.entry for child in reversed(folder.children.values())}
         with contextlib.suppress(TenfoldError):
             if folder.stat.size <= _LISTED_BYTES:
@@ -158,9 +158,13 @@ class Siblings:
         others: list[Entry] = []
         for key, entry in known.items():
             if entry.kind is Kind.FILE and key != node.key and not isinstance(entry.cap, VerifyCap):
-                likely = key in node.key or node.key in key or (key in folder.children and self._is_open(entry))
+                likely = key in node.key or node.key in key or _maker_read(node, folder, key)
                 (related if likely else others).append(entry)
         return related[:_MEASURED], others[:_MEASURED]
+
+
+def _maker_read(node: Node, folder: Node, key: str) -> bool:
+    return key in folder.children and 0 != folder.children[key].opened_by == node.named_by
 
 
 def _read(content: IO[bytes], offset: int) -> bytes:
