@@ -26,9 +26,24 @@ Four is the least that meets 48 h. It costs three and a half times the connectio
 the shares instead of 4%. There are also more different sets of holders, so 0.8% of such storms lose some group instead of 0.4%. The
 mean loss is the same, about 150 files.
 
+The connections showed when a local grid starts. On 200 servers each took 0.7 s of processor time to get ready with one ring, and 1.2 s with
+four. Much of that was polling neighbours that did not listen yet, so a local grid now starts its servers together. That gave 0.8 s, against
+0.5 s for release 0.1.0 in the same minute.
+
 **Decoding once** was not built. One stand-in would rebuild all of a file's missing shares and pass them on. By arithmetic that helps the
 last shares more than the seventh: on one ring, a survivor with six endangered groups of four or five holders must still upload about
 830 GB, which is 92 h. With four rings both targets are met without it.
+
+The model was checked against a real storm: `bench/repair.py storm` killed 9 of 40 servers that held 640 files of 512 KiB, each limited to
+100 kB/s. That run still counted a share from the moment its first chunks arrived, which flatters it by at most the shares in progress.
+
+| Files with | Model at 85 s | Real at 85 s | Model at 165 s | Real at 165 s |
+|---|---|---|---|---|
+| 6 shares | 0 | 2 | 0 | 0 |
+| 7 | 212 | 225 | 73 | 69 |
+| 8 | 202 | 196 | 297 | 314 |
+| 9 | 129 | 126 | 138 | 150 |
+| 10 | 87 | 80 | 122 | 96 |
 
 ## Even disks
 

@@ -61,7 +61,9 @@ The time to replace four holders of an empty group, in the simulator, and what w
 | Endorsers each probe the silent holder | 2.1 s | None, for those that have missed its heartbeats |
 | Bid, adoption and publication | 2.4 s | 2.4 s |
 
-Adoption first checked every signature twice, on the event loop. It now does so once, in threads.
+Adoption first checked every signature twice, on the event loop. It now does so once, in threads. Those keep the loop free for
+members, but are no faster (4.3 s against 3.7 s for 20,000 files), because each signature hands the interpreter's lock back and forth. Checking
+a batch in one native call should save a stand-in about 2 s.
 
 ## Wrong guesses
 
