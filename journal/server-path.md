@@ -90,6 +90,8 @@ Ten one-core virtual machines, each with one server and a disk capped at 100 rea
 the devices. A sync counts as about two writes. The cap lets short bursts through, so a real hard disk's medians would be
 higher. The stores held 1.5 GB each, in 400 files. One run each, at `1a820d1`.
 
+`slow_disk.py` is in `021cdb1`; the field has since replaced it.
+
     python -m bench.scale plan --plan plan --hosts $TEN_HOSTS --servers 10 --files 1 --devices 1 --processes 1
     python -m bench.scale serve --plan plan --host $HOST --dir /srv/grid           # on each; copy one's /srv/grid/home
     python bench/slow_disk.py make --home home --caps caps --files 300 --size 8M

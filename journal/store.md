@@ -1,6 +1,7 @@
 # The server's store
 
-**Decision:** our own log over copy-on-write packs, described in [docs/store.md](../docs/store.md). RocksDB takes more
+**Decision:** our own log over copy-on-write packs. This is about format 1; [store-disk.md](store-disk.md) has what
+replaced its page trees and index. RocksDB takes more
 saves a second on large or many files, and lost on waits, reads and what it can promise.
 
 ## The problem

@@ -1,0 +1,110 @@
+# The store on a full hard disk, and under damage
+
+**Decision:** keep every row in memory, keep a copy as its hash tree cut off at blocks and maps, mirror everything but
+records sector by sector, and give the disk one queue. [docs/store.md](../docs/store.md) describes it. It replaced the
+page trees, index and manifest of [store.md](store.md) in `c0dfca1440067dc345109f658a156efe8c8e29fb`; the log, the packs
+and the simulated disk are that design's.
+
+## The problem
+
+Two, which turned out to have one cause: the first format found everything by following pointers on disk.
+
+- **Seeks.** A cold save read an index leaf and a row before its acknowledgement, and pages at its checkpoint. A
+  checkpoint came every four seconds and cost four syncs. In the field 99% of cold operations failed at a server's part
+  of the peak.
+- **Damage.** Every pointer was stored once. One bit in a page dropped the share, and one bit in a row made the whole
+  store forget its groups. With 0.3% of sectors zeroed on ten servers, a 64 MiB file was erased everywhere.
+
+## Options
+
+Only the last was built. The others fell on counting, which is simple on a disk that does a hundred things a second.
+
+| Design | Disk operations for a cold save | Cold chunk | Why not |
+|---|---|---|---|
+| Format 1 | 2 reads, 1 sync, 1 or more reads at the checkpoint | 3 or 4 | |
+| Format 1 with the rows in memory | 1 sync, and 1 to 3 reads at the checkpoint | 2 to 5 | 400 scattered writes a second need 400 reads a second. An edited segment's page no longer lies beside its records |
+| Rewriting the whole segment at each edit | 1 sync, 1 read, 47 kB | 2 | The same 400 reads |
+| Each block with its whole proof, and no tree | 1 sync | 1, and about half of log₂(edits) more | The siblings' hashes are in whichever blocks were written last |
+| The log as a pack, so that records are written once | 1 sync | 2 | It could not be overwritten in place, which is what keeps a sync from committing metadata; and a third of it would be live |
+| One flat map for each file | 1 sync | 2 | A 2 GB file's map is 720 kB, written again at each fold |
+| **Tips in the row, a map for each 32 MiB** | 1 sync; a read for every 50 or so edits of a cold map | 2 | |
+
+What made the last one possible is that a write already carries the hashes of everything that it keeps. So the store
+need never look at the base. The same fact gave incomplete copies with no further code: a tip with nothing beneath it
+is the same object as any other.
+
+## Damage
+
+| Option for what is not a record | Chance of losing a piece, with sectors failing at rate p | |
+|---|---|---|
+| Two copies, one checksum each | (44p)² for a 22 kB map: 1.7% at p = 0.3% | Too weak for large maps |
+| Three copies and a vote on each bit | 3p² a sector | No better than two with checksums |
+| An erasure code over sectors | Negligible | A second codec, to beat a rate at which the records are lost anyway |
+| **Two copies with a checksum in each sector** | p² a sector | |
+
+A full server has 330,000 sectors of rows, so at 0.3% it still loses three. Hence the names of a frame's files are
+stored four times, and a lost row marks one file, not the store.
+
+Leaves are not mirrored, because the records are their mirror. Where the two disagree either may be the rotten one, so
+the store tries up to 256 mixtures against the block's hash.
+
+Ten simulated servers, 41 files (one of 1.7 MB, a third with a save only in the log), all killed and damaged at once,
+three runs each:
+
+| Sectors zeroed | Files with a chunk that had under three sound records | Files unreadable | Stores that came up fresh, of 30 |
+|---|---|---|---|
+| 3% | 0 | 0 | 0 |
+| 6% | 1 | 1 | 0 |
+| 10% | 4 | 7 | 0 |
+| 15% | 11 | 20 | 1 |
+| 20% | 31 | 43 | 1 |
+
+From 10% on, sound records are lost along with both mirrors of the row or log item that led to them.
+
+## A quiet disk, or a quick save
+
+The target was a disk at most 35% busy at 33 saves and 33 reads a second. The field measures 50%: 31 syncs and 19 reads a
+second, and checkpoints under 1%. Nothing is left to remove but syncs, and those only by making saves wait for each other.
+One store on the simulator's hard disk, which agrees with the field, for 90 s:
+
+| Least time between syncs | Reads a second | Busy | Wait for the disk, median / p99, ms |
+|---|---|---|---|
+| None | 19 | 53% | 13 / 36 |
+| 30 ms | 19 | 47% | 21 / 48 |
+| 60 ms | 19 | 39% | 42 / 77 |
+| 100 ms | 19 | 32% | 61 / 114 |
+| None | 12 | 42% | 11 / 34 |
+| None | 0 | 30% | 8 / 31 |
+
+Reaching 35% would add 40 ms to a median of 98, and the wait is the number that matters. So syncs are not delayed. Being
+busy with syncs is also not being near a limit: as reads grow, syncs give way and more saves share each. At twice the
+disks' capacity there are 15 a second.
+
+A cache of records in the process would have lowered the field's figure, since its files are few. We did not add one:
+the field empties the page cache to stand for terabytes, and such a cache would only have undone that.
+
+## Overload
+
+The old rule refused everything once answers took 100 ms, which on a hard disk is an ordinary bad moment. Now the disk's
+queue sets an arc of its own, with no memory, and that refuses only reads of chunks. In the simulator, ten hard disks
+served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
+
+## What failed on the way
+
+- **Giving out leaves that could not be mended**, on the grounds that the server validates everything anyway. Repair
+  took zeroed leaves for holes, and built a tree with the wrong root that no refill could cure. Only damaging all ten
+  servers at once showed it. The store now refuses both: such leaves, and a delta that does not lead to its root.
+- **Finding a frame's file by where its cells lay.** After a checkpoint the mark with that number is in the other file.
+- **A map shared by two versions** counted as half wasted once one was dropped, which cost a read for each such file.
+- **Removing an old catalog without syncing the folder.** A power cut brought it back onto a full disk.
+- **The suspicion about failed syncs was right.** The kernel marks the pages clean, a restart reads them from its cache,
+  and a second sync succeeds without writing. The simulator's disk now does the same, and a start rewrites those bytes.
+
+## What still falls short
+
+- `store/` grew by a sixth. The conversion and the queue are new, and they outweigh the index, page editor and C that went.
+- A deleted file's row stays in memory, at 0.9 kB. Moving such rows to disk would leave a quarter of that, and make the
+  table's users wait for reads again.
+- Scattered edits are never gathered back into segments, so a map can grow to 700 kB.
+- Rotten leaves are made again at each read, and not written back.
+- Converting a full disk of format 1 reads every segment's page, which takes hours.
