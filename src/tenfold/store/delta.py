@@ -94,16 +94,19 @@ class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def check(self) -> None:
         for run in self.runs:
             run.check(self.chunks)
-        if any(extent.first + extent.count > self.chunks for extent in self.extents):
-            raise ValueError("an extent must lie inside the file")
-        if self.chunks > MAX_CHUNKS or any(not 0 <= at <= at + count <= MAX_CHUNKS for at, count in self.holes):
+        for first, count in (*self.holes, *[(extent.first, extent.count) for extent in self.extents]):
+            if not 0 <= first <= first + count <= self.chunks:
+                raise ValueError("holes and extents must lie inside the file")
+        if self.chunks > MAX_CHUNKS:
             raise ValueError("a file cannot be that large")
-        if any(node not in self.kept for _, node in self.grafts):
+        if self.grafts and any(node not in self.kept for _, node in self.grafts):
             raise ValueError("only a kept node can be grafted")
 
     def hashes(self, blocks: dict[Node, Block]) -> dict[Node, bytes]:
         """Of the new blocks, holes and kept nodes, and of every node above them."""
-        hashes = self.kept | {node: block.hash for node, block in blocks.items()}
+        hashes = self.kept.copy()
+        for node, block in blocks.items():
+            hashes[node] = block.hash
         for first, count in self.holes:
             hashes |= dict.fromkeys(tree.cover(first, count), EMPTY)
         try:

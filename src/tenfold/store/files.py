@@ -10,7 +10,6 @@ import msgspec
 
 from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.summary import summarize
 from tenfold.store import trees
 from tenfold.store.delta import Delta
 from tenfold.store.heads import Heads, Pins, Row, decode_row
@@ -105,11 +104,14 @@ class File:
         tiles: dict[Node, Tree | bytes] = {**delta.kept, **blocks}
         for other, node in delta.grafts:
             tiles[node] = trees.with_hash(self._subtree(other, delta.share, *node), delta.kept[node])
-        tree = trees.build(self._subtree(delta.base, delta.share, top, 0), top, hashes, tiles)
-        packs = frozenset(block.records >> OFFSET_BITS for block in blocks.values())
-        for key in self.sources(EMPTY_STATE, delta):
-            if source := self.versions.get(key):
-                packs = source.packs if packs <= source.packs else packs | source.packs
+        base = self.versions.get((delta.base or b"", delta.share))
+        tree = trees.build(trees.descend(*base.rooted, top, 0) if base else None, top, hashes, tiles)
+        packs = base.packs if base else frozenset()
+        for other, _ in delta.grafts:
+            packs |= source.packs if (source := self.versions.get((other, delta.share))) else packs
+        for block in blocks.values():
+            if block.records >> OFFSET_BITS not in packs:
+                packs |= {block.records >> OFFSET_BITS}
         return Version(copy, tree, packs)
 
 
@@ -192,7 +194,7 @@ class Files:
             self._heads.charge(charges, 1)
             self._heads.charge(file.charges, -1)
         file.state, file.charges = state, charges
-        self._heads.change(file.index, number, summarize(state))
+        self._heads.change(file.index, number, state)
         self.touch(file)
 
     def pin(self, file: File, version_id: bytes, holder: bytes, until: float) -> bool:

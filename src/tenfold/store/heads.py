@@ -14,7 +14,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from tenfold.protocol.file.summary import SUMMARY_BYTES, exists, is_current
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.summary import SUMMARY_BYTES, exists, is_current, summarize
 
 SPARE_CHANGES = 1024
 _HEAD = struct.Struct(f"<Q{SUMMARY_BYTES + 1}p")
@@ -68,6 +69,8 @@ class Heads:
         """As of the checkpoint that last wrote each. Empty until one has."""
         self._newer: dict[bytes, tuple[int, bytes]] = {}
         """The heads that have changed since."""
+        self._unsummarized: dict[bytes, FileState] = {}
+        """A busy file is saved many times before anyone asks for its summary."""
         self._arranged = False
         self._order: list[bytes] = []
         self._kinds = bytearray()
@@ -83,6 +86,11 @@ class Heads:
 
     def head(self, index: bytes) -> tuple[int, bytes]:
         """A file's change number and summary."""
+        if index in self._unsummarized:
+            summary = summarize(self._unsummarized.pop(index))
+            self._newer[index] = self._newer[index][0], summary
+            if self._arranged:
+                self._kinds[bisect.bisect_left(self._order, index)] = _kind(summary)
         return self._newer.get(index) or _HEAD.unpack_from(self.rows.get(index) or bytes(_HEAD.size))
 
     def row(self, index: bytes) -> Row | None:
@@ -98,8 +106,8 @@ class Heads:
         if row:
             self.rows[index] = raw
         else:
-            at = bisect.bisect_left(self._order, index)
             self._changed[bisect.bisect_left(self._numbers, self.head(index)[0])] = b""
+            at = bisect.bisect_left(self._order, index)
             del self.rows[index], self._order[at], self._kinds[at]
         self._newer.pop(index, None)
         return raw
@@ -112,31 +120,31 @@ class Heads:
 
     def arrange(self) -> None:
         """Call it when the store has been opened. Until then changes may come in any order, and are not listed."""
-        self._arranged = True
-        self._order, numbers = sorted(self.rows), array("Q")
+        self._order, numbers, kinds = sorted(self.rows), array("Q"), bytearray()
         for number, summary in map(self.head, self._order):
             numbers.append(number)
-            self._kinds.append(_kind(summary))
+            kinds.append(_kind(summary))
+        self._arranged, self._kinds = True, kinds
         by_number = sorted(range(len(numbers)), key=numbers.__getitem__)
         self._changed = [self._order[at] for at in by_number]
         self._numbers = array("Q", map(numbers.__getitem__, by_number))
 
-    def change(self, index: bytes, number: int, summary: bytes) -> None:
+    def change(self, index: bytes, number: int, state: FileState) -> None:
         if self._arranged:
-            self._list(index, number, _kind(summary))
+            self._list(index, number)
         self.rows.setdefault(index, b"")
-        self._newer[index] = number, summary
+        self._newer[index], self._unsummarized[index] = (number, b""), state
 
-    def _list(self, index: bytes, number: int, kind: int) -> None:
-        at = bisect.bisect_left(self._order, index)
+    def _list(self, index: bytes, number: int) -> None:
         if index in self.rows:
-            self._changed[bisect.bisect_left(self._numbers, self.head(index)[0])] = b""
-            self._kinds[at] = kind
+            at = bisect.bisect_left(self._numbers, (self._newer.get(index) or self.head(index))[0])
+            index, self._changed[at] = self._changed[at], b""  # The table's own object, so that there is only one.
         else:
+            at = bisect.bisect_left(self._order, index)
             self._order.insert(at, index)
-            self._kinds.insert(at, kind)
+            self._kinds.insert(at, _GONE)
         self._numbers.append(number)
-        self._changed.append(self._order[at])
+        self._changed.append(index)
         if len(self._changed) > 2 * len(self.rows) + SPARE_CHANGES:
             self._numbers = array("Q", itertools.compress(self._numbers, self._changed))
             self._changed = list(filter(None, self._changed))
@@ -158,6 +166,8 @@ class Heads:
         return filter(None, map(self._changed.__getitem__, later))
 
     def totals(self, lo: bytes, hi: bytes) -> Totals:
+        for index in list(self._unsummarized):
+            self.head(index)
         span = bisect.bisect_left(self._order, lo), bisect.bisect_left(self._order, hi)
         current = self._kinds.count(_CURRENT, *span)
         return Totals(current + self._kinds.count(_BEHIND, *span), current)

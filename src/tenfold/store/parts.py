@@ -6,10 +6,10 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.tree import EMPTY, Node
-from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
-from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version, key_of
+from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version
 from tenfold.store.heads import Heads
 from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
 from tenfold.store.maps import Maps
@@ -179,7 +179,7 @@ class Parts:
 
     def _derive(self, file: File, state: FileState, delta: Delta) -> Version | None:
         key = delta.version, delta.share
-        copy: Copy | None = next((copy for copy in reversed(state.copies) if key_of(copy) == key), None)
+        copy = state.copy(*key)
         if not copy and key not in file.versions:
             return None  # The state has no use for it, as when a later version is known to be saved.
         blocks: dict[Node, Block] = {}

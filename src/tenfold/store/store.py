@@ -138,7 +138,7 @@ class Store:
         file = self._files.get(index)
         if delta:
             delta.check()
-            if not all((extent.whole or extent) in self._parts.staged for extent in delta.extents):
+            if delta.extents and not all((extent.whole or extent) in self._parts.staged for extent in delta.extents):
                 raise ValueError("an extent must still be staged")
         elif state == file.state:
             return
@@ -248,6 +248,10 @@ class Store:
             self._parts.touch(file)
         self._parts.wake()
         return pinned
+
+    def work_for(self, level: Urgency) -> None:
+        """As `working_for`, until the running task ends."""
+        urgency.set(level)
 
     @contextmanager
     def working_for(self, level: Urgency) -> Iterator[None]:

@@ -91,7 +91,7 @@ def with_hash(tree: Tree, hashed: bytes) -> Tree:
 
 def descend(tree: Tree, top: int, level: int, index: int) -> Tree:
     """What a tree has for a node. `index` counts from the tree's own first chunk."""
-    if level > top:
+    if level >= top:
         for _ in range(top, level):
             tree = tree and Fork(tree.hash, tree, None)  # Any hash will do: it is beneath a kept node, or replaced.
         return None if index else tree
@@ -106,19 +106,26 @@ def descend(tree: Tree, top: int, level: int, index: int) -> Tree:
 def build(base: Tree, top: int, hashes: Mapping[Node, bytes], tiles: Mapping[Node, Tree | bytes]) -> Tree:
     """A tree that ends in these tiles. One that is only a hash keeps what `base`, of the same height, has there."""
 
-    def node(old: Tree, level: int, index: int) -> Tree:
-        key = level, index
-        hashed, tile = hashes.get(key, EMPTY), tiles.get(key)
+    def node(old: Tree, key: Node) -> Tree:
+        tile = tiles.get(key)
+        if isinstance(tile, bytes):
+            return with_hash(old, tile)
+        hashed = hashes.get(key, EMPTY)
         if hashed == EMPTY:
             return None
-        if tile is None:
-            left, right = (old.left, old.right) if type(old) is Fork else halves(old, level)
-            return Fork(hashed, node(left, level - 1, 2 * index), node(right, level - 1, 2 * index + 1))
-        if isinstance(tile, bytes):
-            return old if old and old.hash == hashed else with_hash(old, hashed)
-        return tile
+        if tile:
+            return tile
+        level, index = key
+        left, right = (old.left, old.right) if type(old) is Fork else halves(old, level)
+        left_key, right_key = (level - 1, 2 * index), (level - 1, 2 * index + 1)
+        # Most of the children are kept as they are, and are not worth a call.
+        if not left or left.hash != tiles.get(left_key):
+            left = node(left, left_key)
+        if not right or right.hash != tiles.get(right_key):
+            right = node(right, right_key)
+        return Fork(hashed, left, right)
 
-    return node(base, top, 0)
+    return node(base, (top, 0))
 
 
 def with_subtree(tree: Tree, top: int, level: int, index: int, subtree: Tree) -> Tree:

@@ -272,8 +272,8 @@ class Connection:
                 request = self._all.overload.admit(request, self, arrived_at)
                 if delay_s := self._all.pacer.delay_s(request, self):
                     await asyncio.sleep(delay_s)
-            with self._all.store.working_for(urgency_of(request, self.admission.role)):
-                reply = await handler(self, request)
+            self._all.store.work_for(urgency_of(request, self.admission.role))
+            reply = await handler(self, request)
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail, missing=refusal.missing)
         except NoDescriptorsError as error:
