@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
-from tenfold.protocol.wire.messages import Announce, Write
+from tenfold.protocol.wire.messages import Announce, Pin, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.pace import NARROWEST_BYTES
@@ -15,10 +15,12 @@ from tests.simulation.world import simulated
 CHUNK_COST = 3 * RECORD_BYTES
 
 
+@pytest.mark.parametrize("up_s", [0, 10])
 @simulated()
-async def test_all_ten_get_a_save_whose_writer_died_at_once(world):
+async def test_all_ten_get_a_save_whose_writer_died_at_once(world, up_s):
+    """Just after a start the servers compare everything. Later they rely on each other's feeds."""
     file = await world.device().create(b"old")
-    await asyncio.sleep(10)
+    await asyncio.sleep(up_s)
     world.hold(Write, Announce, targets=world.holders(file)[2:5])
     await file.append(b"new")
     file.device.kill(power=True)
@@ -123,15 +125,16 @@ async def test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged(world):
     server.wipe()
     traffic = Traffic(world)
     stalled = world.hold(Supply, where=lambda request: request.first >= 768)
+    world.hold(Pin)
+    first = await head(others[0], file)
     server.start()
     await world.until(lambda: stalled.caught and traffic.records_in[server] == 768 * CHUNK_COST)
     await file.write(3 * MIB + 5, b"newer")
     await file.device.close()
-    await asyncio.sleep(0.5)
-    for other in others:  # A restart forgets superseded versions, pinned or not.
-        other.kill()
-        other.start()
-    stalled.lift()
+    await world.until(
+        lambda: not any(other.server.store.copy(first.index, first.id, at) for at, other in enumerate(others, 1))
+    )
+    stalled.release()
     await restored(world, file)
     assert traffic.records_in[server] <= budget(4 * MIB)
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tenfold.server.repair.patch import Patch
 from tests.repair import test_catching_up as catching_up
 from tests.repair import test_handing_over as handing_over
 from tests.repair import test_incomplete as incomplete
@@ -18,6 +19,14 @@ ALWAYS_DUE = swap("server.repair.mender.Mender._is_due", agree)
 
 async def no_chunks(*_):
     return []
+
+
+def only_for_its_own_version(fetched=Patch._fetched):
+    def first_version_only(patch, header, node, hashed):
+        is_own = vars(patch).setdefault("version", header.id) == header.id
+        return fetched(patch, header, node, hashed) if is_own else None
+
+    return first_version_only
 
 
 BUGS = {
@@ -77,9 +86,13 @@ BUGS = {
         swap("server.serving.bases._IN_FLIGHT_S", 0.0),
         incomplete.test_on_a_busy_file_a_holder_waits_for_a_base_that_is_only_late,
     ),
+    "drop what is staged": (
+        swap("server.repair.patch.Patch._fetched", only_for_its_own_version()),
+        catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
+    ),
     "compare only at the start": (
         swap("server.sync.feed.Feed.tick", nothing),
-        catching_up.test_all_ten_get_a_save_whose_writer_died_at_once,
+        lambda: catching_up.test_all_ten_get_a_save_whose_writer_died_at_once(up_s=10),
     ),
     "free what the successor has not read back": (
         swap("server.repair.surplus.Surplus._is_read_back", agree),

@@ -60,6 +60,20 @@ async def test_founders_that_are_set_up_a_second_time_do_not_vouch_for_their_emp
     assert await (await world.device().open(file.cap)).read() == b"saved"
 
 
+@simulated()
+async def test_three_founders_that_are_set_up_a_second_time_learn_from_four_current_disks(world):
+    file, holders = await stored_everywhere(world, b"saved")
+    for server in holders:
+        server.kill()
+    for server in holders[:3]:
+        server.set_up_again()
+    for server in holders[:7]:
+        server.start()
+    await asyncio.sleep(30)
+    assert all([(await server.state(file.cap.index)).head for server in holders[:3]])
+    assert await read_from(world, file, holders[:7]) == b"saved"
+
+
 async def three_miss_a_save_and_four_go_back(world, back_up, go_back, *, between_runs):
     """The other three that acknowledged it are down, so no server that is up has ever heard of it."""
     file, holders = await stored_everywhere(world, b"v1")

@@ -1,6 +1,7 @@
 """Damage costs what it touched, and never makes a store quietly forget."""
 
 import asyncio
+import contextlib
 import errno
 import os
 
@@ -14,9 +15,9 @@ from tenfold.store.errors import DamagedError, StoreError
 from tenfold.store.log import LOG_NAMES
 from tests.simulation.disk import SECTOR_BYTES, SimDisk
 from tests.store.machine import Workload, check_totals, simulate
-from tests.store.model import SHARE, ModelFile, Nowhere
+from tests.store.model import SHARE, ModelFile, Nowhere, WrongRecords
 
-SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "30"))
+SEEDS = int(os.environ.get("TENFOLD_STORE_SEEDS", "60"))
 
 
 def find_all(machine, prefix, needle):
@@ -50,6 +51,12 @@ def damage(machine):
         del files[name]
     elif kind < 0.3:
         del data[rng.randrange(len(data) + 1) :]
+    elif kind < 0.5:
+        at = rng.randrange(len(data) + 1)
+        data[at : at + 64] = rng.randbytes(len(data[at : at + 64]))
+    elif kind < 0.75:
+        for _ in range(rng.choice((1, 3, 30))):
+            machine.drive.rot()
     else:
         machine.drive.zero_sectors(rng.choice((0.001, 0.01, 0.1, 0.3)))
 
@@ -105,7 +112,13 @@ def test_random_damage_is_never_mistaken_for_an_earlier_state(seed):
         assert store.fresh or store.get_meta(b"count") == workload.meta.values[-1]
         for file in workload.files:
             assert store.fresh or file.index in store.lost or is_as(await store.load(file.index), before[file.index])
+            for copy in (await store.load(file.index)).copies:
+                with contextlib.suppress(WrongRecords, DamagedError):
+                    await file.check(store, copy.header.id)
+        await store.scan(0, 1 << 16)
         await asyncio.sleep(30)
+        for file in workload.files:
+            await store.load(file.index)
 
     async def rewrite(store, workload):
         for file in workload.files:
@@ -311,6 +324,20 @@ def test_without_a_catalog_the_store_starts_empty_and_says_so(caplog):
 
     simulate(scenario)
     assert "catalog is damaged" in caplog.text
+
+
+def test_a_whole_new_copy_outlives_rot_in_the_one_that_it_replaced():
+    async def scenario(machine):
+        (file,) = await saved_files(machine)
+        await machine.run(machine.store.close())
+        flip(machine, find_all(machine, "pack", file.head.chunks[64][1]))
+        store = await machine.start()
+        for base in None, ...:
+            await machine.run(file.edit(store, 100, runs=[(60, 10)], base=base))
+        await asyncio.sleep(30)
+        await machine.run(file.check(store, file.head.header.id))
+
+    simulate(scenario)
 
 
 def test_a_change_is_taken_on_no_base_and_filled_in_any_order():
