@@ -22,7 +22,7 @@ def test_ten_connections_fill_an_uplink_and_keep_its_queue_near_the_chosen_delay
             free_at = max(free_at, now) + len(piece) / bytes_s
             heapq.heappush(acknowledgements, (free_at + round_trip_s, next(order), sender))
 
-        sender = BulkSender(send, lambda: now, traffic)
+        sender = BulkSender(send, lambda: now, traffic, round_trip_s)
         for _ in range(2000):
             sender.add(BULK, frame)
 
@@ -35,3 +35,17 @@ def test_ten_connections_fill_an_uplink_and_keep_its_queue_near_the_chosen_delay
         sender.acknowledged()
     assert sum(length for _, length in late) > 0.9 * 5 * bytes_s
     assert sum(wait_s for wait_s, _ in late) / len(late) < 2 * (BUSY_DELAY_S if busy else QUIET_DELAY_S)
+
+
+@pytest.mark.parametrize("round_trip_s", [0.02, 0.25])
+def test_a_frame_beside_small_ones_takes_no_more_round_trips_than_tcps_slow_start(round_trip_s):
+    now, flying, traffic = 0.0, [], Traffic()
+    traffic.small_at = 100
+    sender = BulkSender(lambda number, piece: flying.append(number), lambda: now, traffic, round_trip_s)
+    sender.add(BULK, bytes(377_000))
+    for _ in range(4):
+        now += round_trip_s
+        for _ in range(len(flying)):
+            flying.pop(0)
+            sender.acknowledged()
+    assert sender.queued_bytes == 0

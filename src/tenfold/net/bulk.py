@@ -19,11 +19,15 @@ PIECE = (1 << 32) - 1
 LEAST_PIECE_BYTES = 1024
 """Except for a frame's last. Each piece is acknowledged, and a peer that does not read must not pile those up."""
 
-BUSY_DELAY_S = 0.02
+BUSY_DELAY_S = 0.01
 QUIET_DELAY_S = 0.25
 """With no small frames to make way for, a longer queue rides out losses and stalls."""
 BUSY_S = 1.0
-_LEAST_BYTES_S = 200_000
+"""How long a small frame counts, if it was sent beside the bulk and not just before it."""
+_REST_S = 1.0
+"""After this long with nothing to send, a new transfer begins."""
+_FIRST_WINDOW_BYTES = 16 << 10
+_LEAST_BYTES_S = 50_000
 _RATE_S = 0.5
 """The highest rate is remembered for once or twice this long."""
 _PIECES = 3
@@ -37,7 +41,10 @@ class Traffic:
 
 
 class BulkSender:
-    def __init__(self, send: Callable[[int, memoryview], None], now: Callable[[], float], traffic: Traffic) -> None:
+    def __init__(
+        self, send: Callable[[int, memoryview], None], now: Callable[[], float], traffic: Traffic, round_trip_s: float
+    ) -> None:
+        """`round_trip_s` is the handshake's, from before any pieces queued."""
         self.queued_bytes = 0
         self._send = send
         self._now = now
@@ -46,11 +53,15 @@ class BulkSender:
         self._flight: deque[tuple[int, float, int]] = deque()
         """Each unacknowledged piece's length, when it was sent, and `_delivered_bytes` then."""
         self._flying_bytes = self._delivered_bytes = 0
-        self._least_s = math.inf
+        self._least_s = round_trip_s
         self._rates = (0.0, 0.0)
-        self._rates_since = -math.inf
+        self._rates_since = self._began_at = self._acknowledged_at = -math.inf
+        self._starting_bytes = 0
+        """As in TCP's slow start, a least window that doubles with each round trip. 0 once a queue has formed."""
 
     def add(self, number: int, body: bytes) -> None:
+        if not self._flight and self._now() > self._acknowledged_at + _REST_S:
+            self._began_at, self._starting_bytes = self._now(), _FIRST_WINDOW_BYTES
         self._frames.append((number, memoryview(body)))
         self.queued_bytes += len(body)
         self._fill()
@@ -59,11 +70,13 @@ class BulkSender:
         if not self._flight:
             raise ConnectionAbortedError("no piece was on its way")
         length, sent_at, delivered_before = self._flight.popleft()
-        now = self._now()
+        now = self._acknowledged_at = self._now()
         took_s = max(now - sent_at, 1e-4)
         self._flying_bytes -= length
         self._delivered_bytes += length
         self._least_s = min(self._least_s, took_s)
+        starting = self._starting_bytes and took_s < 2 * self._least_s + BUSY_DELAY_S
+        self._starting_bytes = self._starting_bytes + length if starting else 0
         if now > self._rates_since + _RATE_S:
             self._rates, self._rates_since = (self._rates[1], 0.0), now
         self._rates = self._rates[0], max(self._rates[1], (self._delivered_bytes - delivered_before) / took_s)
@@ -71,9 +84,8 @@ class BulkSender:
 
     def _fill(self) -> None:
         now = self._now()
-        delay_s = BUSY_DELAY_S if now < self._traffic.small_at + BUSY_S else QUIET_DELAY_S
-        rate = max(self._rates)
-        window_bytes = max(rate and rate * (self._least_s + delay_s), _LEAST_BYTES_S * delay_s)
+        delay_s = BUSY_DELAY_S if self._traffic.small_at > max(self._began_at, now - BUSY_S) else QUIET_DELAY_S
+        window_bytes = max(max(*self._rates, _LEAST_BYTES_S) * (self._least_s + delay_s), self._starting_bytes)
         piece_bytes = math.ceil(window_bytes / _PIECES)
         while self._frames and self._flying_bytes + piece_bytes / 2 <= window_bytes:
             number, rest = self._frames.popleft()

@@ -11,7 +11,6 @@ import contextlib
 import functools
 import os
 import ssl
-import time
 from collections.abc import Callable, Iterator
 from typing import Protocol, cast
 
@@ -63,6 +62,7 @@ class TlsChannel(asyncio.Protocol):
         self._corked: list[bytes] | None = None
         """Ciphertext that waits for more, so that it leaves in fewer packets."""
         self._traffic = traffic
+        self._greeted_at = self._handshake_s = 0.0
         self._bulk: BulkSender | None = None
         self._pieces: bytearray | None = None
         """What has come of a bulk frame."""
@@ -71,7 +71,7 @@ class TlsChannel(asyncio.Protocol):
         if not self._open:
             return
         if number & BULK:
-            self._bulk = self._bulk or BulkSender(self._write, system.now, self._traffic)
+            self._bulk = self._bulk or BulkSender(self._write, system.now, self._traffic, self._handshake_s)
             self._bulk.add(number, body)
         else:
             if number:
@@ -143,8 +143,10 @@ class TlsChannel(asyncio.Protocol):
             self._tls.do_handshake()
         except ssl.SSLWantReadError:
             if self._outgoing.pending:
+                self._greeted_at = system.now()
                 pipe.writelines([self._outgoing.read()])
             raise
+        self._handshake_s = system.now() - self._greeted_at
         self._open, self._corked = True, [self._outgoing.read()]
         self._opened()
         corked, self._corked = self._corked, None
@@ -200,7 +202,6 @@ class CallerChannel(TlsChannel):
         self.abandon: Callable[[], object] | None = None
         """Stops the making of the pipe, until there is one."""
         self._round_trip_s = 0.0
-        self._started_at = 0.0
 
     def dial(self, address: str) -> None:
         self.abandon = self._loop.create_task(self._connect(address)).cancel
@@ -211,7 +212,7 @@ class CallerChannel(TlsChannel):
         if not self._receiver:
             pipe.abort()
             return
-        self._pipe, self._started_at = pipe, time.perf_counter()
+        self._pipe = pipe
         with contextlib.suppress(ssl.SSLWantReadError):
             self._shake_hands(pipe)
 
@@ -236,7 +237,7 @@ class CallerChannel(TlsChannel):
     def _opened(self) -> None:
         if self._tls.getpeercert(binary_form=True) != certificate(self._key):
             raise ConnectionRefusedError
-        self._caller.on_open(self._round_trip_s or time.perf_counter() - self._started_at)
+        self._caller.on_open(self._round_trip_s or self._handshake_s)
 
 
 class _Unfinished:
