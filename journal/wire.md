@@ -1,5 +1,7 @@
 # The wire
 
+The C stream has since given way to `ssl` again: see [connections.md](connections.md).
+
 ## The problem
 
 A warm save is 26 messages for the device: three fetches, ten writes and their replies. A server may have 2,000 devices

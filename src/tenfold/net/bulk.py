@@ -85,7 +85,8 @@ class BulkSender:
     def _fill(self) -> None:
         now = self._now()
         delay_s = BUSY_DELAY_S if self._traffic.small_at > max(self._began_at, now - BUSY_S) else QUIET_DELAY_S
-        window_bytes = max(max(*self._rates, _LEAST_BYTES_S) * (self._least_s + delay_s), self._starting_bytes)
+        measured_bytes = max(*self._rates, _LEAST_BYTES_S) * (self._least_s + delay_s)
+        window_bytes = max(measured_bytes, self._starting_bytes, _PIECES * LEAST_PIECE_BYTES)
         piece_bytes = math.ceil(window_bytes / _PIECES)
         while self._frames and self._flying_bytes + piece_bytes / 2 <= window_bytes:
             number, rest = self._frames.popleft()

@@ -294,7 +294,7 @@ Reply = (
 encode = msgspec.msgpack.Encoder().encode
 
 
-class _Decoder:
+class Decoder:
     def __init__(self, kinds: object) -> None:
         self._decode = msgspec.msgpack.Decoder(kinds).decode
 
@@ -306,6 +306,5 @@ class _Decoder:
         return message
 
 
-decode_hello = _Decoder(Hello)
-decode_request = _Decoder(Request)
-decode_reply = _Decoder(Reply)
+decode_request = Decoder(Request)
+decode_reply = Decoder(Reply)

@@ -2,7 +2,7 @@
 
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.wire.message import Message
-from tenfold.protocol.wire.messages import Hello, _Decoder
+from tenfold.protocol.wire.messages import Decoder, Hello
 
 
 class Onward(Message):
@@ -18,4 +18,4 @@ class Carried(Message):
     hello: Hello
 
 
-decode_first = _Decoder(Hello | Onward | Carried)
+decode_first = Decoder(Hello | Onward | Carried)
