@@ -26,7 +26,8 @@ After these the p99 was 339, 385 and 313 ms on seeds 1 to 3, and the median 124,
   large ones went from 440 ms to between 620 and 920. Parts of an upload still go in pieces, where it does pay.
 - **Delaying a sync on a holder that is not needed for the quorum.** A near holder has tens of milliseconds to spare before the
   seventh answers, and could gather more saves into each sync. That would lower the disks' load, of which syncs are 25 points
-  and reads 19. But the spare holders are exactly what hides a lost packet, so it buys the disk target with the p99. Not kept.
+  and reads 19. But the spare holders are exactly what hides a lost packet, so it would buy the disk target with the p99. Judged by that
+  argument, and not built.
 - **Fewer spare fetches.** Each is four points of disk load and about 1 ms of the median. Without them, one lost packet in the
   fetch is the save's tail.
 
@@ -35,7 +36,7 @@ After these the p99 was 339, 385 and 313 ms on seeds 1 to 3, and the median 124,
 The floor is one round, measured with every server up and no reads on the disks. A save that needs two rounds adds two
 draws from a slower distribution than that, so its p99 cannot be much under 2.5 times the floor's. With no server away the
 median was 1.23 times the floor's and the p99 2.86. Saves at a known place, which are one round, had a p99 of 2.2 to 2.6: the
-difference from 1 is the absent holder, reads queueing at the same arm, and 25 kB on the uplink where the floor sends less.
+difference from 1 is the absent holder, reads queueing at the same arm, and 25 kB on the uplink where the floor sends 14.
 
 Three designs could move it, and none was built.
 
@@ -49,6 +50,6 @@ Three designs could move it, and none was built.
 
 ## A wrong guess about the field itself
 
-Thirty-server runs on a busy machine collapsed, with a p99 of seconds, and we looked for the cause in the server. It was the
+Thirty-server runs on a busy machine collapsed, with a p99 of seconds, which looked like a fault of Tenfold's. It was the
 one thread that carries all packets, starved of processor time. `peak` now prints `carrier_busy`, and a run above 0.6 says nothing
 about Tenfold.

@@ -25,16 +25,15 @@ class Listener(Protocol):
 
 
 class Host:
+    now = staticmethod(system.now)
+    """Seconds on a clock that never steps and that counts through suspension."""
+
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
         self._threads = Threads(_THREADS)
         self._traffic = Traffic()
         bytes(_KEPT_BLOCK_BYTES)
         weakref.finalize(self, self._threads.close, wait=False)
-
-    def now(self) -> float:
-        """Seconds on a clock that never steps and that counts through suspension."""
-        return system.now()
 
     def wall_us(self) -> int:
         """The time of day. Only a hint: no promise depends on it."""
