@@ -88,7 +88,7 @@ At 10% the large file was at first lost in every run, where chance allows 0.06 c
   stays, and the server mends itself as if it had missed that edit.
 
 One multiplier is left. A map that loses the same sector of both mirrors costs its server 32 MiB of the file. The records are still on the
-disk, but nothing says where. That shows only from about 10%, where one run of two lost a file.
+disk, but nothing says where. That shows only from about 10%, where one run of three lost a file. I did not trace that loss to a map.
 
 ## Decoding once
 
