@@ -64,7 +64,9 @@ whatever any copy lacks. Records are matched to a copy by hash, not by version.
   fetched beside the fill.
 - When a version was dropped by its sources halfway, two shares of each portion in flight were fetched for nothing (5.29 MB). After any
   failure the sources are now asked again before more records are.
-- Random schedules found one fault: a subtree was taken from an older copy above that copy's own root, where the store has no hashes.
+- Random schedules found four faults. A subtree was taken from an older copy above that copy's own root, where the store has no hashes.
+  A hole was put together from another version's records, and its version then condemned as miscoded. A server that was cut off searched
+  again for every hash that it could not get. Another spent 40 s comparing copies of versions that everyone else had dropped.
 - An empty copy at first skipped the quota. An owner can sign that any version is saved, so that was room without limit.
 
 A copy lists at most 2,048 spans, since the list is logged with every change. Rot may take half of them, and the rest is found again.

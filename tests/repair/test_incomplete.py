@@ -237,3 +237,20 @@ async def test_an_owner_gets_no_room_by_calling_a_version_saved(world):
     reply = await hand.ask(server, Write(0, following.raw, huge.id, 0, [], [], huge.root, base_header=huge.raw))
     assert reply.reason == Reason.UNKNOWN_BASE
     assert [copy.header for copy in await edited.copies(server)] == [head]
+
+
+@simulated()
+async def test_a_hole_is_not_made_from_the_records_of_another_version(world):
+    """Two servers have the version with the hole, and one still has the chunk that was there before."""
+    edited = await Edited.of(world, 4 * CHUNK_BYTES)
+    emptied, behind, *others = edited.holders
+    world.hold(Write, Announce, targets=[behind])
+    world.hold(Look, sources=[behind])
+    await edited.file.truncate(CHUNK_BYTES)
+    await edited.file.truncate(4 * CHUNK_BYTES)
+    await asyncio.sleep(1)
+    world.hold(Supply, targets=others[2:])
+    emptied.wipe()
+    emptied.start()
+    await asyncio.sleep(400)
+    assert not (await edited.copies(emptied))[-1].missing

@@ -66,6 +66,8 @@ class Filler:
     async def merge(self, job: Job, inquiry: Inquiry) -> None:
         """Fill copies from each other. This is never put off, since readers cannot get at the older ones' records."""
         for copy in reversed(accept.to_fill(self._store.head(job.index), job.share)):
+            if copy.header.version < self._store.head(job.index).floor():
+                continue  # It has been superseded meanwhile, so nobody may have its hashes.
             await self.pull(job, inquiry, Patch(self._shares), lambda _: False).merge(inquiry.fetcher(copy.header))
 
     def window(self, job: Job, start: int) -> list[Span]:

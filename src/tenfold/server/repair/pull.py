@@ -12,7 +12,7 @@ from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
-from tenfold.peers.gathering import FetchError
+from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
@@ -74,6 +74,8 @@ class Pull:
         self._turn = turn
         self._started_at = shares.peers.host.now()
         self._fetched_chunks = 0
+        self._unknown: set[tuple[object, ...]] = set()
+        """Requests for hashes that no server could answer. The comparison with each older copy would repeat them."""
 
     async def begin(self, fetcher: Fetcher, saved: Fetcher | None, at_once: int) -> None:
         """Keep a copy of a version. If it takes more chunks than `at_once`, it may lack what the `saved` one has."""
@@ -124,6 +126,8 @@ class Pull:
                     with suppress(FetchError):
                         same.append((other, await difference(self._side(fetcher), self._side(other), lost)))
                 self._patch.learn(fetcher.header, fetcher.nodes)
+                # A hole is not among the differences, whatever another version has there.
+                lost = tree.subtract(lost, (await self._fit(fetcher.header, lost)).filled)
                 lost = await self._fetch(fetcher, lost, same)
             for span in lost:
                 await self._salvage(fetcher, span)
@@ -211,9 +215,15 @@ class Pull:
 
     def _side(self, fetcher: Fetcher) -> Side:
         async def hashes(nodes: Sequence[Node]) -> dict[Node, bytes]:
+            if (asked := (fetcher.header.id, *nodes)) in self._unknown:
+                raise RottenError
             self._hold(fetcher)
             self._pace.charge(len(nodes) * len(EMPTY))
-            return await fetcher.hashes(nodes)
+            try:
+                return await fetcher.hashes(nodes)
+            except RottenError:
+                self._unknown.add(asked)
+                raise
 
         return Side(self._thrifty(fetcher).header, hashes)
 

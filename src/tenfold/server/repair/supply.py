@@ -113,6 +113,8 @@ class Intake:
                     await asyncio.gather(*(self._ask(offer, span, good) for offer in offers))
                     if self._share in good:
                         return good[self._share]
+                    if len({fetched.run.leaves for fetched in good.values()}) > 1:
+                        return None  # Two versions differ here after all, which is no fault of either's writer.
                     if len(good) >= NEEDED_SHARES:
                         return await compute(self._peers.host, count, partial(self._recode, good))
             elif self._searched or len(self.pieces(span)) > 1:
