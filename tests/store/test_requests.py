@@ -1,6 +1,7 @@
 """What each call costs and promises, and the store on a real folder."""
 
 import asyncio
+from collections import Counter
 
 import pytest
 
@@ -213,6 +214,27 @@ def test_background_reads_take_a_quarter_of_a_disk_that_members_use_and_all_of_a
 
     async def scenario(machine):
         await machine.run(work(*await cold_store(machine, files=2)))
+
+    simulate(scenario)
+
+
+def test_the_least_urgent_work_is_not_starved_by_other_background_work():
+    async def read_on(store, file, level, done):
+        with store.working_for(level):
+            while True:
+                await store.read(file.index, file.head.header.id, SHARE, done.total() * 97 % 2048, 1)
+                done[level] += 1
+
+    async def work(store, file):
+        done, levels = Counter(), (Urgency.MEMBER, Urgency.BULK, Urgency.REPAIR, Urgency.CLEANING, Urgency.SCRUB)
+        tasks = [asyncio.create_task(read_on(store, file, level, done)) for level in 2 * levels]
+        await asyncio.sleep(12)
+        assert done[Urgency.MEMBER] > done.total() / 2 and all(done[level] >= 2 for level in levels)
+        for task in tasks:
+            task.cancel()
+
+    async def scenario(machine):
+        await machine.run(work(*await cold_store(machine)))
 
     simulate(scenario)
 

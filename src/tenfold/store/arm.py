@@ -11,6 +11,8 @@ import asyncio
 import enum
 import math
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import NamedTuple
 
@@ -48,6 +50,16 @@ MAX_READS_S = 0.03
 
 urgency = ContextVar("urgency", default=Urgency.MEMBER)
 """That of the work which the running task does."""
+
+
+@contextmanager
+def working_for(level: Urgency) -> Iterator[None]:
+    """Inside, the running task's reads and writes give way to more urgent ones."""
+    token = urgency.set(level)
+    try:
+        yield
+    finally:
+        urgency.reset(token)
 
 
 class Arm:
@@ -118,7 +130,7 @@ class Arm:
         queues = self._queues
         background = [level for level in _TERMS if queues[level]]
         for level in background:
-            if now >= max(queues[level][0][1], self._ready_at[level]) + _TERMS[level].patience_s:
+            if now >= queues[level][0][1] + _TERMS[level].patience_s:
                 return level
         if queues[Urgency.LOG] and not (len(queues[Urgency.MEMBER]) >= CROWDED_READS and now < self._reads_until):
             return Urgency.LOG

@@ -15,10 +15,14 @@ FOLDED_AT_ONCE = 256
 ROWS_PER_STEP = 64
 
 
+def dead_bytes(parts: Parts) -> int:
+    return sum(max(0, pack.dead) for pack in parts.packs.all.values())
+
+
 def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
     """Packs worth emptying, deadest first. Waiting makes that cheaper, so a busy store is the least eager."""
     packs = parts.packs
-    dead = sum(max(0, pack.dead) for pack in packs.all.values())
+    dead = dead_bytes(parts)
     tight = parts.free_bytes < dead
     if busy and not tight and dead < BUSY_SLACK_BYTES + packs.size // 4:
         return []

@@ -9,6 +9,7 @@ import re
 from collections.abc import Iterable, Mapping
 from functools import partial
 
+from tenfold.store.arm import Urgency, urgency, working_for
 from tenfold.store.volume import JOB_BYTES, Volume
 
 OFFSET_BITS = 28
@@ -126,7 +127,9 @@ class Packs:
                 shared = volume.has_members
                 syncing = (sync and stop >= end) or (not shared and stop - pack.synced > SYNC_BYTES)
                 work = partial(self._write, pack, data, syncing, shared)
-                await (volume.write if patient else volume.try_write)(work)
+                # A checkpoint may be waiting for the lock, so whoever holds it must not be slower than one.
+                with working_for(Urgency.BULK if urgency.get() <= Urgency.BULK else Urgency.CHECKPOINT):
+                    await (volume.write if patient else volume.try_write)(work)
                 del pack.tail[: len(data)], pack.ends[: len(data)]
                 self.buffered_bytes -= stop - pack.written
                 pack.written = stop

@@ -2,8 +2,8 @@
 
 import asyncio
 import itertools
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import Self
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
@@ -11,7 +11,7 @@ from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import is_wanting
 from tenfold.protocol.membership.placement import BUCKET_BITS
-from tenfold.store.arm import Urgency, urgency
+from tenfold.store.arm import Urgency, urgency, working_for
 from tenfold.store.checkpoint import LAST_INDEX
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
@@ -178,7 +178,6 @@ class Store:
         refusals = []
 
         async def flush() -> None:
-            urgency.set(max(urgency.get(), Urgency.BULK))
             try:
                 await parts.packs.flush(pack, patient=False)
             except DiskFullError as error:
@@ -253,14 +252,7 @@ class Store:
         """As `working_for`, until the running task ends."""
         urgency.set(level)
 
-    @contextmanager
-    def working_for(self, level: Urgency) -> Iterator[None]:
-        """Inside, the running task's reads and writes give way to more urgent ones."""
-        token = urgency.set(level)
-        try:
-            yield
-        finally:
-            urgency.reset(token)
+    working_for = staticmethod(working_for)
 
     # ---- The rest ----
 

@@ -66,7 +66,7 @@ class Upkeep:
 
     def _hurry(self) -> None:
         parts = self._parts
-        late = parts.log.end_after(0) > self._pressing_bytes
+        late = parts.log.end_after(0) > self._pressing_bytes or parts.packs.buffered_bytes > 3 * BUFFER_BYTES // 2
         waited_for = late or parts.needed_checkpoint > parts.checkpoints.value or parts.volume.closing
         parts.volume.arm.hurry(Urgency.CHECKPOINT, waited_for, parts.volume.loop)
 
@@ -83,6 +83,7 @@ class Upkeep:
             if self._pressing() or self._is_due():
                 await self._checkpoint()
             await parts.packs.pace()
+            self._hurry()
             if (elapsed_s := now() - ticked) > TICK_S / 2:
                 ticked = now()
                 await self._tick(elapsed_s)
@@ -93,9 +94,6 @@ class Upkeep:
     def _is_idle(self) -> bool:
         return self._saves == self._parts.saves and self._parts.volume.now() - self._last_save >= IDLE_S
 
-    def _is_short_of_room(self) -> bool:
-        return self._parts.free_bytes < self._parts.log_limit_bytes
-
     def _is_due(self) -> bool:
         parts = self._parts
         if self._is_idle() and not self._cleaner and (parts.files.dirty or parts.catalog.copied is not None):
@@ -103,7 +101,7 @@ class Upkeep:
         if parts.dirty_since is None:
             return False
         # Space comes back only with a checkpoint.
-        short_of_room = parts.files.dirty and self._is_short_of_room()
+        short_of_room = parts.files.dirty and parts.free_bytes < parts.log_limit_bytes
         return parts.volume.now() - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
@@ -158,7 +156,7 @@ class Upkeep:
             self._last_save, self._tidy = now, False
         idle = self._is_idle() and not parts.files.dirty
         if self._cleaner:
-            parts.volume.arm.hurry(Urgency.CLEANING, self._is_short_of_room(), parts.volume.loop)
+            parts.volume.arm.hurry(Urgency.CLEANING, parts.free_bytes < cleaner.dead_bytes(parts), parts.volume.loop)
         log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
         due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
