@@ -128,7 +128,7 @@ def test_a_running_server_starts_afresh_if_its_files_vanish_and_stops_if_their_f
     grid = make_grid()
     cap = grid.cli("put", "-", stdin=b"first").text
     if checkpointed:  # Then it has every file open that it needs, so no write fails.
-        wait_for(lambda: all(len(list(server.dir.glob("pack-*"))) >= 2 for server in grid.servers[:3]))
+        wait_for(lambda: all(any(server.dir.glob("pack-*")) for server in grid.servers[:3]))
     emptied, removed = grid.servers[:2]
     grid.pause(0, 1, 2)
     for path in emptied.dir.iterdir():

@@ -80,7 +80,9 @@ BUGS = {
     "retry-applies-again": swap("protocol.file.saving.Attempts.results_in", nothing),
     "unknown-called-failed": swap("client.write.line.OutcomeUnknownError", UnavailableError),
     "ignore-if-version": swap("client.api.file._only_on", lambda version, apply: apply),
-    "store-unchecked": swap("format.validate.Change.check", nothing),
+    "store-unchecked": together(
+        swap("format.validate.Change.check", nothing), swap("store.files.Version.check_root", nothing)
+    ),
     "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "lambda *_: None"),
     "read-unchecked": swap("peers.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
     "vote-without-catching-up": swap("server.membership.adopting.Adoption.run", agree),

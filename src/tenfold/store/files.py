@@ -8,7 +8,7 @@ from collections import OrderedDict, deque
 
 import msgspec
 
-from tenfold.format.tree import Node, height
+from tenfold.format.tree import EMPTY, Node, height
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store import trees
 from tenfold.store.delta import Delta
@@ -48,6 +48,10 @@ class Version(msgspec.Struct, eq=False, gc=False):
     @property
     def rooted(self) -> Rooted:
         return self.tree, height(self.copy.header.chunks)
+
+    def check_root(self) -> None:
+        if (self.tree.hash if self.tree else EMPTY) != self.copy.header.root:
+            raise ValueError("a delta must lead to its version's root")
 
 
 class File:

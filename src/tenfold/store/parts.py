@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from tenfold.format.tree import EMPTY, Node
+from tenfold.format.tree import Node
 from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
@@ -169,8 +169,8 @@ class Parts:
     def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
         files, now = self.files, self.volume.now()
         made = self._derive(file, state, delta) if delta else None
-        if made and not self.volume.blocking and (made.tree.hash if made.tree else EMPTY) != made.copy.header.root:
-            raise ValueError("a delta must lead to its version's root")
+        if made and not self.volume.blocking:
+            made.check_root()
         self._changed(2 * size if file.changed_in != files.next_checkpoint else 0)
         files.change(file, number, state, made, now)
         self.log.change = max(self.log.change, number)
