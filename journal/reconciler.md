@@ -46,6 +46,18 @@ The machine was shared with other work.
 
 ## Votes and bytes
 
+`python -m bench.field storm --servers 15 --rate 50 --households 20 --files 750`, on a quiet machine with 8 cores. Three servers vanish, and no
+operation failed in any run.
+
+| p99 in ms | Calm | First 20 s | From 20 s on | As some return |
+|---|---|---|---|---|
+| Saves, release 0.1.0 | 573 | 1,807 | 2,164 | 971 |
+| Saves | 331 | 958 | 415 | 298 |
+| Saves, `--seed 2 --shares 20000` | 286 | 2,391 | 338 | 495 |
+| Reads, release 0.1.0 | 206 | 912 | 1,406 | 506 |
+| Reads | 155 | 560 | 263 | 340 |
+| Reads, `--seed 2 --shares 20000` | 154 | 581 | 258 | 265 |
+
 With two holders away a save needs seven of eight, and with three, all seven. In a simulated storm on home lines (30 servers, five paused, 40
 saves a second), the save p99 was 261 ms in the calm and 268 ms from 20 s on; with another seed, 120 and 127 ms.
 
@@ -61,9 +73,9 @@ The time to replace four holders of an empty group, in the simulator, and what w
 | Endorsers each probe the silent holder | 2.1 s | None, for those that have missed its heartbeats |
 | Bid, adoption and publication | 2.4 s | 2.4 s |
 
-Adoption first checked every signature twice, on the event loop. It now does so once, in threads. Those keep the loop free for
-members, but are no faster (4.3 s against 3.7 s for 20,000 files), because each signature hands the interpreter's lock back and forth. Checking
-a batch in one native call should save a stand-in about 2 s.
+With 19,500 files in the group, adoption is bound by the processor. It first checked every signature twice. Checking them once, in threads
+(`2d2c557`), looked like a free gain, but a stand-in then used 9.5 s of processor time against 6.7 s on the event loop, because every signature
+passes the interpreter's lock to and fro. Signatures are 2.4 s of what is left, so checking a batch in one native call is the next step.
 
 ## Wrong guesses
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Collection
-from functools import partial
 
 import msgspec
 
@@ -20,7 +19,7 @@ from tenfold.server.sync.comparison import Comparison, Difference
 from tenfold.server.sync.sources import Sources
 
 _UNKNOWN = FileState()
-_FILES_BETWEEN_PAUSES = 16
+_FILES_BETWEEN_PAUSES = 8
 
 
 class Adoption:
@@ -114,7 +113,7 @@ class Adoption:
                 return {}
             try:
                 states = {index: FileState.decode(raw) for index, raw in zip(wanted, reply.states, strict=False)}
-                await self._local.host.offload(partial(_verify, states))
+                await _verify(states)
             except (Refusal, ValueError, msgspec.DecodeError, RecursionError):
                 self._sources.drop(key)
                 return {}
@@ -127,8 +126,11 @@ def _digest(summary: bytes) -> bytes:
     return b"" if summary == LOST else summary[:GIST_BYTES]
 
 
-def _verify(states: dict[bytes, FileState]) -> None:
-    for index, state in states.items():
+async def _verify(states: dict[bytes, FileState]) -> None:
+    """Not in a thread, where passing the interpreter's lock to and fro would cost more than the signatures."""
+    for number, (index, state) in enumerate(states.items()):
+        if not number % _FILES_BETWEEN_PAUSES:
+            await asyncio.sleep(0)
         for statement in filter(None, (*state.headers(), state.claim, state.notice)):
             statement.verify(index)
 
