@@ -7,6 +7,7 @@ from functools import partial
 import pytest
 
 from tenfold.errors import RefusedError, UnavailableError
+from tenfold.format.caps import WriteCap
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
@@ -142,6 +143,23 @@ async def test_a_member_who_deletes_without_end_is_slowed_down(world):
         await world.device().create(b"x")
     await asyncio.sleep(200)
     await world.device().create(b"x")
+
+
+@simulated()
+async def test_files_cannot_take_all_of_a_servers_memory(world):
+    for server in world.servers:
+        server.server.quota.max_row_bytes = 5000
+    files = [await world.device().create(b"x") for _ in range(12)]
+    await asyncio.sleep(120)
+    with pytest.raises(RefusedError):
+        await world.device().create(b"x")
+    hand = Hand(world, files[0])
+    hand.cap = WriteCap(bytes(32))
+    deletion = hand.sign((await Hand(world, files[0]).look(hand.holders[0])).head, b"", deleted=True)
+    world.history.calls.pop()
+    assert (await hand.send(deletion, hand.holders[0])).reason == Reason.DISK_FULL
+    await files[0].write(0, b"y")
+    await files[1].delete()
 
 
 @simulated(converges=False)

@@ -266,6 +266,11 @@ class Store:
         """How much more it will accept, given the disk and the capacity."""
         return self._parts.free_bytes
 
+    @property
+    def row_bytes(self) -> int:
+        """The size of all files' rows, which stay in memory. It is as of the last checkpoint."""
+        return self._parts.heads.row_bytes
+
     def get_meta(self, key: bytes) -> bytes | None:
         return self._parts.meta.get(key)
 

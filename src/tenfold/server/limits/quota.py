@@ -10,8 +10,11 @@
 6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
 7. A deleted file leaves a header behind for ever, which is charged to nobody. So a member who deletes files faster
    than any honest program, for long enough, has to wait before making more.
+8. Every file's headers stay in memory, and a quota has room for millions. So new files and growth stop once they take
+   a quarter of the machine's. A server that ran out could not even start again.
 """
 
+import os
 from collections.abc import Callable
 
 from tenfold.format.chunks import RECORD_BYTES
@@ -29,6 +32,7 @@ from tenfold.server.serving.connection import Connection
 from tenfold.store.store import Store
 
 RESERVED_PART = 5
+MEMORY_PART = 4
 SPARE_VERSIONS = 8
 DELETIONS_AT_ONCE = 1_000_000
 DELETIONS_PER_S = 5
@@ -42,6 +46,7 @@ class Quota:
         self._audits = Audits(peers, store.usage, roster)
         self.deletions_at_once: float = DELETIONS_AT_ONCE
         self.deletions_per_s: float = DELETIONS_PER_S
+        self.max_row_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_PART
         self._now = peers.host.now
         self._deleting_until: dict[bytes, float] = {}
         """For each member, when their deletions so far would have ended at the allowed rate."""
@@ -55,6 +60,7 @@ class Quota:
             raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if not head:
             self._check_deletions(owner.key)
+            self._check_memory()
         if header.deleted and not (head and head.deleted):
             self._count_deletion(owner.key)
             return
@@ -69,6 +75,7 @@ class Quota:
         if (used := self._store.usage(owner.key)) + growth > limit:
             raise Refusal(Reason.OVER_QUOTA, over_quota_detail(used, limit, growth))
         self._audits.check(owner.key, growth, limit)
+        self._check_memory()
         # Parts of an upload that are already on disk count as used, so only the latest is still to come.
         free = self._store.free_bytes
         if free - min(added_chunks, MAX_RUN_CHUNKS) * RECORD_BYTES < (self._store.used_bytes + free) // RESERVED_PART:
@@ -82,6 +89,10 @@ class Quota:
 
     async def close(self) -> None:
         await self._audits.close()
+
+    def _check_memory(self) -> None:
+        if self._store.row_bytes > self.max_row_bytes:
+            raise Refusal(Reason.DISK_FULL, "this server has as many files as its memory can list")
 
     def _count_deletion(self, member: bytes) -> None:
         since = max(self._deleting_until.get(member, 0.0), self._now())
