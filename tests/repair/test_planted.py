@@ -44,7 +44,7 @@ BUGS = {
     ),
     "spread what one server offers": (
         ALWAYS_DUE,
-        meddling.test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept,
+        lambda: meddling.test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept(away=0),
     ),
     "spread an empty version from two servers": (
         together(ANY_EMPTY_VERSION, ALWAYS_DUE),

@@ -86,14 +86,17 @@ async def test_a_server_that_cries_change_does_not_make_a_watcher_spin(world):
     assert sizes == [1, 2]
 
 
+@pytest.mark.parametrize("away", [0, 3, 5])
 @simulated(converges=False)
-async def test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept(world):
+async def test_one_server_cannot_make_repair_spread_a_deletion_that_nobody_kept(world, away):
     file = await world.device().create(b"precious")
     await asyncio.sleep(5)
     hand = Hand(world, file)
     liar, victim = hand.holders[:2]
     base = await head(victim, file)
     offer(liar, hand.sign(base, b"", deleted=True).header, range(3))
+    for server in hand.holders[10 - away :]:
+        server.kill()
     await hand.ask(victim, Mend(file.cap.index, 1))
     await asyncio.sleep(10)
     assert await head(victim, file) == base

@@ -11,7 +11,7 @@ from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
-from tenfold.protocol.file.reading import WRITE_QUORUM, Answer
+from tenfold.protocol.file.reading import Answer
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Report
 
@@ -50,8 +50,8 @@ class Inquiry(Survey):
         heard = self.heard
         return next((header for header in recovery.candidates(heard) if recovery.is_recoverable(heard, header)), None)
 
-    async def disproves(self, header: Header, own_denial: bool) -> bool:
-        """Whether seven witnesses never had a version, so that it was not saved. Waits until that can be told."""
+    async def is_denied(self, header: Header, needed: int, own_denial: bool) -> bool:
+        """Whether so many witnesses never had a version. Seven show that it was not saved. Waits until it can tell."""
 
         def denials() -> int:
             own = self.peers.key
@@ -59,9 +59,9 @@ class Inquiry(Survey):
             return own_denial + sum(a.floor < header.version and header.version not in a.known for a in others)
 
         await self.signal.until(
-            lambda: not denials() < WRITE_QUORUM <= denials() + len(self.pending) or not self.expects_more(), LATE_S
+            lambda: not denials() < needed <= denials() + len(self.pending) or not self.expects_more(), LATE_S
         )
-        return denials() >= WRITE_QUORUM and header.sequence >= self.least_sequence
+        return denials() >= needed and header.sequence >= self.least_sequence
 
     def floor_statement(self) -> Header | Notice | None:
         """The signed statement that shows the newest version to be saved."""

@@ -11,7 +11,7 @@ from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, recovery
-from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
+from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM, is_spread
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.membership import Membership
@@ -206,15 +206,18 @@ class Mender:
         """A version that was never saved must be on three different servers, and within its owner's quota.
 
         Otherwise one liar could spread an edit that all others refused, or any amount of an accomplice's data.
+        What nobody calls saved and only two servers offer is left on four denials. Waiting loses nothing: if it was
+        saved after all, more of its shares will be within reach when the other holders are.
         """
         state = await self._store.load(header.index)
         if header in state.headers():
             return True
-        if is_spread(inquiry.sources(header)):
+        if spread := is_spread(inquiry.sources(header)):
             with suppress(Refusal):
                 self._writes.admit(state, header, header.chunks, 0)
                 return True
-        return not await inquiry.disproves(header, self._membership.seat(header.index).witness)
+        needed = WRITE_QUORUM if spread or header.version == recovery.floor_of(inquiry.heard) else READ_QUORUM
+        return not await inquiry.is_denied(header, needed, self._membership.seat(header.index).witness)
 
     async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
         proof = inquiry.floor_statement()
