@@ -22,9 +22,10 @@ from tenfold.store.store import DiskFullError, Store, StoreError
 
 log = logging.getLogger(__name__)
 
-WRITE_GAP_S = 0.01
+WRITE_GAP_S = (0.01, 0.1)
+"""The key folder lags by the first, or by the second once changes have come without a pause for about a second."""
 SYNC_GAP_S = 5.0
-"""The most that the key folder lags after the process is killed, and after a power cut. No save waits for it."""
+"""How much more it may lag after a power cut. No save waits for either."""
 NEIGHBOURS_GAP_S = 60.0
 _RETRY_S = 1.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
@@ -141,6 +142,7 @@ class RollbackGuard:
 
     async def _follow_files(self, logged: int) -> None:
         store, change = self._store, self._found.files.changes
+        gap_s = WRITE_GAP_S[0]
         while True:
             await self._store.durable_after(change)
             change = self._store.durable_change
@@ -150,7 +152,8 @@ class RollbackGuard:
                 logged = page[-1][0]
             logged = max(logged, change)
             self._note(files=Point(self._views.run, change))
-            await asyncio.sleep(WRITE_GAP_S)
+            await asyncio.sleep(gap_s)
+            gap_s = min(1.1 * gap_s, WRITE_GAP_S[1]) if store.durable_change > change else WRITE_GAP_S[0]
 
     async def _follow_views(self) -> None:
         while True:
