@@ -24,6 +24,17 @@ Both ends in one process, twice each, on a busy machine:
 | An idle connection's end, KiB | 16 | 19 |
 | The same after bulk | 17 | 185 |
 
+Whole transfers of 2 GiB on a quiet 8-core machine (`bench/bulk.py`, in MB/s, in turn). The later columns also have this
+release's store and client.
+
+| | 0.1.0 | `ssl`, 64 KiB at a time | 512 KiB at a time |
+|---|---|---|---|
+| Up | 138, 178 | 164, 154 | 156, 173 |
+| Down | 682, 682 | 455, 491 | 540, 463 |
+
+Leaving out the pieces described below changed nothing beyond the noise. The download's loss is probably that `ssl` returns
+one record of 16 KiB for each call, giving up the GIL each time, and cannot be told to prefer AES-128.
+
 OpenSSL's memory buffers never shrink, so data passes through them 64 KiB at a time. The key was first loaded through
 `memfd_create`, which conda-forge's Python 3.13 turned out to lack; it now goes through a pipe.
 
@@ -84,8 +95,13 @@ Bare echoes beside an upload to ten servers on a 20 Mbit/s uplink, 15 s each. Th
 
 | Chosen delay | Even 40 ms: wait | Upload, Mbit/s | The field's lines: wait | Upload |
 |---|---|---|---|---|
-| No upload | 41 / 43 | | 50 / 54 | |
-| No pieces | 1,193 / 1,384 | 19.7 | 1,270 / 1,407 | 20.3 |
-| 20 ms | 70 / 80 | 18.9 | 90 / 121 | 18.7 |
-| 10 ms | 56 / 62 | 18.3 | 78 / 105 | 18.5 |
-| 5 ms | 48 / 54 | 17.5 | 66 / 99 | 17.9 |
+| No upload | 41 / 42 | | 50 / 50 | |
+| No pieces | 1,099 / 1,504 | 19.7 | 1,219 / 1,400 | 20.1 |
+| 20 ms | 70 / 78 | 18.5 | 89 / 124 | 18.9 |
+| 10 ms | 61 / 67 | 18.7 | 77 / 109 | 19.1 |
+| 5 ms | 54 / 59 | 18.7 | 69 / 96 | 18.7 |
+
+At 5 ms the seventh fastest server got a fifth less, so 10 was chosen. The first version had no slow start, and counted the
+request that precedes every transfer as a small frame beside it: a window would have grown by only a quarter in each round
+trip. With slow start, the last connection to begin took the others' queue for its own distance, so the least round trip
+now comes from the handshake.
