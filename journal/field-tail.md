@@ -28,6 +28,10 @@ After these the p99 was 339, 385 and 313 ms on seeds 1 to 3, and the median 124,
   seventh answers, and could gather more saves into each sync. That would lower the disks' load, of which syncs are 25 points
   and reads 19. But the spare holders are exactly what hides a lost packet, so it would buy the disk target with the p99. Judged by that
   argument, and not built.
+- **Replacing the vote of a single absent holder at once,** and not after 15 minutes (`GRACE_S` in `succession.py`). The guess was
+  that ten voters would bring back the median of 1.23. On seeds 1 and 2 it fell only from 126 and 138 ms to 119 and 132.
+  The p99 rose from 336 and 362 to 365 and 386, and that of unconnected saves by a third, probably
+  because devices had to learn the new view.
 - **Fewer spare fetches.** Each is four points of disk load and about 1 ms of the median. Without them, one lost packet in the
   fetch is the save's tail.
 
