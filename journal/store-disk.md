@@ -61,6 +61,32 @@ three runs each:
 
 From 10% on, sound records are lost along with both mirrors of the row or log item that led to them.
 
+## Measurements
+
+`python -m bench.field ROW --servers 10`, on one 8-core virtual machine, one run each. Release 0.1.0 ran with `--install`.
+
+| Row | 0.1.0 | Now |
+|---|---|---|
+| `cold`: 33 saves and 33 reads a second, 222,000 shares. Saves confirmed | 19% | All; p99 304 ms, 3.1 times the floor's |
+| Reads confirmed | 54% | All; p99 159 ms |
+| Disk reads at a holder for each operation | 1.55, with the disk full up | 0.56 |
+| `overload --shares 0 --size 65536 --files 1500`: served of 131 a second | 61 | 131 |
+| Served of 268 a second | 41 | 155 |
+| Served of 60 a second in the ten seconds after, and their p99 | 8, 28 s | 58, 335 ms |
+| `start`: listening after a kill; with a bad row | | 3.2 s; 3.4 s, in 300 reads. 314 MiB at most |
+| `scattered`: 400 writes of two chunks a second, cold, while 740 MB are freed | | All kept up with; 44 / 131 ms |
+
+The files of `cold` have 128 KiB and so no map, and the 222,000 others are empty. The read of a map is counted in a test.
+
+A whole server takes fewer writes than it did. `bench/one_server.py`, alternately, two runs each on files of 1 and 512 MB:
+3,100 to 5,300 a second against 6,900 to 7,400. On another machine, before the last trimming, it was 2,000 against 3,500
+to 4,700. About half of the difference is the store's: it now builds a version's tree and mirrors its log item at each
+save, where a busy file's edits used to overwrite each other in memory first.
+
+`Eager`, which ran small requests without a task, went in `b1fb9a9dd3ede8c51bc85c8bd35167c5311584ce`. With the servers
+sharing one core at the same time, a write cost 558 µs with it and 540 without. Runs on separate cores of the busy machine
+had suggested that it saved a third; they differed by as much for the same code.
+
 ## A quiet disk, or a quick save
 
 The target was a disk at most 35% busy at 33 saves and 33 reads a second. The field measures 50%: 31 syncs and 19 reads a
@@ -94,6 +120,8 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
 - **Giving out leaves that could not be mended**, on the grounds that the server validates everything anyway. Repair
   took zeroed leaves for holes, and built a tree with the wrong root that no refill could cure. Only damaging all ten
   servers at once showed it. The store now refuses both: such leaves, and a delta that does not lead to its root.
+- **Letting the cleaner flush packs at its own pace.** It held the pack's lock while it waited for the arm, so checkpoints
+  and then saves waited for the least urgent work.
 - **Finding a frame's file by where its cells lay.** After a checkpoint the mark with that number is in the other file.
 - **A map shared by two versions** counted as half wasted once one was dropped, which cost a read for each such file.
 - **Removing an old catalog without syncing the folder.** A power cut brought it back onto a full disk.
@@ -105,6 +133,8 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
 - `store/` grew by a sixth. The conversion and the queue are new, and they outweigh the index, page editor and C that went.
 - A deleted file's row stays in memory, at 0.9 kB. Moving such rows to disk would leave a quarter of that, and make the
   table's users wait for reads again.
+- 400 whole segments a second are all that one hard disk can take, since each is written twice. It keeps up, but with a
+  p99 of 2 s, and cleaning falls behind until room is short.
 - Scattered edits are never gathered back into segments, so a map can grow to 700 kB.
 - Rotten leaves are made again at each read, and not written back.
 - Converting a full disk of format 1 reads every segment's page, which takes hours.

@@ -120,7 +120,9 @@ class Packs:
         pack.lock = pack.lock or asyncio.Lock()
         async with pack.lock:
             while (pack.synced if sync else pack.written) < end and pack.number in self.all:
-                count = bisect.bisect_left(pack.ends, pack.written + JOB_BYTES) + 1
+                # Saves that bring more than short turns can move would otherwise end up waiting for a checkpoint.
+                job_bytes = JOB_BYTES if self.buffered_bytes < 3 * BUFFER_BYTES // 2 else BUFFER_BYTES // 2
+                count = bisect.bisect_left(pack.ends, pack.written + job_bytes) + 1
                 data = pack.tail[:count]
                 stop = pack.written + sum(map(len, data))
                 # Bytes left in the page cache would be written at a time of the kernel's choosing, ahead of some save.
