@@ -9,8 +9,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import checker, network, outside, recording, turns
-from tests.audit.faults import Faults
+from tests.audit import checker, network, outside, recording, staying, turns
+from tests.audit.faults import PLANS, Faults
 from tests.audit.record import FAR_WAYS, Log, load
 
 
@@ -19,7 +19,7 @@ def run(options):
     network.enter()
     scratch = Path(tempfile.mkdtemp(prefix="tenfold-audit-", dir=options.scratch))
     options.folder = folder = scratch / "record"
-    print(f"{options.servers} servers, seed {options.seed}, in {scratch}", flush=True)
+    print(f"{options.servers} servers, faults {options.faults}, seed {options.seed}, in {scratch}", flush=True)
     with (
         outside.Grid(scratch, options.servers, cuts=True) as grid,
         network.far_links(),
@@ -47,7 +47,7 @@ def _inject(grid, folder, options):
         return not any(violation.rule == "idle" for violation in checker.check(load(folder)))
 
     outside.wait_until(has_worked, "every way of using the grid worked before the first fault")
-    Faults(grid, folder, options.seed).run(options.seconds)
+    Faults(grid, folder, options.seed, options.faults).run(options.seconds)
 
 
 def prepare(options):
@@ -64,9 +64,12 @@ def record(options):
 
 
 def note(options):
-    """Notes that a server's disk was just swapped or emptied (forget), or had bits flipped (rot)."""
+    """Notes that a server's disk was just swapped or emptied (forget), or had bits flipped (rot).
+
+    Or that more than three servers may be harmed for the next while (narrow).
+    """
     log = Log(options.folder, "faults")
-    log.end(log.begin(options.fault, server=options.server))
+    log.end(log.begin(options.fault, server=options.server), end=time.time() + options.for_s)
 
 
 def finish(options):
@@ -83,6 +86,10 @@ def check(options):
     calm = [each for each in operations if each.calm]
     print(f"the calm steps took {max((each.end for each in calm), default=0) - (calm[0].start if calm else 0):.0f} s")
     print(f"{turns.overlapping(operations)} versions were sent before the one ahead of them was confirmed")
+    reads = [each for each in operations if (each.action, each.outcome) == ("read", "done")]
+    firm = staying.firm(reads, [each for each in operations if each.action == "narrow"], options.skew_s)
+    print(f"{len(firm)} of {len(reads)} reads had seven witnesses in reach for certain")
+    print(f"{sum(bool(each.health and each.health['damaged']) for each in operations)} checks met incomplete shares")
     violations = checker.check(operations, options.skew_s)
     for rule, promise in checker.RULES.items():
         broken = [violation for violation in violations if violation.rule == rule]
@@ -100,13 +107,14 @@ def main():
         command.set_defaults(function=function, skew_s=0.0)
         if function is run:
             command.add_argument("--servers", type=int, default=10)
+            command.add_argument("--faults", choices=PLANS, default="any", help="faults.py describes them")
             command.add_argument("--scratch")
             command.add_argument("--keep", action="store_true", help="keep the record and the logs")
         else:
             command.add_argument("folder", type=lambda text: Path(text).absolute())
         if function in (run, record):
             command.add_argument("--seconds", type=float, default=120)
-            command.add_argument("--devices", type=int, default=8, help="at least 5")
+            command.add_argument("--devices", type=int, default=9, help="at least 6")
             command.add_argument("--seed", type=int, default=0)
         if function is record:
             command.add_argument(
@@ -115,7 +123,8 @@ def main():
         if function in (prepare, record, finish):
             command.add_argument("--home", type=Path, required=True, help="a member's device folder; only copied")
         if function is note:
-            command.add_argument("fault", choices=("forget", "rot"))
+            command.add_argument("fault", choices=("forget", "rot", "narrow"))
+            command.add_argument("--for-s", type=float, default=0)
             command.add_argument("server", help="its id as `tenfold check` gives it, or 'any'")
         if function is check:
             command.add_argument("--skew-s", type=float, default=0.0, help="how far the machines' clocks may differ")

@@ -3,16 +3,16 @@
 `skew_s` is how far the recorders' clocks may differ: one thing is before another only by more than that.
 """
 
-import bisect
 import itertools
 import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from tests.audit import turns
+from tests.audit import staying, turns
 from tests.audit.contents import CELLS, FIRST
 from tests.audit.record import kind_of
 from tests.audit.recording import is_as_whole_as_it_can_be, is_whole
+from tests.audit.staying import Highest
 
 NOT_APPLIED = ("unavailable", "refused", "conflict")
 RULES = {
@@ -27,6 +27,8 @@ RULES = {
     "out-of-turn": "edits to one open file take effect in the order of the calls, awaited or not",
     "applied": "an edit that was reported unavailable or refused is not applied",
     "taken-back": "follow and watch give only what stays",
+    "fleeting": "with seven witnesses in reach, a read gives only what stays",
+    "less": "a second reader never sees less than such a read",
     "stuck": "6: faults cost only time",
     "miscounted": "check counts distinct shares, one for each server",
     "ending": "only the documented errors, in one line; no crash, and no cap in a log",
@@ -38,18 +40,6 @@ class Violation(NamedTuple):
     rule: str
     operation: str
     detail: str
-
-
-class _Highest:
-    """The highest value among those that were certain by a given time."""
-
-    def __init__(self, pairs, skew_s):
-        pairs = sorted(pairs)
-        self.times = [time + skew_s for time, _ in pairs]
-        self.values = list(itertools.accumulate((value for _, value in pairs), max, initial=-math.inf))
-
-    def before(self, time):
-        return self.values[bisect.bisect_left(self.times, time)]
 
 
 def check(operations, skew_s=0.0):
@@ -68,7 +58,7 @@ def _endings(operations):
 def _effort(operations):
     busy = [operation for operation in operations if not operation.calm]
     done = {(operation.way, operation.action) for operation in busy if operation.outcome == "done"}
-    needed = {*itertools.product(("api", "command", "mount", "far"), ("write", "read")), ("observer", "check")}
+    needed = {*itertools.product(("api", "command", "mount", "far", "warm"), ("write", "read")), ("observer", "check")}
     for way, action in sorted(needed - done):
         yield Violation("idle", "", f"no {action} succeeded by way of the {way}")
 
@@ -76,18 +66,43 @@ def _effort(operations):
 class _File:
     def __init__(self, name, operations, skew_s):
         self.name, self.kind, self.skew_s = name, kind_of(name), skew_s
-        self.disk_faults = [operation for operation in operations if operation.action in ("forget", "rot")]
+        self.disk_faults = [operation for operation in operations if operation.action in ("forget", "rot", "lie")]
         self.all = [operation for operation in operations if operation.file == name]
         self.writes = {operation.name: operation for operation in self.all if operation.action == "write"}
         self.saves, self.reads, self.follows, self.checks = map(self._done, ("write", "read", "follow", "check"))
         self.final = next((read for read in reversed(self.reads) if read.calm == "final"), None)
+        self.firm = staying.firm(self.reads, [each for each in operations if each.action == "narrow"], skew_s)
 
     def _done(self, action):
         return [operation for operation in self.all if (operation.action, operation.outcome) == (action, "done")]
 
     def violations(self):
         content = {"ledger": self._ledger, "folder": self._folder}.get(self.kind, self._cells)
-        return [*self._calm(), *content(), *self._turns(), *self._versions(), *self._watches(), *self._servers()]
+        rules = self._calm, content, self._turns, self._versions, self._watches, self._servers, self._stays, self._less
+        return [violation for rule in rules for violation in rule()]
+
+    def _stays(self):
+        winners = {save.sequence: save.version for save in self.saves if save.version}
+        failed = {write.name for write in self.writes.values() if write.outcome in NOT_APPLIED}
+        truth = self.final.names if self.final and self.kind == "ledger" else None
+        for read in self.firm:
+            if shown := failed.intersection(read.names):
+                yield Violation("fleeting", read.name, f"{self.name} showed {sorted(shown)}, which failed")
+            if read.version and winners.setdefault(read.sequence, read.version) != read.version:
+                yield Violation("fleeting", read.name, f"another version of {self.name} stayed under its number")
+            if truth and (same := _common_length(read.names, truth)) < len(read.names):
+                yield Violation("fleeting", read.name, f"{self.name} showed {read.names[same]}, which was dropped")
+
+    def _less(self):
+        numbered = [[read for read in reads if read.version] for reads in (self.firm, self.reads)]
+        found = [*staying.shrinking(*numbered, lambda read: read.sequence, self.skew_s)]
+        if self.kind == "ledger":
+            found += staying.shrinking(self.firm, self.reads, lambda read: len(read.names), self.skew_s)
+        elif self.kind == "folder":
+            found += staying.vanishing(self.firm, self.reads, self.skew_s)
+        else:
+            found += staying.alternating(self.firm, self.writes, self.skew_s)
+        return (Violation("less", *each) for each in found)
 
     def _turns(self):
         if self.kind == "ledger":
@@ -98,7 +113,7 @@ class _File:
 
     def _watches(self):
         watches = self._done("watch")
-        given = _Highest([(watch.end, watch.sequence) for watch in watches], self.skew_s)
+        given = Highest([(watch.end, watch.sequence) for watch in watches], self.skew_s)
         winners = {save.sequence: save.version for save in self.saves if save.version}
         for watch in watches:
             if winners.setdefault(watch.sequence, watch.version) != watch.version:
@@ -134,10 +149,8 @@ class _File:
         yield from (Violation("twice", name, self.name) for name, count in Counter(truth).items() if count > 1)
         yield from (Violation("lost", save.name, self.name) for save in self.saves if save.name not in places)
         kept = [self.writes[name] for name in places if name in self.writes]
-        ended = _Highest([(write.end, places[write.name]) for write in kept if write.settled], self.skew_s)
-        saved = _Highest(
-            [(write.end, places[write.name] + 1) for write in kept if write.outcome == "done"], self.skew_s
-        )
+        ended = Highest([(write.end, places[write.name]) for write in kept if write.settled], self.skew_s)
+        saved = Highest([(write.end, places[write.name] + 1) for write in kept if write.outcome == "done"], self.skew_s)
         for write in kept:
             if write.outcome == "done" and ended.before(write.start) > places[write.name]:
                 yield Violation("reordered", write.name, f"it is before {truth[ended.before(write.start)]}")
@@ -170,7 +183,7 @@ class _File:
         starts = defaultdict(list)
         for save in self.saves:
             starts[save.cell or 0].append((save.end, save.start))
-        cells = [_Highest(starts[cell], self.skew_s) for cell in range(CELLS)]
+        cells = [Highest(starts[cell], self.skew_s) for cell in range(CELLS)]
         for read in self.reads:
             for cell, name in enumerate(read.names, read.cell or 0):
                 write = self.writes.get(name)
@@ -185,7 +198,7 @@ class _File:
 
     def _versions(self):
         numbered = [save for save in self.saves if save.version]
-        saved = _Highest([(save.end, save.sequence) for save in numbered], self.skew_s)
+        saved = Highest([(save.end, save.sequence) for save in numbered], self.skew_s)
         numbers, contents, winners = {}, {}, {}
         for save in numbered:
             if save.sequence <= saved.before(save.start) and self.kind != "page":
@@ -218,7 +231,7 @@ class _File:
                     yield Violation("lowered", later.name, f"{self.name} on {server[:8]}: {high[0]} to {low[0]}")
 
     def _excused(self, faults, earlier, later):
-        """A disk may have been swapped in between. Rot may be found at any time after it happened."""
+        """A disk may have been swapped in between. Rot may be found at any later time. A liar may say anything."""
         faults = [fault for fault in faults if fault.start < later.end + self.skew_s]
         return any(fault.action == "rot" or earlier.start < fault.end + self.skew_s for fault in faults)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from random import Random
 
 import tenfold
-from tests.audit import contents, outside, ways
+from tests.audit import contents, outside, warm, ways
 from tests.audit.record import Log, files_of, kind_of
 
 ROOT = "root"
@@ -44,9 +44,10 @@ class Device:
     async def work(self, pause_s):
         while True:
             file = self.random.choice(self.files)
-            if file in QUIET and self.random.random() < 0.6:
+            is_quiet = file in QUIET or file in warm.OWN
+            if is_quiet and self.random.random() < 0.6:
                 continue
-            writes = self.random.random() < (0.05 if file in QUIET else 0.5)
+            writes = self.random.random() < (0.05 if is_quiet else 0.5)
             in_cell = kind_of(file) == "sheet" and (writes or self.random.random() < 0.5)
             cell = self.random.randrange(contents.CELLS) if in_cell else None
             cancels = self.label == "api" and self.random.random() < 0.03
@@ -137,8 +138,11 @@ async def main(folder, home, label, random):
             await asyncio.gather(
                 *map(Device(folder, label, ways.Bulky(grid, caps, random, files), random).share, SHARED)
             )
+    elif label == "warm":
+        folders = warm.Folders(home.parent.parent / "warm", home, random)
+        await asyncio.gather(*(warm.sessions(Device(folder, label, None, random), folders, caps, random) for _ in "ab"))
     elif label == "mount":
-        (point := home.with_name("mount")).mkdir()
+        (point := home.with_name("mount")).mkdir(exist_ok=True)
         mount = subprocess.Popen([outside.TENFOLD, "mount", caps[ROOT], point, "--home", home])
         outside.wait_until(lambda: mount.poll() is not None or os.path.ismount(point), "mounted")
         if mount.returncode is None:

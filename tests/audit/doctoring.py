@@ -109,6 +109,52 @@ def read_under_an_old_number(operations):
     operations.append(dataclasses.replace(last(operations, save.file, "final"), calm="", sequence=1, version="old"))
 
 
+def firm_read(operations, file, names, later_s):
+    earlier_read(operations, file, names)
+    operations[-1].start += later_s
+    operations[-1].end = operations[-1].start + 0.1
+
+
+def unknown_write(operations, file, name):
+    operations.append(dataclasses.replace(last(operations, file, "writable"), name=name, calm="", outcome="unknown"))
+
+
+@breaks("fleeting")
+def read_a_record_that_is_dropped(operations):
+    unknown_write(operations, "ledger-0", "dropped")
+    firm_read(operations, "ledger-0", [*last(operations, "ledger-0", "final").names, "dropped"], 0)
+
+
+@breaks("fleeting")
+def read_a_page_whose_save_then_fails(operations):
+    unknown_write(operations, "page-0", "failed")
+    vars(operations[-1]).update(outcome="unavailable", end=operations[-1].end + 1000)
+    firm_read(operations, "page-0", ["failed"], 0)
+
+
+def show_and_hide(operations, file):
+    """An edit of unknown outcome may be shown or not, but not first one and then the other."""
+    names = last(operations, file, "final").names
+    unknown_write(operations, file, "shown")
+    firm_read(operations, file, ["shown"] if "page" in file else [*names, "shown"], 100)
+    firm_read(operations, file, names, 200)
+
+
+@breaks("less")
+def show_a_record_and_hide_it(operations):
+    show_and_hide(operations, "ledger-0")
+
+
+@breaks("less")
+def show_a_name_and_hide_it(operations):
+    show_and_hide(operations, "folder-0")
+
+
+@breaks("less")
+def show_a_page_and_hide_it(operations):
+    show_and_hide(operations, "page-0")
+
+
 @breaks("invented")
 def read_a_mixture(operations):
     earlier_read(operations, "page-0", [CORRUPT])

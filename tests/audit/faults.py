@@ -3,6 +3,9 @@
 Disks forget as much as docs/membership.md allows, and no more: three amid any other faults, or four while all other
 servers stay up. (A fifth could take the third share of a save that seven acknowledged.) The count starts again only
 when every server is ready and every file has been repaired.
+
+The other plans harm at most three servers at a time, so that seven witnesses stay in reach. `lies` has three more lie
+all the while, and `damage` spoils sectors on every disk at once.
 """
 
 import contextlib
@@ -12,27 +15,82 @@ from random import Random
 from tests.audit import network, outside
 from tests.audit.record import Log, files_of
 
+PLANS = ("any", "three", "lies", "damage")
+LIES = ("pretend", "disown", "deny", "replay", "freeze", "garble")
+
 
 class Faults:
-    def __init__(self, grid, folder, seed):
+    def __init__(self, grid, folder, seed, plan="any"):
+        self.plan = plan
         self.grid, self.random, self.log = grid, Random(f"faults {seed}"), Log(folder, "faults")
         self.caps = list(files_of(folder).values())
-        self.backups, self.forgetful = {}, set()
+        self.backups, self.forgetful, self.liars, self.narrow = {}, set(), {}, None
         self.prone_to_rot = self.random.sample(grid.everyone, len(grid.everyone) // 3)
 
     def run(self, seconds):
+        harsh = [self._mixed] * 4 + [self._blackout, self._four_forget, self._long]
+        kinds = {
+            "any": [*harsh, self._three, self._three],
+            "three": [self._three],
+            "lies": [self._lies],
+            "damage": [self._damage, self._three],
+        }[self.plan]
         deadline, rounds = time.monotonic() + seconds, []
         while time.monotonic() < deadline:
-            rounds = rounds or self.random.sample(
-                [self._mixed] * 4 + [self._blackout, self._four_forget, self._long], 7
-            )
+            rounds = rounds or self.random.sample(kinds, len(kinds))
             self.holders = self.grid.holders(self.random.choice(self.caps))
             self.holders += self.random.sample(self.grid.others(self.holders), max(0, 10 - len(self.holders)))
-            rounds.pop()()
+            if (kind := rounds.pop()) in harsh or kind == self._damage:
+                self.narrow = self.narrow or self.log.begin("narrow")
+            else:
+                self._widen()
+            kind()
             self._bring_back()
             if self.forgetful:
                 self._mend()
             time.sleep(self.random.uniform(0, 3))
+        self._widen()
+        self.grid.corrupt(list(self.liars), [])
+        for name in self.liars.values():
+            self.log.end(name)
+
+    def _widen(self):
+        self.grid.wait_until_ready()
+        if self.narrow:
+            self.log.end(self.narrow)
+            self.narrow = None
+
+    def _three(self):
+        three = self.random.sample([index for index in self.holders if index not in self.liars], 3)
+        steps = [self._kill, self._pause, self._cut, *([] if self.liars else [self._forget])]
+        for _ in range(self.random.randint(2, 5)):
+            self.random.choice(steps)(sorted(self.random.sample(three, self.random.choice([1, 2, 3, 3]))))
+            time.sleep(self.random.uniform(0.5, 3))
+            if self.random.random() < 0.4:
+                self._bring_back()
+
+    def _lies(self):
+        """The same three lie throughout, in new ways each round. What they dropped would make a fourth liar."""
+        for index in [] if self.liars else self._some(3):
+            self.liars[index] = self.log.begin("lie", server=self.grid.servers[index]["id"])
+        lies, often = self.random.sample(LIES, self.random.randint(1, 4)), self.random.choice([0.3, 1, 1])
+        with self._noting(f"{sorted(self.liars)} tell {lies} with probability {often}"):
+            self.grid.corrupt(list(self.liars), lies, often)
+        self.grid.wait_until_ready()
+        time.sleep(3)
+        self._three()
+
+    def _damage(self):
+        """Every disk at once, with the servers running or just killed. At these rates no chunk loses eight records."""
+        rate, running = self.random.choice([0.001, 0.003, 0.01]), self.random.random() < 0.5
+        if not running:
+            self._kill(self.grid.everyone)
+        for index in self.grid.everyone:
+            with self._noting(f"spoil {rate} of the sectors on {index}", "rot", index):
+                self.grid.damage(index, rate, self.random)
+        self._bring_back()
+        time.sleep(3)
+        self._mend()
 
     def _mixed(self):
         steps = [self._kill, self._pause, self._cut, self._forget, self._forget, self._rot, self._bring_back]
@@ -58,7 +116,7 @@ class Faults:
         self.random.choice([self._kill, self._pause, self._cut])(away)
         time.sleep(16 if len(self.grid.everyone) > 10 else 5)
         with self._noting(f"only {away} return"):
-            network.heal()
+            self.grid.heal()
             self.grid.cut([*away, network.DEVICES], self.grid.others(away))
             self.grid.resume(*away)
             self.grid.start(*self.grid.stopped)
@@ -108,7 +166,7 @@ class Faults:
 
     def _bring_back(self):
         with self._noting("bring all back"):
-            network.heal()
+            self.grid.heal()
             self.grid.resume(*self.grid.paused)
             self.grid.start(*self.grid.stopped)
 

@@ -14,7 +14,9 @@ from pathlib import Path
 from tests.audit import network
 
 TENFOLD = str(Path(sys.executable).with_name("tenfold"))
+REPOSITORY = Path(__file__).parents[2]
 HUNG_S = 240
+SECTOR_BYTES = 512
 
 
 def tenfold(*arguments, home=None, data=b"", group=None):
@@ -48,12 +50,32 @@ def is_alive(pid):
         return False
 
 
+def flip_bits_in(path, count, random):
+    with path.open("r+b", buffering=0) as file:
+        for _ in range(count):
+            offset = random.randrange(path.stat().st_size or 1)
+            if byte := os.pread(file.fileno(), 1, offset):
+                os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
+
+
+def spoil_sectors(path, rate, random):
+    """Each becomes zeros, noise or a copy of another, or has one bit flipped."""
+    with path.open("r+b", buffering=0) as file:
+        sectors = range(0, path.stat().st_size, SECTOR_BYTES)
+        for offset in sectors:
+            if random.random() < rate and (old := os.pread(file.fileno(), SECTOR_BYTES, offset)):
+                flipped = (int.from_bytes(old) ^ 1 << random.randrange(8 * len(old))).to_bytes(len(old))
+                other = os.pread(file.fileno(), len(old), random.choice(sectors))
+                new = random.choice([bytes(len(old)), random.randbytes(len(old)), other, flipped])
+                os.pwrite(file.fileno(), new, offset)
+
+
 class Grid:
     """A local grid. Each command runs on a device that has seen nothing, so its memory cannot cover for the servers."""
 
     def __init__(self, folder, count, cuts=False):
         self.folder, self.path, self.cuts = folder, folder / "grid", cuts
-        self.stopped, self.paused = set(), set()
+        self.stopped, self.paused, self.lies = set(), set(), {}
         self.manage("up", "--servers", count)
         self.unused_home = folder / "unused-home"
         shutil.copytree(self.listing()["home"], self.unused_home)
@@ -133,7 +155,28 @@ class Grid:
         self._signal(set(indexes) - self.stopped, signal.SIGCONT)
         self.paused.difference_update(indexes)
 
+    def corrupt(self, indexes, lies, often=1.0):
+        """Restarts these servers inside liar.py, from now on. With no lies they are honest again."""
+        self.kill(*indexes)
+        self.lies |= {index: [often, os.urandom(4).hex(), *lies] if lies else None for index in indexes}
+        self.start(*indexes)
+
+    def _start_liar(self, index):
+        """The shell lets go of it. `grid start` then finds it running, and `grid down` stops it."""
+        command = [sys.executable, "-m", "tests.audit.liar", self.keys(index), *map(str, self.lies[index])]
+        options = {
+            "cwd": REPOSITORY,
+            "stdout": subprocess.PIPE,
+            "group": network.group_of(index) if self.cuts else None,
+        }
+        with (
+            self.log(index).open("ab") as log,
+            subprocess.Popen(["sh", "-c", '"$@" &', "sh", *command], stderr=log, **options) as shell,
+        ):
+            assert shell.stdout.readline(), f"a liar did not start; see {self.log(index)}"
+
     def start(self, *indexes):
+        each(self._start_liar, [index for index in indexes if self.lies.get(index) and index in self.stopped])
         if self.cuts:
             each(lambda index: self.manage("start", index, group=network.group_of(index)), indexes)
         elif indexes:
@@ -143,6 +186,15 @@ class Grid:
     def cut(self, senders, receivers, how="both"):
         ports = {server["index"]: int(server["address"].rpartition(":")[2]) for server in self.servers}
         network.cut(ports, senders, receivers, how)
+
+    def heal(self):
+        network.heal()
+
+    def keys(self, index):
+        return self.path / "servers" / str(index)
+
+    def log(self, index):
+        return self.keys(index) / "server.log"
 
     def disk(self, index):
         return Path(self.servers[index]["dir"])
@@ -166,10 +218,13 @@ class Grid:
             with contextlib.suppress(FileNotFoundError):
                 paths = sorted(path for path in self.disk(index).rglob("*") if path.is_file())
                 [path] = random.choices(paths, [path.stat().st_size for path in paths])
-                with path.open("r+b", buffering=0) as file:
-                    offset = random.randrange(path.stat().st_size or 1)
-                    if byte := os.pread(file.fileno(), 1, offset):
-                        os.pwrite(file.fileno(), bytes([byte[0] ^ 1 << random.randrange(8)]), offset)
+                flip_bits_in(path, 1, random)
+
+    def damage(self, index, rate, random):
+        """Spoils that part of the sectors of every file on the disk, and of the server's notes of its progress."""
+        for path in sorted([*self.disk(index).iterdir(), *self.keys(index).glob("progress/*")]):
+            with contextlib.suppress(FileNotFoundError):
+                spoil_sectors(path, rate, random)
 
     def _signal(self, indexes, number):
         pids = [server["pid"] for server in self.servers if server["index"] in indexes]

@@ -17,7 +17,11 @@ FAR_WAYS = ("far", "sharer")
 class Operation:
     name: str
     action: str
-    """write, read, follow, watch, check, repair; a fault: forget (an old or empty disk), rot, fault; or a finding."""
+    """write, read, follow, watch, check, repair; a finding; or a fault.
+
+    Faults are forget (an old or empty disk), rot, lie, tamper (with a device folder) and fault. A narrow is a spell in
+    which more than three servers may be harmed.
+    """
     file: str = ""
     way: str = ""
     start: float = 0

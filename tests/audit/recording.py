@@ -14,12 +14,12 @@ import time
 from pathlib import Path
 from random import Random
 
-from tests.audit import contents, network, outside, ways
+from tests.audit import contents, network, outside, warm, ways
 from tests.audit.device import QUIET, ROOT, Device
 from tests.audit.record import FAR_WAYS, FILES, Log, files_of, kind_of
 
-NAMES = ("ledger-0", "ledger-1", "ledger-2", "sheet-0", "sheet-1", "page-0", "folder-0", *QUIET)
-WAYS = ("api", "mount", "command", "observer", "far", "api", "api", "far", "mount", "api")
+NAMES = ("ledger-0", "ledger-1", "ledger-2", "sheet-0", "sheet-1", "page-0", "folder-0", *QUIET, *warm.OWN)
+WAYS = ("api", "mount", "command", "observer", "far", "warm", "api", "warm", "api", "far", "mount", "api")
 CALM_S = 120
 """How long the calm grid gets for each step before it counts as stuck."""
 
@@ -114,7 +114,7 @@ def _copy_of(home):
 
 def findings_in_logs(grid, folder):
     """Tracebacks and caps."""
-    for path in [*grid.path.glob("servers/*/server.log"), *folder.glob("*.log")]:
+    for path in [*map(grid.log, grid.everyone), *folder.glob("*.log")]:
         for sign in ("Traceback", "tf1w", "tf1d", "tf1r"):
             if sign in path.read_text():
                 yield f"{path} contains {sign}"
@@ -123,15 +123,16 @@ def findings_in_logs(grid, folder):
 class _Process:
     def __init__(self, folder, home, scratch, way):
         self.folder, self.home, self.scratch, self.way = folder, home, scratch, way
-        self.child, self.wakes_at = None, 0
+        self.child, self.own, self.wakes_at = None, None, 0
 
     def keep_running(self, log, seed):
         if self.child and self.child.poll() is not None:
             self.kill(log)
         if self.child is None:
-            self.own = Path(tempfile.mkdtemp(dir=self.scratch))
-            home = shutil.copytree(self.home, self.own / "home")
-            command = [sys.executable, "-m", "tests.audit.device", self.folder, home, self.way, str(seed)]
+            if self.own is None or seed < 0.5:  # Otherwise it goes on with the folder of the one that was killed.
+                self.own = Path(tempfile.mkdtemp(dir=self.scratch))
+                shutil.copytree(self.home, self.own / "home")
+            command = [sys.executable, "-m", "tests.audit.device", self.folder, self.own / "home", self.way, str(seed)]
             with (self.folder / f"{self.way}.log").open("ab") as errors:
                 group = network.FAR_GROUP if self.way in FAR_WAYS and os.geteuid() == 0 else None
                 self.child = subprocess.Popen(command, stdout=errors, stderr=errors, process_group=0, group=group)

@@ -176,10 +176,11 @@ def six_forget(grid, watch, random):
 @script(10, cuts=True)
 def most_acknowledgers_forget(grid, watch, random):
     """Three miss a save, and up to six of the seven forget it, while the other witnesses stay up."""
-    """A writer that dies at once sends no notice. Without one, docs/membership.md allows fewer old disks."""
     for dies, old, empty in (
         (True, 3, 0),
         (True, 4, 0),
+        (True, 6, 0),
+        (True, 3, 2),
         (True, 0, 4),
         (True, 0, 6),
         (False, 4, 0),

@@ -14,7 +14,7 @@ from tests.audit.record import load
 @pytest.mark.skipif(os.geteuid() != 0, reason="cutting servers off needs root")
 @pytest.mark.timeout(900)
 def test_a_short_audit_holds_and_doctored_records_do_not(tmp_path, pytestconfig):
-    options = ["--seconds", "20", "--devices", "5", "--keep", "--scratch", tmp_path]
+    options = ["--seconds", "20", "--devices", "6", "--keep", "--scratch", tmp_path]
     subprocess.run([sys.executable, "-m", "tests.audit", "run", *options], cwd=pytestconfig.rootpath, check=True)
     [folder] = tmp_path.glob("*/record")
     for rule, doctor in DOCTORINGS:

@@ -164,6 +164,13 @@ class Command:
             shutil.rmtree(home)
 
 
+class WarmCommand(Command):
+    """Each command runs on the given folder itself."""
+
+    async def _result(self, *arguments, data=b""):
+        return await asyncio.to_thread(outside.tenfold, *arguments, home=self.unused_home, data=data)
+
+
 class Mount:
     """An error says only that the call failed, so a failed write is of unknown outcome."""
 

@@ -1,0 +1,191 @@
+"""Timed scripts that kill commands and mounts at random moments. "Not applied" must be true, and no space may leak."""
+
+import contextlib
+import json
+import re
+import signal
+import sqlite3
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from tests.audit.devices import mounted
+from tests.audit.outside import HUNG_S, TENFOLD, wait_until
+from tests.audit.scripting import MIB, script
+
+NOT_APPLIED = (2, 3, 4)
+SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_CAP = re.compile(r"^tf1[wd]\S+", re.MULTILINE)
+_PROGRAMS = """
+import itertools, os, shutil, sqlite3, sys
+os.chdir(sys.argv[1])
+database = sqlite3.connect("db", isolation_level=None, timeout=60)
+database.execute("create table if not exists t (n)")
+for n in itertools.count():
+    database.execute("insert into t values (?)", (sys.argv[2] + str(n),))
+    print(sys.argv[2] + str(n), flush=True)
+    folder = os.urandom(4).hex()
+    os.mkdir(folder)
+    with open(folder + "/draft", "wb") as file:
+        file.write(os.urandom(20_000))
+    os.rename(folder + "/draft", "letter")
+    with open(folder + "/spare", "wb") as file:
+        file.write(os.urandom(5_000))
+    shutil.rmtree(folder)
+"""
+
+
+def used_bytes(grid):
+    return json.loads(grid.do("usage", "--json"))["used_bytes"]
+
+
+def insist(grid, *arguments, home=None):
+    def attempt():
+        result = grid.run(*arguments, home=home)
+        assert result.returncode in (0, 3, 5), result.stderr
+        return result.returncode == 0 and result
+
+    return wait_until(attempt, arguments[0], 120).stdout.decode()
+
+
+def get_everything_back(grid, roots, caps):
+    for cap in caps:
+        assert grid.run("rm", "-r", cap).returncode in (0, 3)
+    for root in roots:
+        insist(grid, "rm", "-r", root)
+    deadline = time.monotonic() + 40
+    while (used := used_bytes(grid)) and time.monotonic() < deadline:
+        time.sleep(1)
+    assert not used, f"{used} bytes are still charged"
+
+
+class Member:
+    """Changes a tree of its own with commands, half of which it stops."""
+
+    def __init__(self, grid, seed):
+        self.grid, self.random, self.home = grid, Random(seed), grid.new_home()
+        self.root = grid.do("mkdir").decode().strip()
+        self.view = grid.do("cap", "read", self.root).decode().strip()
+        self.printed, self.unsure, self.endings, self.taken_s = [], set(), Counter(), {}
+        self.local = self.home.with_suffix(".local")
+        for number in range(40):
+            (self.local / f"d{number % 4}").mkdir(parents=True, exist_ok=True)
+            (self.local / f"d{number % 4}/f{number}").write_bytes(self.random.randbytes(500 * number))
+        (self.local / "d0/f0").write_bytes(self.random.randbytes(6 * MIB))
+
+    def names(self):
+        """Through the read cap, which finishes nobody's work."""
+        return {line.rstrip("/") for line in insist(self.grid, "ls", "-r", self.view).splitlines()}
+
+    def choose(self, names):
+        """A command, and the names that it may change. Folders' names start with d, and files' with f."""
+        pick, new = self.random.choice, self.random.randbytes(3).hex()
+        folders, files = (sorted(name for name in names if name.rpartition("/")[2][0] == kind) for kind in "df")
+        place = pick(["", *(f"{folder}/" for folder in folders)])
+        source = self.local / pick(["d0/f0", "d1/f5"])
+        options = [("put", source, f"{place}f{new}"), ("mkdir", f"{place}d{new}"), ("put", source), ("mkdir",)]
+        options += [("cp", "-r", self.local, f"{place}d{new}")] * (len(names) < 150)
+        if files:
+            one, two = pick(files), pick(files)
+            options += [("rm", one), ("put", source, one), ("mv", "-f", one, two)]
+            options += [(verb, one, f"{place}f{new}") for verb in ("mv", "mv", "ln", "ln", "cp")]
+        if folders:
+            one = pick(folders)
+            options += [("rm", "-r", one), ("mv", one, f"{place}d{new}")]
+        verb, *words = pick(options)
+        touched = [word for word in words if isinstance(word, str) and word[0] != "-"]
+        return [verb, *(f"{self.root}/{word}" if word in touched else word for word in words)], touched
+
+    def step(self, names):
+        words, touched = self.choose(names)
+        kind, started = f"{words[0]} {'-r' * ('-r' in words)}".strip(), time.monotonic()
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        with subprocess.Popen([TENFOLD, *words, "--home", self.home], **pipes) as process:
+            if stops := kind in self.taken_s and self.random.random() < 0.5:
+                time.sleep(self.random.uniform(0.5, 1) * self.taken_s[kind])
+                process.send_signal(self.random.choice(SIGNALS))
+            said, complaint = process.communicate(timeout=HUNG_S)
+        code = process.returncode
+        self.endings[code] += 1
+        assert stops or (code in (0, *NOT_APPLIED, 5) and complaint.count("\n") == bool(code)), (kind, code, complaint)
+        if code == 0 and not stops and time.monotonic() - started < 3:
+            self.taken_s[kind] = time.monotonic() - started
+        if not touched:
+            self.printed += _CAP.findall(said)
+        after = self.names()
+        changed = {name for name in names ^ after if not any(f"{name}/".startswith(f"{n}/") for n in self.unsure)}
+        assert code not in NOT_APPLIED or not changed, f"{kind} {touched} said {complaint!r} and changed {changed}"
+        if code not in (0, *NOT_APPLIED) or {*touched} & self.unsure:
+            self.unsure.update(touched)
+        if words[0] == "mv" and touched[0] in names and not self.unsure.isdisjoint(touched):
+            assert {*touched} & after, f"a move of {touched} left neither name"
+        return after
+
+    def work(self, deadline):
+        names = set()
+        while time.monotonic() < deadline:
+            names = self.step(names)
+
+    def finish(self):
+        """Whatever has a name can be read."""
+        insist(self.grid, "cp", "-r", self.view, self.home.with_suffix(".copy"))
+        self.printed += _CAP.findall(insist(self.grid, "tidy", *[self.root] * self.random.randrange(2), home=self.home))
+
+
+def _killed_commands(grid, watch, random, disturb):
+    members, deadline = [Member(grid, random.random()) for _ in range(6)], time.monotonic() + 100
+    with ThreadPoolExecutor(len(members)) as threads:
+        working = [threads.submit(member.work, deadline) for member in members]
+        while time.monotonic() < deadline:
+            time.sleep(random.uniform(2, 6))
+            disturb()
+        for future in working:
+            future.result()
+        watch.lines.append(f"exit codes: {dict(sum((member.endings for member in members), Counter()))}")
+        grid.wait_until_ready()
+        list(threads.map(Member.finish, members))
+    get_everything_back(grid, [each.root for each in members], [cap for each in members for cap in each.printed])
+
+
+@script(10)
+def killed_commands(grid, watch, random):
+    """Commands are killed or interrupted at random moments. After `rm -r` the member is charged nothing."""
+    _killed_commands(grid, watch, random, lambda: None)
+
+
+@script(10)
+def cut_off_commands(grid, watch, random):
+    """The same while four or more servers go away for long enough to make commands fail."""
+
+    def disturb():
+        grid.kill(*random.sample(grid.everyone, random.choice([4, 4, 6, 10])))
+        time.sleep(random.choice([1, 12]))
+        grid.start(*grid.stopped)
+
+    _killed_commands(grid, watch, random, disturb)
+
+
+@script(10)
+def killed_mounts(grid, watch, random):
+    """Mounts are killed under SQLite and an editor. No committed row is lost, and `rm -r` gets all the space back."""
+    root, committed = grid.do("mkdir").decode().strip(), []
+    for number in range(5):
+        with mounted(grid, root) as (point, mount):
+            command = [sys.executable, "-c", _PROGRAMS, point, f"row-{number}-"]
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as programs:
+                first = programs.stdout.readline()
+                assert first, programs.stderr.read()
+                time.sleep(random.uniform(0.5, 2))
+                mount.kill()
+                committed += (first + programs.stdout.read()).split()
+            subprocess.run(["fusermount3", "-uz", point], check=True)
+    with mounted(grid, root) as (point, _), contextlib.closing(sqlite3.connect(point / "db", timeout=60)) as database:
+        assert database.execute("pragma integrity_check").fetchall() == [("ok",)]
+        rows = [row for (row,) in database.execute("select n from t")]
+        assert len(rows) == len({*rows}) and {*rows} >= {*committed}
+        assert (point / "letter").stat().st_size == 20_000
+    watch.lines.append(f"{len(committed)} rows committed")
+    get_everything_back(grid, [root], [])
