@@ -181,7 +181,6 @@ def killed_mounts(grid, watch, random):
                 time.sleep(random.uniform(0.5, 2))
                 mount.kill()
                 committed += (first + programs.stdout.read()).split()
-            subprocess.run(["fusermount3", "-uz", point], check=True)
     with mounted(grid, root) as (point, _), contextlib.closing(sqlite3.connect(point / "db", timeout=60)) as database:
         assert database.execute("pragma integrity_check").fetchall() == [("ok",)]
         rows = [row for (row,) in database.execute("select n from t")]

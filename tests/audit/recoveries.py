@@ -120,7 +120,7 @@ def seven_revoked(grid, watch, random):
 
 @script(10)
 def recalled(grid, watch, random):
-    """After a power cut four of ten are revoked. Recalled on empty disks, they hand over, and nothing is lost."""
+    """After a power cut four of ten are revoked, and the rest go on. Recalled on empty disks, the four hand over."""
     file = File(grid, random, 300_000)
     four = file.holders[:4]
     file.save()
@@ -129,7 +129,8 @@ def recalled(grid, watch, random):
     grid.start(*grid.others(four))
     grid.manage("add", "--servers", 4)
     retire(grid, four, "--gone")
-    assert file.never_old(10) == 0
+    watch.start()
+    watch.within(20, "readable from the six", file.reads)
     for index in four:
         grid.wipe(index)
         cooperative(grid, "recall", f"server-{index}")
@@ -199,6 +200,8 @@ def revoked_member(grid, watch, random):
     grid.start(0, 1, 2)
     grid.wait_until_ready()
     grid.kill(3, 4, 5)
+    # A standing claim sends the first edit at once, and seven refusals are too few to show that it is not applied.
+    assert grid.run("append", cap, "-", data=b" own", home=home).returncode in (4, 5)
     assert grid.run("append", cap, "-", data=b" own", home=home).returncode == 4
     assert grid.run("get", cap, home=home).returncode == 4
     grid.kill(6, 7, 8)

@@ -40,7 +40,8 @@ def any_four(grid, watch, random):
     for count in [4] * 8 + [3] * 2:
         file.save()
         wait_until(file.is_whole, "ten shares")
-        grid.cut([network.DEVICES], grid.others(random.sample(grid.everyone, count)), "both")
+        near = random.sample(grid.everyone, count)
+        grid.cut([network.DEVICES, *near], grid.others(near), "both")  # Servers in reach would relay to the others.
         assert file.reads() == (count == 4)
         network.heal()
 
