@@ -220,7 +220,7 @@ class _File:
         sightings = defaultdict(list)
         for seen in self.checks:
             servers = seen.health["servers"]
-            if seen.health["shares"] > min(10, len({server["id"] for server in servers})):
+            if seen.health["shares"] > min(10, len({*(server["id"] for server in servers), *seen.health["damaged"]})):
                 yield Violation("miscounted", seen.name, f"{seen.health['shares']} shares on {len(servers)} servers")
             for server in servers:
                 sightings[server["id"]].append((seen, (server["sequence"], server["version"])))

@@ -220,7 +220,7 @@ def fail_the_last_save(operations):
 
 @breaks("ending")
 def leak_a_cap(operations):
-    last(operations, "page-0", "writable").note = "cannot save tf1w-aaaa"
+    last(operations, "page-0", "writable").note = "cannot save tf1fw-aaaa"
 
 
 @breaks("idle")

@@ -18,7 +18,7 @@ from tests.audit.scripting import MIB, script
 
 NOT_APPLIED = (2, 3, 4)
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-_CAP = re.compile(r"^tf1[wd]\S+", re.MULTILINE)
+_CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
 _PROGRAMS = """
 import itertools, os, shutil, sqlite3, sys
 os.chdir(sys.argv[1])

@@ -115,7 +115,7 @@ def _copy_of(home):
 def findings_in_logs(grid, folder):
     """Tracebacks and caps."""
     for path in [*map(grid.log, grid.everyone), *folder.glob("*.log")]:
-        for sign in ("Traceback", "tf1w", "tf1d", "tf1r"):
+        for sign in ("Traceback", "tf1fw", "tf1fr", "tf1d"):
             if sign in path.read_text():
                 yield f"{path} contains {sign}"
 
