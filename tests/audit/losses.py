@@ -6,7 +6,7 @@ import time
 
 import tenfold
 from tests.audit import network
-from tests.audit.outside import each, flip_bits_in, is_alive, wait_until
+from tests.audit.outside import SECTOR_BYTES, each, flip_bits_in, is_alive, wait_until
 from tests.audit.recording import is_whole
 from tests.audit.recoveries import creates
 from tests.audit.scripting import MIB, File, append_and_die, back_up, on_forty, script
@@ -112,6 +112,25 @@ def damage_to_each_kind(grid, watch, random):
         watch.start()
         watch.within(20, f"every file right after harm to {pattern}", library.reads)
         grid.wait_until_ready()
+
+
+@script(10)
+def misplaced_sector(grid, watch, random):
+    """On every disk one sector of one catalog mirror holds another's bytes, as after a misdirected write."""
+    library = Library(grid, random)
+    for _ in range(2):
+        time.sleep(6)  # An idle store then has a checkpoint.
+        library.edit()
+    time.sleep(6)
+    grid.kill(*grid.everyone)
+    for index in grid.everyone:
+        with max(grid.disk(index).glob("catalog-*-a")).open("r+b") as file:
+            sectors = file.read()
+            file.seek(len(sectors) // SECTOR_BYTES * 3 // 4 * SECTOR_BYTES)
+            file.write(sectors[:SECTOR_BYTES])
+    grid.start(*grid.everyone)
+    watch.start()
+    watch.within(20, "every file right", library.reads)
 
 
 @script(10, cuts=True)
