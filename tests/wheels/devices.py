@@ -106,7 +106,7 @@ class Windows(Device):
         }
         (folder / "wine").mkdir()
         # Wine's services would otherwise start with a command, and hold its output open.
-        for command in ["wineserver", "--persistent"], ["wine", "winecfg", "-v", "win10"]:
+        for command in ["wineserver", "--persistent=600"], ["wine", "winecfg", "-v", "win10"]:
             quiet = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
             subprocess.run(command, env=self.environment, check=True, **quiet)
         pip("download", "--dest", folder / "wheels", "--no-deps", wheel("*win_amd64.whl"), platforms=["win_amd64"])
