@@ -235,7 +235,7 @@ async def test_far_over_quota_a_member_still_removes_names(world):
     await world.until(lambda: holds_only_an_empty_directory(world))
 
 
-@simulated(converges=False, seeds=range(3))
+@simulated(converges=False, seeds=[*range(3), 32])
 async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(world):
     """Its last messages reach only some of the servers, and it is never seen again."""
     maker, rng = world.device(), world.random

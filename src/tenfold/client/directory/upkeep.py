@@ -160,7 +160,9 @@ class Upkeep:
                 await self._discard(row, partial(_given_up_if, row))
 
         _, entries, hidden = await self._table.listing()
-        await each(hidden, tidy, FREEING_AT_ONCE)
+        if hidden:
+            await each(hidden, tidy, FREEING_AT_ONCE)
+            _, entries, _ = await self._table.listing()  # An expected file may have got its name meanwhile.
         return await self._settled_each(entries)
 
     # ---- Chores ----
