@@ -77,6 +77,9 @@ With 19,500 files in the group, adoption is bound by the processor. It first che
 (`2d2c557`), looked like a free gain, but a stand-in then used 9.5 s of processor time against 6.7 s on the event loop, because every signature
 passes the interpreter's lock to and fro. Signatures are 2.4 s of what is left, so checking a batch in one native call is the next step.
 
+`python -m bench.field four-holders --servers 16`, with a file of 256 MiB among 19,500 others: the next save was confirmed after 16.8 s and
+13.0 s with two seeds, against 270 s for release 0.1.0. The target of 15 s is missed in the first.
+
 ## Wrong guesses
 
 - That the holders should compare with a newcomer. Each of nine then listed its whole table over its uplink, just when saves needed it.
@@ -88,3 +91,6 @@ passes the interpreter's lock to and fro. Signatures are 2.4 s of what is left, 
 
 A stand-in keeps the headers that it adopted after it has handed its slot back. That makes the next absence cheap, but a server can come to hold
 heads for all 21 councils in ten that it sits on, which is twice a full server's memory for them.
+
+Servers that return to one group take their slots back one at a time, each after copying. While one with an empty disk copies, the others wait,
+and their stand-ins stay empty. Handing a slot back at once, when its stand-in has next to nothing, would cure that.
