@@ -5,6 +5,7 @@ import hashlib
 import random
 
 from tenfold.net.host import Host
+from tenfold.net.tls import PULSE_S
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 from tests.simulation.loop import Loop
 
@@ -251,12 +252,20 @@ class End:
         for line in local.uplink, remote.downlink:
             if line:
                 time_s = max(time_s, line.carry(self, len(args[1]) if args else 0, now))
+        if args and self.dialed:
+            self._pulse(now, time_s)
         time_s += local.latency_s + remote.latency_s + chance() * network.jitter_s
         if network.loss and chance() < network.loss:
             time_s += RETRANSMIT_S * 2 ** int(3 * chance() ** 3)
         if time_s > self._arrives_at:
             self._arrives_at = time_s
         (self.peer.host.loop if self.peer else network.scheduler.loops[0]).post(self._arrives_at, callback, *args)
+
+    def _pulse(self, start_s, stop_s):
+        """A real server gives signs of life while a long request is arriving."""
+        delay_s = self.local.latency_s + self.remote.latency_s
+        for pulse in range(1, int((stop_s - start_s) / PULSE_S) + 1):
+            self.peer.host.loop.post(start_s + delay_s + pulse * PULSE_S, self.peer._pinged)
 
     def retry(self, delay_s):
         stalled, self._stalled = self._stalled, None
