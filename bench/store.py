@@ -25,7 +25,7 @@ from figures import summary
 from pacing import arrivals, open_loop, popular
 
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, chunk_count
-from tenfold.format.crypto import SIGNATURE_BYTES, Signer
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer, storage_index
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import EMPTY, Node, around, cover_hashes, fold
@@ -311,8 +311,8 @@ async def scattered(store: Store, args: argparse.Namespace) -> Figures:
 
 async def full(store: Store, args: argparse.Namespace) -> Figures:
     """Start-up with many one-chunk shares, in a new process with a cold cache, after a clean stop."""
-    for start in range(0, args.shares, 10_000):
-        await closed_loop(store, (File(n, 1).edit(1) for n in range(start, min(start + 10_000, args.shares))), 256)
+    in_order = sorted(range(args.shares), key=lambda number: storage_index(Unsigned(number).key))  # That is quicker.
+    await closed_loop(store, (File(number, 1).edit(1) for number in in_order), 256)
     await store.close()
     drop_cache(args.dir)
     command = [sys.executable, __file__, "start", f"--dir={args.dir}"]

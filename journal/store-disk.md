@@ -54,12 +54,13 @@ three runs each:
 | Sectors zeroed | Files with a chunk that had under three sound records | Files unreadable | Stores that came up fresh, of 30 |
 |---|---|---|---|
 | 3% | 0 | 0 | 0 |
-| 6% | 1 | 1 | 0 |
-| 10% | 4 | 7 | 0 |
-| 15% | 11 | 20 | 1 |
-| 20% | 31 | 43 | 1 |
+| 6% | 0 | 0 | 0 |
+| 10% | 4 | 5 | 0 |
+| 15% | 12 | 16 | 1 |
+| 20% | 26 | 37 | 2 |
 
-From 10% on, sound records are lost along with both mirrors of the row or log item that led to them.
+From 10% on, sound records are lost along with both mirrors of the row or log item that led to them. Before
+a lost log item was made to cost only its own chunks, the last three rows were 7 for 4, 20 for 11 and 43 for 31.
 
 ## Measurements
 
@@ -75,6 +76,9 @@ From 10% on, sound records are lost along with both mirrors of the row or log it
 | Served of 60 a second in the ten seconds after, and their p99 | 8, 28 s | 58, 335 ms |
 | `start`: listening after a kill; with a bad row | | 3.2 s; 3.4 s, in 300 reads. 314 MiB at most |
 | `scattered`: 400 writes of two chunks a second, cold, while 740 MB are freed | | All kept up with; 44 / 131 ms |
+
+`peak --servers 15 --rate 50 --households 30 --files 750 --seconds 60` refused 472 operations with 0.1.0 and none now. Its
+hard disks were 69% busy at the ordinary peak, and are now 53%.
 
 The files of `cold` have 128 KiB and so no map, and the 222,000 others are empty. The read of a map is counted in a test.
 

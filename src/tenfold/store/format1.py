@@ -195,13 +195,7 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
 def _apart(runs: list[Any]) -> list[Run]:
     """The same chunks in runs that do not overlap. The later run wins."""
     found: list[Run] = []
-    for first, records, leaves in reversed(runs):
-        taken = tree.merge((run.first, run.count) for run in found)
-        for start, count in tree.subtract([(first, len(leaves) // HASH_BYTES)], taken):
-            at, stop = start - first, start - first + count
-            found.append(
-                Run(
-                    start, records[at * RECORD_BYTES : stop * RECORD_BYTES], leaves[at * HASH_BYTES : stop * HASH_BYTES]
-                )
-            )
+    for run in (Run(*fields) for fields in reversed(runs)):
+        taken = tree.merge((later.first, later.count) for later in found)
+        found += [run.part(*span) for span in tree.subtract([(run.first, run.count)], taken)]
     return found
