@@ -12,7 +12,7 @@ from tenfold.client.directory.removing import lease_cap
 from tenfold.errors import OutcomeUnknownError, TenfoldError, UnavailableError
 from tests.members.memory import MemoryGrid, World
 
-SEEDS = 80
+SEEDS = 200
 
 
 class Tree:
