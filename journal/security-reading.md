@@ -14,9 +14,10 @@ from one peer; for leaked keys or plaintext; and for reused salts. It was a read
 | One member filled a server's memory with unread replies | The 32 MiB limit was for each connection, and a member may have 4,096. With 32, the server grew to 1,035 MiB | `cluster/test_floods.py` | About 128 MiB for the server; whoever has the most is cut off |
 | A server filled its caller's memory with acknowledgements | It sent bulk pieces of one byte and read nothing. A caller never stops reading: 18 MB in left 53 MiB queued | A script; `net/test_frames.py` has the rule | A piece has 1 KiB or more, unless it is the last |
 | One quota could outgrow a server's memory, and keep it from starting | Headers now stay in memory. 15 GB pays for 2.6 million empty files, at 0.9 to 5 kB each | Arithmetic; `operations/test_quotas.py` has the limit | New files and growth stop at a quarter of the machine's memory |
+| A liar's refusals could stall its caller | Each could list 65,536 missing spans, which repair and `check` add up and sort again. An honest one lists 256 | Reading; `cluster/test_fuzzing.py` has the bound | 256 on the wire |
 
 The first two are one mistake: a rule that counts denials must count what a server *knows*, and must say what happens when seven
-cannot be had. The last three are limits that were set for one connection or one file, and not for their sum.
+cannot be had. Most of the rest are limits that were set for one connection or one file, and not for their sum.
 
 ## Left, and in the threat model
 
@@ -43,10 +44,10 @@ in the same cell and the victim's next version known ahead, and hides that versi
 - `client/cache/`, scratch files, the spool and `replace`: every stored or sent chunk has a fresh salt from the system.
   What is sealed under a server's salts, to compare it, never leaves the process.
 - Device keys, rekeying, old-disk notes, quotas, usage, deletions, directory entries and hidden rows.
-- Repair's choice of versions, filling, and freeing of surplus copies.
+- Repair's choice of versions, supply, filling, proofs of possession, and freeing of surplus copies.
 
 ## Not read
 
-The store's own formats and the migration; the C code; certificates, endorsing, succession and placement; repair's supply, pacing
+The store's own formats and the migration; the C code; certificates, endorsing, succession and placement; repair's pacing
 and scrubbing; the mount apart from borrowing; WebDAV apart from its gate; fsspec; the commands apart from joining; the status page;
 the Windows code.

@@ -171,3 +171,11 @@ async def test_a_client_gets_right_answers_while_three_servers_send_garbage(shar
             offset, length = rng.randrange(len(content)), rng.choice([10, 9000, 400_000])
             assert (await rng.choice(files).read(offset, length) == content[offset : offset + length]) is True
     assert failures == []
+
+
+def test_a_refusal_lists_only_so_many_gaps():
+    """Whoever asked adds them to a list, which a liar could otherwise make long and slow with a few replies."""
+    gaps = [(2 * at, 1) for at in range(messages.MAX_RUN_CHUNKS + 1)]
+    assert messages.decode_reply(messages.encode(messages.Refused("damaged", missing=gaps[1:]))).missing == gaps[1:]
+    with pytest.raises(Refusal):
+        messages.decode_reply(messages.encode(messages.Refused("damaged", missing=gaps)))

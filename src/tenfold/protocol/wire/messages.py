@@ -38,6 +38,7 @@ Share = Slot
 Chunk = Annotated[int, msgspec.Meta(ge=0, le=MAX_CHUNKS)]
 RunLength = Annotated[int, msgspec.Meta(ge=0, le=MAX_RUN_CHUNKS)]
 Spans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_SPANS)]
+FewSpans = Annotated[list[tuple[Chunk, Chunk]], msgspec.Meta(max_length=MAX_RUN_CHUNKS)]
 Level = Annotated[int, msgspec.Meta(ge=0, le=20)]
 
 
@@ -223,7 +224,7 @@ class Refused(Message):
     """With STALE, the signed statement that has the highest number."""
     standing: Standing | None = None
     """With WRONG_SHARE, so that the sender can learn who holds what."""
-    missing: Spans = msgspec.field(default_factory=list)
+    missing: FewSpans = msgspec.field(default_factory=list)
     """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
     report: Report | None = None
 
