@@ -110,6 +110,8 @@ class Member:
             said, complaint = process.communicate(timeout=HUNG_S)
         code = process.returncode
         self.endings[code] += 1
+        with self.home.with_suffix(".commands").open("a") as journal:
+            print(f"{time.time():.3f}", code, kind, *touched, complaint.strip(), file=journal)
         assert stops or (code in (0, *NOT_APPLIED, 5) and complaint.count("\n") == bool(code)), (kind, code, complaint)
         if code == 0 and not stops and time.monotonic() - started < 3:
             self.taken_s[kind] = time.monotonic() - started
@@ -166,6 +168,21 @@ def cut_off_commands(grid, watch, random):
         grid.start(*grid.stopped)
 
     _killed_commands(grid, watch, random, disturb)
+
+
+@script(10)
+def deleter_dies(grid, watch, random):
+    """A deletion reaches all ten, and its notice none. Removing the name, or the cap again, gets the space back."""
+    root = grid.do("mkdir").decode().strip()
+    grid.do("put", "-", f"{root}/named", data=random.randbytes(MIB))
+    caps = [grid.do("cap", "write", f"{root}/named").decode().strip(), grid.put(random.randbytes(2 * MIB))]
+    grid.corrupt(grid.everyone, ["deaf"])
+    grid.wait_until_ready()
+    for cap in caps:
+        grid.do("rm", cap)
+    grid.corrupt(grid.everyone, [])
+    grid.wait_until_ready()
+    get_everything_back(grid, [root], caps[1:])
 
 
 @script(10)
