@@ -28,7 +28,8 @@ mean loss is the same, about 150 files.
 
 The connections showed when a local grid starts. On 200 servers each took 0.7 s of processor time to get ready with one ring, and 1.2 s with
 four. Much of that was polling neighbours that did not listen yet, so a local grid now starts its servers together. That gave 0.8 s, against
-0.5 s for release 0.1.0 in the same minute.
+0.5 s for release 0.1.0 in the same minute. On a machine with 8 cores and a slow disk, 250 servers were up after 27 s with release 0.1.0,
+40 s with one ring and 63 s with four; in memory, after 23 s and, with four rings, 38 s.
 
 **Decoding once** was not built. One stand-in would rebuild all of a file's missing shares and pass them on. By arithmetic that helps the
 last shares more than the seventh: on one ring, a survivor with six endangered groups of four or five holders must still upload about

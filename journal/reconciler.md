@@ -62,7 +62,9 @@ With two holders away a save needs seven of eight, and with three, all seven. In
 saves a second), the save p99 was 261 ms in the calm and 268 ms from 20 s on; with another seed, 120 and 127 ms.
 
 One of 13 simulated servers was switched off for 25 minutes, while 25 small edits were made to 20 files of 1 MiB. Release 0.1.0 moved 301% of
-its shares' bytes for it. Now 1.5% move, and a night would add only its further edits.
+its shares' bytes for it. Now 1.5% move, and a night would add only its further edits. In the field (`night --servers 14 --households 3
+--files 300 --minutes 17`) it was 333% and 9.7%, which misses the 5%: there about 500 saves went to only 24 MB of shares, and the server must fetch
+what it missed. At the real size a night's saves are about 0.4% of a server's shares, by arithmetic.
 
 The time to replace four holders of an empty group, in the simulator, and what was cut:
 
