@@ -14,11 +14,19 @@ from random import Random
 
 from tests.audit.devices import mounted
 from tests.audit.outside import HUNG_S, TENFOLD, wait_until
-from tests.audit.scripting import MIB, script
+from tests.audit.scripting import MIB, on_a_device, script
 
 NOT_APPLIED = (2, 3, 4)
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
+_DELETE_AND_DIE = """
+import os, sys, tenfold
+with tenfold.connect_blocking(sys.argv[1]) as grid:
+    file = grid.open(input())
+    file.append(b"!")
+    file.delete()
+    os._exit(0)
+"""
 _PROGRAMS = """
 import itertools, os, shutil, sqlite3, sys
 os.chdir(sys.argv[1])
@@ -172,16 +180,14 @@ def cut_off_commands(grid, watch, random):
 
 @script(10)
 def deleter_dies(grid, watch, random):
-    """A deletion reaches all ten, and its notice none. Removing the name, or the cap again, gets the space back."""
+    """A device dies just after a deletion, before its notice. Removing the name, or the cap again, gets the space back."""
     root = grid.do("mkdir").decode().strip()
     grid.do("put", "-", f"{root}/named", data=random.randbytes(MIB))
     caps = [grid.do("cap", "write", f"{root}/named").decode().strip(), grid.put(random.randbytes(2 * MIB))]
-    grid.corrupt(grid.everyone, ["deaf"])
-    grid.wait_until_ready()
     for cap in caps:
-        grid.do("rm", cap)
-    grid.corrupt(grid.everyone, [])
-    grid.wait_until_ready()
+        on_a_device(grid, _DELETE_AND_DIE, cap)
+    time.sleep(3)
+    watch.lines.append(f"charged after the deletions: {used_bytes(grid):,} bytes")
     get_everything_back(grid, [root], caps[1:])
 
 
