@@ -205,3 +205,50 @@ left out, the old script holds and the new one fails with "the flips missed" (se
 
 The new pacing and the shared search are measured only by `simulation/test_pacing.py`. The audit shows that answers and time
 bounds hold with them.
+
+## The sixth round
+
+The store, reading, saving and directories had been rewritten, and the manual promised more. The audit grew to match.
+
+| Addition | How it tells right from wrong |
+|---|---|
+| Rules *fleeting* and *less* | The injector records every spell in which it may harm more than three servers. A read outside those that took under 3 s must be of a version that stays, and no later read may show less |
+| Lying servers | `liar.py` builds the product's server and wraps its handlers. It is the one file that imports the product's insides |
+| Damage everywhere | Sectors of every file on every disk become zeros, noise or a copy of another sector, or lose a bit. The rates stop at 2%, where about one run in a thousand should lose a chunk by chance. The kernel counts what repair then fetches |
+| Warm devices | Processes share three device folders, which are backed up, restored (also into the same inodes), copied and damaged |
+| Killed commands | The tree is listed through its read cap after every command, since a write cap would finish the dead command's work. At the end `rm -r` must leave a usage of 0 |
+
+Two checks of the checks. The first release, under `--faults three` for 100 s (seed 12013), breaks *fleeting* four times and
+*less* once in 12,205 reads; the new code broke neither in 10,592. And with four denials planted in place of seven,
+both cases of `test_liars.py` read the old version.
+
+It found three faults in the product.
+
+| Fault | How | Cause |
+|---|---|---|
+| One misplaced sector on each disk made every file unavailable for good | `--faults damage` at 0.3%, in all three runs. Zeros and flipped bits, which the store's own tests use, do not show it. Nor did `damage_while_down` | A catalog cell with a right checksum was believed wherever it lay, so the sound mirror was never read. The stray split a frame, recovery saw a gap, and the store came up fresh. `misplaced_sector` is the smallest case |
+| A killed `mv`, `ln` or `rm` left 9.8 kB charged for good | `killed_commands`, twice in 800 commands | The device died between deleting a register and the notice, so holders kept the older copy. The next device saw "deleted" and did no more |
+| `cp -r` that was cut off midway exited with 3, "not applied", with folders made | `cut_off_commands` | Its message was true, and its exit code was not |
+
+My first account of the leak was wrong. I took it to hit any deleted file, and said so before the smallest case had run. That
+case, `deleter_dies`, passes: ordinary files are deleted anew by whoever comes next.
+
+Five times the audit was wrong or out of date.
+
+| Check | Why it failed | Now |
+|---|---|---|
+| `any_four` | Devices now reach holders through other servers, so three in reach were enough | The other seven are cut off from those three too |
+| `recalled` | It required "unavailable" where six current disks now give the right version | It requires that read |
+| `revoked_member` | A standing claim sends the first edit at once. Seven refusals are not eight, so exit code 5 is the true answer | 4 or 5, then 4 for the next edit; the content is still checked |
+| *miscounted* | `check` names servers with incomplete shares under `damaged` | Those count as servers too |
+| Caps in logs | It had always looked for `tf1w` and `tf1r`, and a file's cap starts with `tf1fw` or `tf1fr`. So the earlier rounds' "no cap in any log" covered only directories | It looks for the right prefixes |
+
+| Run, on the code of that hour | Seed | Result |
+|---|---|---|
+| The older checker, 10 servers for 150 s and 40 for 200 s; `python -m tests.chaos 200` | 12001, 12003 | Held |
+| The 47 older scripts | 12002 | 44 held, and the three above held once mended (seed 12030) |
+| `--faults three`; `lies` on 10 and on 22 servers | 12013; 12011, 12033 | Held |
+| `--faults damage` | 12012, 12031, 12032 | **Stuck** |
+| The field, 14 servers, 150 s | 12022 | Held |
+| Damage at rising rates, backups, returning disks, stand-ins | 12021 | Held. With 0.1, 0.3, 1 and 2% of the sectors spoilt, servers fetched 0.9, 2.0, 6.1 and 11.9% of a full rebuild |
+| `killed_commands`; `cut_off_commands`; `killed_mounts` | 12030; 12020; 12030 | **Leaked**; **false exit code**; held |

@@ -180,7 +180,7 @@ def cut_off_commands(grid, watch, random):
 
 @script(10)
 def deleter_dies(grid, watch, random):
-    """A device dies just after a deletion, before its notice. Removing the name, or the cap again, gets the space back."""
+    """A device dies between a deletion and its notice. Removing the name or the cap again frees the space."""
     root = grid.do("mkdir").decode().strip()
     grid.do("put", "-", f"{root}/named", data=random.randbytes(MIB))
     caps = [grid.do("cap", "write", f"{root}/named").decode().strip(), grid.put(random.randbytes(2 * MIB))]
