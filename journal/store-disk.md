@@ -126,6 +126,8 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
   servers at once showed it. The store now refuses both: such leaves, and a delta that does not lead to its root.
 - **Letting the cleaner flush packs at its own pace.** It held the pack's lock while it waited for the arm, so checkpoints
   and then saves waited for the least urgent work.
+- **Trusting any cell with a good checksum.** Our tests only zeroed sectors and flipped bits. One sector copied to the
+  wrong place in a catalog split a frame in two, and the store came up fresh though its other mirror was perfect.
 - **Finding a frame's file by where its cells lay.** After a checkpoint the mark with that number is in the other file.
 - **A map shared by two versions** counted as half wasted once one was dropped, which cost a read for each such file.
 - **Removing an old catalog without syncing the folder.** A power cut brought it back onto a full disk.

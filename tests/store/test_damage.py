@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 
 import pytest
@@ -76,7 +77,7 @@ async def saved_files(machine, count=1, edits=3):
 
 
 async def large_file(machine, chunks=1024):
-    store, file = await machine.start(), ModelFile(0)
+    store, file = await machine.start(), ModelFile("large")
     store.put_meta(b"joined", b"yes")
     await machine.run(file.edit(store, chunks, staged=[(0, chunks)]))
     await machine.run(store.close())
@@ -163,6 +164,45 @@ def test_no_one_block_holds_anything_but_records_that_is_not_also_elsewhere(endi
                 machine.kill()
 
     simulate(scenario)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_sector_that_belongs_elsewhere_costs_no_state_and_no_map(seed):
+    async def edit(store, files):
+        for file in files:
+            await file.edit(store, file.head.header.chunks, runs=[(5, 1)])
+            await store.durable(file.index)
+
+    async def scenario(machine):
+        rng, files = machine.random, [await large_file(machine, 448)]
+        files += await saved_files(machine, count=2)
+        for pause_s in 10, 10, 0:
+            await machine.run(edit(machine.store, files[1:]))
+            await asyncio.sleep(pause_s)
+        states = [machine.store.head(file.index) for file in files]
+        machine.kill()
+        snapshot = machine.drive.snapshot()
+        sectors = {name: list(cells.scan(data)) for name, data in snapshot.items()}
+        places = [
+            (name, at * SECTOR_BYTES)
+            for name, found in sectors.items()
+            for at, cell in enumerate(found)
+            if cell or name.startswith("catalog")
+        ]
+        by_file = [list(group) for _, group in itertools.groupby(places, lambda place: place[0])]
+        for _ in range(60):
+            targets = rng.choice(by_file)
+            (source, start), (name, at) = rng.choice(rng.choice((targets, places))), rng.choice(targets)
+            machine.drive.restore(snapshot)
+            machine.drive.files[name].data[at : at + SECTOR_BYTES] = snapshot[source][start : start + SECTOR_BYTES]
+            store = await machine.start()
+            assert not (store.fresh or store.lost) and [store.head(file.index) for file in files] == states
+            for file in files:
+                version = store.head(file.index).head
+                await machine.run(store.nodes(file.index, version.id, SHARE, [(0, 5)]))
+            machine.kill()
+
+    simulate(scenario, seed)
 
 
 @pytest.mark.parametrize("rate", [0.003, 0.01, 0.03])

@@ -19,6 +19,11 @@ def _names(generation: int) -> tuple[str, str]:
     return f"catalog-{generation:012x}-a", f"catalog-{generation:012x}-b"
 
 
+def _sector(generation: int, offset: int) -> int:
+    """Frames are read in the order in which they lie, so a cell counts only in its own place. Generations lie apart."""
+    return generation * 0x9E3779B1 + offset // cells.CELL_BYTES
+
+
 class Catalog:
     def __init__(self, volume: Volume, names: list[str]) -> None:
         self._volume = volume
@@ -71,9 +76,10 @@ class Catalog:
         first, second = _names(generation)
         size, frame, mended = self._sizes[generation], None, False
         for offset in range(0, size, READ_BYTES):
-            length = min(READ_BYTES, size - offset)
-            found = list(cells.scan(await self._volume.read(first, offset, length)))
-            spares = list(cells.scan(await self._volume.read(second, offset, length))) if None in found else found
+            length, sector = min(READ_BYTES, size - offset), _sector(generation, offset)
+            found = list(cells.scan(await self._volume.read(first, offset, length), sector))
+            spare_data = await self._volume.read(second, offset, length) if None in found else b""
+            spares = list(cells.scan(spare_data, sector)) or found
             for cell, spare in zip(found, spares, strict=True):
                 if sound := cell or spare:
                     if frame and frame.number != frames.number_of(sound):
@@ -93,7 +99,8 @@ class Catalog:
                 await volume.write(partial(volume.disk.truncate, name, end))
             if frame.whole:
                 items = [(index, item or b"") for index, item in frame.items(label)]
-                await volume.put(name, label.offset, frames.encode(frame.number, label, items))
+                data = frames.encode(frame.number, label, items, _sector(generation, label.offset))
+                await volume.put(name, label.offset, data)
         await volume.write(partial(volume.sync, None))
         if self._oldest < generation:
             self.copied = b""
@@ -108,7 +115,8 @@ class Catalog:
     ) -> None:
         volume, generation = self._volume, max(self._sizes)
         offset, oldest = self._sizes[generation], generation if self.copied is None else self._oldest or generation
-        data = frames.encode(self.number + 1, Label(offset, change, meta, (log_start, oldest)), rows)
+        label = Label(offset, change, meta, (log_start, oldest))
+        data = frames.encode(self.number + 1, label, rows, _sector(generation, offset))
         for name in _names(generation):
             await volume.put(name, offset, data)
             if not offset:

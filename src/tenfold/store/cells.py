@@ -2,8 +2,12 @@
 
 A checksum over a whole structure only says that something in it is wrong. With cells, two damaged copies still give
 the whole, unless both have lost the same cell.
+
+A disk may also put a sector in the wrong place. That does no harm to a reader that goes by a cell's tag and position.
+One that goes by where it lies gives the `sector` at which its cells start, and that is then part of their checksums.
 """
 
+import itertools
 import struct
 import zlib
 from collections.abc import Iterator
@@ -29,20 +33,25 @@ def encoded_bytes(length: int) -> int:
     return max(1, -(-length // PAYLOAD_BYTES)) * CELL_BYTES
 
 
-def encode(tag: int, data: bytes) -> bytes:
+def _seeds(sector: int | None) -> Iterator[int]:
+    return itertools.repeat(0) if sector is None else (number & 0xFFFFFFFF for number in itertools.count(sector))
+
+
+def encode(tag: int, data: bytes, sector: int | None = None) -> bytes:
     pieces: list[bytes] = []
+    seeds = _seeds(sector)
     for position, at in enumerate(range(0, len(data) or 1, PAYLOAD_BYTES)):
         cell = _FIELDS.pack(tag, position, len(data)) + data[at : at + PAYLOAD_BYTES].ljust(PAYLOAD_BYTES, b"\0")
-        pieces += zlib.crc32(cell).to_bytes(_CHECKSUM_BYTES, "little"), cell
+        pieces += zlib.crc32(cell, next(seeds)).to_bytes(_CHECKSUM_BYTES, "little"), cell
     return b"".join(pieces)
 
 
-def scan(data: bytes) -> Iterator[Cell | None]:
+def scan(data: bytes, sector: int | None = None) -> Iterator[Cell | None]:
     """Each sector's cell, or None where it holds no sound one."""
-    view = memoryview(data)
+    view, seeds = memoryview(data), _seeds(sector)
     for at in range(0, len(data) - CELL_BYTES + 1, CELL_BYTES):
         checksum, tag, position, length = _HEAD.unpack_from(data, at)
-        sound = checksum == zlib.crc32(view[at + _CHECKSUM_BYTES : at + CELL_BYTES])
+        sound = checksum == zlib.crc32(view[at + _CHECKSUM_BYTES : at + CELL_BYTES], next(seeds))
         yield (tag, position, length, data[at + _HEAD.size : at + CELL_BYTES]) if sound else None
 
 

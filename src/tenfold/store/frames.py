@@ -32,11 +32,14 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Label).decode
 
 
-def encode(number: int, label: Label, items: list[tuple[bytes, bytes]]) -> bytes:
+def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: int | None = None) -> bytes:
     """One mirror. Enters the items in the label."""
     label.indexes, label.sizes = [index for index, _ in items], [len(item) for _, item in items]
-    head = cells.encode(number << _PART_BITS | _LABEL, _encode(label))
-    return b"".join([head, cells.encode(number << _PART_BITS | _ITEMS, b"".join([item for _, item in items])), head])
+    head, mirror = _encode(label), b""
+    for part, text in (_LABEL, head), (_ITEMS, b"".join([item for _, item in items])), (_LABEL, head):
+        start = None if sector is None else sector + len(mirror) // cells.CELL_BYTES
+        mirror += cells.encode(number << _PART_BITS | part, text, start)
+    return mirror
 
 
 def mark(number: int) -> bytes:
