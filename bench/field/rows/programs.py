@@ -268,7 +268,7 @@ def read_again(desk, folder):
 @row
 def git(desk, folder):
     source, count = desk.tree(550)
-    sh("git init -q --template=; git add -A; git commit -qm one; git gc -q", source)
+    sh("git init -q --template=; git add -A; git -c maintenance.auto=0 commit -qm one; git gc -q", source)
     desk.copy_in(source, work := folder / "work")
     sh("git status --porcelain; sleep 1; git status --porcelain", work)
     check = 'test -z "$(git status --porcelain)"'
