@@ -45,6 +45,10 @@ last quarter of a second.
 The first version swept at every lookup that went to the grid. git's many missing names set it off again and again, and one `git status`
 fetched 42 MB of headers for 550 files. It now sweeps only when a file that exists has to be asked about.
 
+That was tuned on 550 files, and failed on 5,500. There git stats from eleven threads, each of which set off a full sweep, and the answers
+grew old before they were used: `git status` took 86 s and fetched 358 MB. Sweeps now share one lead, less what has been asked for and not
+yet used. That gave 22 s and 96 MB, and cost the small tree 0.4 s.
+
 One question to each server about many files was planned, and not built. Requests on one connection already go side by side, so it would
 save no round trip. A reply is mostly a signed header, which it would not shorten.
 
@@ -56,8 +60,8 @@ a commit, all of which SQLite orders itself. With one spare journal, each commit
 
 ## Results
 
-The figures are in [docs/mount.md](../docs/mount.md#speed). Four targets were missed narrowly, and what is left in each is saves that
-must come one after another:
+The figures are in [docs/mount.md](../docs/mount.md#speed). Four programs are slower than was aimed for, and what is left in each is round
+trips that come one after another:
 
 | Program | What is left | What would remove it |
 |---|---|---|

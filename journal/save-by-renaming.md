@@ -18,7 +18,7 @@ that the new file is safe on the grid. At that moment nothing says what the file
 | As a change to a sibling: a pointer to its version, and the chunks that differ | about 40 kB | none | Not safe. See below |
 | In a spare twin that is kept from the last save | one chunk, but 75 MB the first time | none | Doubles the quota of every edited file for good |
 | Servers copy from the sibling's holders over the network | one chunk and proofs | 7.2 MB over a volunteer's uplink: 3 to 12 s | Slower than the target by itself |
-| Servers copy from their own share of the sibling | 0.47 MB, in 1.4 s | reads and writes 7.2 MB | Chosen |
+| Servers copy from their own share of the sibling | 0.48 MB, in 1.2 s | reads and writes 7.2 MB | Chosen |
 
 Only the first and the last were built and measured. The other figures follow from the format.
 
@@ -57,7 +57,7 @@ to the microsecond, and a mount takes that as the sign that the content is the s
 
 ## An inserted byte
 
-Chunks are compared in place. One byte inserted in the middle of 20 MB costs 38 MB and 16 s, against 75 MB and 30 s before. Keeping the cap would have doubled that, since
+Chunks are compared in place. One byte inserted in the middle of 20 MB costs 38 MB and 17 s, against 75 MB and 30 s before. Keeping the cap would have doubled that, since
 the shifted half goes first into the new file and then into the old. So if the new file's name shows what it is for, as `book.tmp`
 does, its new chunks are sealed under the sibling's key as well, and the servers copy them back at the rename.
 

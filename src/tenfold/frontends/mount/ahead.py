@@ -34,7 +34,7 @@ _WALK_STEPS, _WALK_S = 3, 2.0
 _PACE_S, _LEAD = 0.25, 6
 """Each sweep asks about six times as many as were looked at in the last quarter of a second."""
 _LEAST, _MOST = 16, 512
-_MOST_SWEEPS = 4
+_MOST_SWEEPS = 16
 _PASSED_S = 10.0
 _WHOLE_BYTES = 512 << 10
 """A larger directory is not read whole. The names to come are known only if a program has listed it."""
@@ -57,10 +57,20 @@ class _Recent(Generic[K, V]):
         seen = self._seen.get(key)
         return seen if seen and now() - seen.at < self._for_s else None
 
+    def __len__(self) -> int:
+        self._expire()
+        return len(self._seen)
+
+    def drop(self, key: K) -> None:
+        self._seen.pop(key, None)
+
     def note(self, key: K, at: float, value: V) -> None:
         if key not in self._seen or self._seen[key].at < at:
             self._seen.pop(key, None)
             self._seen[key] = Sighting(at, value)
+        self._expire()
+
+    def _expire(self) -> None:
         while self._seen and not self.get(oldest := next(iter(self._seen))):
             del self._seen[oldest]
 
@@ -104,7 +114,8 @@ class Ahead:
         """By directory and key. None marks a name that has changed since, so that no older answer can stand."""
         self.stats: _Recent[Cap, Stat] = _Recent()
         self._grid = grid
-        self._asked: _Recent[Cap, None] = _Recent(FRESH_S / 2)
+        self._asked: _Recent[Cap, None] = _Recent()
+        """The files that have been asked about ahead, and that no program has come to yet."""
         self._passed: _Recent[Cap, None] = _Recent(_PASSED_S)
         self._listings: _Recent[Cap, list[Entry]] = _Recent()
         self._hushed: _Recent[Cap, File] = _Recent()
@@ -125,12 +136,15 @@ class Ahead:
 
     def note_look(self, directory: Cap, file: Cap) -> None:
         self._files.note(file)
+        self._asked.drop(file)
         for cap in (directory, file):
             self._passed.note(cap, now(), None)
 
     def sweep_files(self, trail: Iterable[Place]) -> None:
         """A file's size has to be asked for. The trail leads from its directory up to the root."""
-        if files := self._files.lead():
+        if lead := self._files.lead():
+            # More would be a second old before its turn came. Several threads that walk at once share the lead.
+            files = max((lead - len(self._asked)) // 2, _LEAST)
             self._start(list(trail), _Sweep(files, max(files // 4, _LEAST)))
 
     def sweep_directories(self, trail: Iterable[Place]) -> None:
@@ -163,7 +177,7 @@ class Ahead:
             for entry in await self._to_come(place, sweep.files_left):
                 if entry.cap and entry.cap.directory:
                     jobs += [self._enter(Place(entry.cap, "", []), sweep, for_files=for_files)] if entry.owned else []
-                elif entry.cap and sweep.files_left and not self._asked.get(entry.cap):
+                elif entry.cap and sweep.files_left and not self._is_known(entry.cap):
                     sweep.files_left -= 1
                     self._asked.note(entry.cap, now(), None)
                     jobs.append(self._measure(entry.cap))
@@ -186,6 +200,9 @@ class Ahead:
             self._note_entries(cap, asked_at, entries)
         at = bisect_right(entries, place.key, key=lambda entry: fold(entry.name))
         return entries[at:] + [entry for entry in entries[:at] if not (entry.cap and self._passed.get(entry.cap))]
+
+    def _is_known(self, file: Cap) -> bool:
+        return bool(self._asked.get(file) or self.stats.get(file))
 
     async def _measure(self, cap: Cap) -> None:
         asked_at = now()
