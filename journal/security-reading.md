@@ -25,7 +25,7 @@ cannot be had. Most of the rest are limits that were set for one connection or o
 |---|---|
 | With three holders away, a liar's refused deletion can still take effect if servers restart | A joiner must adopt what fewer than seven deny, or three liars could hide a save |
 | A joiner with fewer than seven honest sources keeps a liar's invented files | The same. Checking deeds would not close it, since claims and notices have none |
-| A snapshot of a running device brings back a used standing claim | The seal sees copies, backups and restarts, but nothing on the device survives a snapshot. Servers must take the higher of two versions under one number. Argued, not tried |
+| A snapshot of a running device brings back a used standing claim | The seal sees copies, backups and restarts, but nothing on the device survives a snapshot. Servers must take the higher of two versions under one number. Since narrowed: a small write after a pause asks not to displace its own number, and a device that is shown a version of its session that it did not sign gives the session up |
 | `book.tmp` is sealed with the key of `book` | Otherwise a large rewrite by rename is sent twice |
 | A device forgets what it has seen of a deleted file | Otherwise its folder grows with every deletion. The holders keep the file deleted |
 | The memory limit is the machine's, not a container's; repair of saved files ignores it | Refusing repair would cost shares |

@@ -1,11 +1,13 @@
 """What a device keeps in its folder between runs."""
 
+import math
 import os
 import shutil
 import sqlite3
 import struct
 import zlib
 
+import msgspec
 import pytest
 
 import tenfold
@@ -117,3 +119,22 @@ async def test_the_next_run_knows_who_holds_the_file(home):
         holders = grid.peers.groups.holders(index)
     async with tenfold.connect(home) as grid:
         assert grid.peers.groups.holders(index) == holders
+
+
+@pytest.mark.parametrize("saves_since", [1, 2])
+async def test_a_device_that_is_rolled_back_while_running_drops_no_save(home, saves_since):
+    async with tenfold.connect(home) as grid:
+        for _ in range(8):  # Between two versions of one number, each wins half of the time.
+            file = await grid.create(b"_")
+            session = grid.cache.sessions.take(file.cap.index)
+            snapshot = msgspec.structs.replace(session, saved_at=-math.inf)
+            grid.cache.sessions.put_back(file.cap.index, session)
+            for _ in range(saves_since):
+                await file.append(b"A")
+            async with tenfold.connect(shutil.copytree(home, home.with_name(file.cap.index.hex()))) as restored:
+                restored.cache.sessions.put_back(file.cap.index, snapshot)
+                again = await restored.open(file.cap)
+                with pytest.raises(tenfold.OutcomeUnknownError, match="gone back in time"):
+                    await again.append(b"B")
+                await again.append(b"C")
+            assert await file.read() == b"_" + b"A" * saves_since + b"C"

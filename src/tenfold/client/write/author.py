@@ -1,11 +1,14 @@
 """What one session puts into the headers that it signs."""
 
+from collections import deque
+
 from tenfold.client.write.draft import Draft
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header, Version
 from tenfold.format.tree import EMPTY
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.editors import next_editors, next_mark
 from tenfold.protocol.file.saving import Session
 
@@ -15,6 +18,8 @@ class Author:
         self.signer = signer
         self._peers = peers
         self._index = index
+        self.signed: deque[bytes] = deque(maxlen=2 * PROMISED)
+        """The ids of the latest versions."""
 
     def sign(self, draft: Draft, session: Session, sequence: int, root: bytes, saved: Version, *, anew: bool) -> Header:
         """A version that begins the file `anew` says nothing of who wrote before it."""
@@ -36,6 +41,7 @@ class Author:
             deleted=draft.deleted or bool(base and base.deleted),
         )
         self._peers.trust(header)
+        self.signed.append(header.id)
         return header
 
     def sign_deletion(self, sequence: int) -> Header:

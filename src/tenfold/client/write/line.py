@@ -29,6 +29,13 @@ _MAX_FETCHING = 64
 _FETCHED_CHUNKS = 3
 
 
+class RolledBackError(OutcomeUnknownError):
+    """The session has saved versions that it does not remember, so headers cannot show what became of its edits."""
+
+    def __init__(self) -> None:
+        super().__init__("this device has gone back in time, as after a snapshot; the edit was probably not applied")
+
+
 class Batch(Struct, eq=False):
     edits: list[Edit]
     task: asyncio.Task[object] | None
@@ -139,7 +146,7 @@ class Line:
             follower.moved.check()
 
     def fail(self, batch: Batch, error: Exception) -> None:
-        outage = isinstance(error, UnavailableError)
+        outage = isinstance(error, UnavailableError | RolledBackError)
         if isinstance(error, OSError):
             error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
         failure = error

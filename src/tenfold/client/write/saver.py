@@ -13,7 +13,7 @@ from tenfold.client.write.author import Author
 from tenfold.client.write.claims import Claims, Overtaken, Proposal
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
-from tenfold.client.write.line import Batch, Line
+from tenfold.client.write.line import Batch, Line, RolledBackError
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_connected
@@ -336,6 +336,9 @@ class Saver:
         attempt, attempts = save.attempt, save.batch.attempts
         if save.batch.stranded:
             return Event.OVERTAKEN
+        if any(sibling.id not in self._author.signed for sibling in delivery.siblings):
+            save.session.id = self._host.random.randbytes(SESSION_BYTES)
+            raise RolledBackError
         if attempt.standing and not attempt.base and not delivery.highest:
             # The key is still new, and servers ration claims on unknown files.
             save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)

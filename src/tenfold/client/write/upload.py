@@ -57,6 +57,8 @@ class Delivery(Round):
     def __init__(self, peers: Peers, header: Header) -> None:
         super().__init__(peers, header.index)
         self.header = header
+        self.siblings: list[Header] = []
+        """Versions of the same session, with this number or a higher one, that servers have named."""
         self.highest = 0
         """The highest signed number among the rivals that overtook this version, or 0."""
         self.contended = False
@@ -86,8 +88,11 @@ class Delivery(Round):
             except Refusal:
                 return False
             # A claim of the same number is no obstacle, and may be this session's own. Nor are its later versions.
-            own = isinstance(rival, Header) and rival.session == self.header.session
-            if rival.sequence >= self.header.sequence + isinstance(rival, Claim) and not own:
+            if rival.sequence < self.header.sequence + isinstance(rival, Claim):
+                return False
+            if isinstance(rival, Header) and rival.session == self.header.session:
+                self.siblings.append(rival)
+            else:
                 self.highest = max(self.highest, rival.sequence)
         return False
 

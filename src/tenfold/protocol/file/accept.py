@@ -43,6 +43,13 @@ def check_newer(state: FileState, header: Header) -> None:
         raise Refusal(Reason.STALE, "this server has held a newer version")
 
 
+def check_unused(state: FileState, header: Header) -> None:
+    """For a writer that asks not to displace a version of the same number, as it may have signed that and forgotten."""
+    newest = state.newest()
+    if newest and newest.sequence == header.sequence and newest.id != header.id:
+        raise Refusal(Reason.STALE, "this server has another version of that number")
+
+
 def check_room(state: FileState, header: Header) -> None:
     """Writers stop short of the limit, so that repair can still bring seven servers up to one version."""
     if len(state.copies) > 2 and not _fits(with_notice(state, header), 3 / 4):

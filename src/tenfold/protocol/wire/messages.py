@@ -101,7 +101,8 @@ class Write(Message):
     base_header: bytes = b""
     """For a server that may lack the base. If that is saved, the server takes the change and fetches the rest later."""
     fallback: Propose | None = None
-    """If another session has come first, the server takes this too, and its reply has the `report`."""
+    """If another session has come first, the server takes this too, and its reply has the `report`.
+    A write with one comes after a pause, and never displaces a version of its own number."""
 
 
 class Part(Message):

@@ -187,6 +187,8 @@ class Writes:
         held = state.find(header.id, share)
         if held and request.base and not state.find(request.base, share):
             return state
+        if request.fallback:
+            accept.check_unused(state, header)
         base = self._base_for(request, header, state)
         runs, spans, added = [], [], 0
         written: dict[Node, bytes] = {}
