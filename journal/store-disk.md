@@ -136,7 +136,7 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
 
 ## What still falls short
 
-- `store/` grew by a sixth. The conversion and the queue are new, and they outweigh the index, page editor and C that went.
+- `store/` grew by a fifth. The conversion and the queue are new, and they outweigh the index, page editor and C that went.
 - A deleted file's row stays in memory, at 0.9 kB. Moving such rows to disk would leave a quarter of that, and make the
   table's users wait for reads again.
 - 400 whole segments a second are all that one hard disk can take, since each is written twice. It keeps up, but with a
