@@ -82,9 +82,12 @@ hard disks were 69% busy at the ordinary peak, and are now 53%.
 
 The files of `cold` have 128 KiB and so no map, and the 222,000 others are empty. The read of a map is counted in a test.
 
+With ten times the shares (`bench/store.py full --shares 2220000`, flash, cold cache) the first read came after 19 s, and
+the store took 1,878 MiB. With 222,000 it was 3.3 s and 213 MiB, and 286 after 30,000 saves.
+
 A whole server takes fewer writes than it did. `bench/one_server.py`, alternately, two runs each on files of 1 and 512 MB:
-3,100 to 5,300 a second against 6,900 to 7,400. On another machine, before the last trimming, it was 2,000 against 3,500
-to 4,700. About half of the difference is the store's: it now builds a version's tree and mirrors its log item at each
+3,100 to 5,300 a second against 6,900 to 7,400. On another machine it was 1,720 to 1,820 against 3,550
+to 4,870, which misses the 3,000 that were to be kept. The profile is flat, and the store is a quarter of it. About half of the difference is the store's: it now builds a version's tree and mirrors its log item at each
 save, where a busy file's edits used to overwrite each other in memory first.
 
 `Eager`, which ran small requests without a task, went in `b1fb9a9dd3ede8c51bc85c8bd35167c5311584ce`. With the servers
