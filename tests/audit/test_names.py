@@ -87,7 +87,7 @@ def test_bad_input_gets_one_line_and_loses_nothing(grid, tmp_path):
 def test_servers_hold_neither_content_nor_caps(grid):
     cap = grid.put(b"plain words " * 1000)
     grid.do("repair", cap)
-    for path in [*grid.path.glob("data/*/log-*"), *grid.path.glob("servers/*/*")]:
+    for path in filter(Path.is_file, [*grid.path.glob("data/*/log-*"), *grid.path.glob("servers/**/*")]):
         assert b"plain words" not in path.read_bytes() and cap.encode() not in path.read_bytes()
 
 
