@@ -58,8 +58,9 @@ async def populate(machine: Machine, process: int) -> Tally:
 async def load(machine: Machine, process: int, phases: list[Phase]) -> Tally:
     devices = machine.devices(process)
     await devices.open_files()
-    # Real devices have a heap each. Here one collection would stop them all, for as long as the history is large.
-    gc.disable()
+    # Real devices have a heap each. Here a full collection would stop them all, for as long as the history is large.
+    gc.freeze()
+    gc.set_threshold(10_000, 10, 10**9)
     await devices.load(phases, common_start())
     await devices.close()
     await devices.verify()

@@ -138,3 +138,14 @@ def test_each_member_has_a_rate_and_all_together_have_one():
     assert limits.charge(b"c", burst // 2)
     clock.time_s += 1.1
     assert not limits.charge(b"a", 0)
+
+
+async def test_no_relay_is_asked_while_seven_holders_answer(cut_off):
+    grid, peers = cut_off
+    peers.host.keys.pop()
+    for key in peers.groups.roster.by_key.keys() - set(peers.host.keys):
+        assert await peers.ask(key, messages.Look(0, bytes(32), 0, 0), 30)
+    file = await grid.create(b"a")
+    await asyncio.sleep(1)
+    await file.read()
+    assert [peers.link(key).route for key in peers.host.keys] == [None] * 3

@@ -28,8 +28,8 @@ from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire.messages import encode
 
 DEVICE_TICK_S = 0.25
-SERVER_TICK_S = 2.0
-"""Nobody is waiting for a server's own requests, and servers seldom change networks."""
+SLOW_TICK_S = 2.0
+"""For servers, which seldom change networks, and for a silence that has outlasted all the steps."""
 RELAY_RETRY_S = (0.25, 60.0)
 """Most servers that cannot be reached are simply away, so each failure through a relay quadruples the wait."""
 _PING, _DIAL, _RELAY = 1, 2, 3
@@ -233,9 +233,11 @@ class Connector:
             self._spare = None
 
     def _wind(self) -> None:
-        tick_s = DEVICE_TICK_S if self._is_device else SERVER_TICK_S
+        tick_s = DEVICE_TICK_S if self._is_device else SLOW_TICK_S
         if self.current:
             tick_s = max(tick_s, 1.5 * self.owner.least_s)
+        if self._silent_ticks > _SECOND_DIAL and not self._spare:
+            tick_s = max(tick_s, SLOW_TICK_S)
         self._timer = asyncio.get_running_loop().call_later(tick_s, self._tick)
 
     def _unwind(self) -> None:

@@ -10,6 +10,7 @@ from tenfold.net.bulk import BULK
 from tenfold.net.connector import Connector, Route
 from tenfold.net.host import Host
 from tenfold.net.round_trip import RoundTrip
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, GetHashes, Look, Message, Part, Refused
@@ -54,6 +55,8 @@ class Link:
         """The last connection failed, and none has worked since."""
         self.rejection: Refused | None = None
         """Why the server turned the last connection away."""
+        self.fellows: tuple[bytes, ...] = ()
+        """The holders of the file that it was last asked about."""
         self._host = host
         self._links = links
         self._connector = Connector(host, identity, self)
@@ -90,6 +93,10 @@ class Link:
     def least_s(self) -> float:
         """The quickest round trip on the latest connection. Unlike the mean, it does not change with the load."""
         return self._round_trip.least_s
+
+    @property
+    def answers(self) -> bool:
+        return self.connected and self.silent_s() <= self.overdue_s()
 
     def overdue_s(self) -> float:
         """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
@@ -317,11 +324,15 @@ class Links:
                 link.drop_if_idle_since(since)
 
     def find_relay(self, target: Link) -> ServerEntry | None:
-        """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one."""
+        """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one.
+
+        None unless a save needs it. Most silent servers are away, and in a storm every device has dozens.
+        """
+        fellows = (self._links.get(key) for key in target.fellows)
+        if not target.fellows or sum(bool(link and link.answers) for link in fellows) >= WRITE_QUORUM:
+            return None
         reached = [
-            link
-            for link in self._links.values()
-            if link is not target and link.route is Route.DIRECT and link.silent_s() <= link.overdue_s()
+            link for link in self._links.values() if link is not target and link.route is Route.DIRECT and link.answers
         ]
         nearest = sorted(reached, key=lambda link: link.least_s)[:_RELAY_CHOICES]
         return self._host.random.choice(nearest).server if nearest else None

@@ -47,6 +47,7 @@ class Round:
 
     def expect(self, key: bytes) -> None:
         self.pending[key] = self.pending.get(key, 0) + 1
+        self.peers.link(key).fellows = self.holders.servers
 
     def send(self, key: bytes, request: Request, *, patient: bool = False) -> None:
         self.expect(key)

@@ -45,6 +45,7 @@ async def until_connected(links: list[Link]) -> None:
             for link in dict.fromkeys(links):
                 link.observers[signal.check] = None
                 undo.callback(link.observers.pop, signal.check)
+                link.fellows = tuple(other.server.key for other in links)
                 link.connect()
             await signal.until(is_decided, LATE_S)
     if connected() < WRITE_QUORUM:
