@@ -16,10 +16,32 @@ from tenfold.net.host import Host
 KEY = bytes(32)
 
 
+def new_spool(host, key, folder, seed=bytes(32), base=bytes(32)):
+    kept = spool.Spool(host, key, folder)
+    kept.build_on(seed, base)
+    return kept
+
+
+async def test_a_salt_comes_again_only_with_the_same_writer_base_place_and_plaintext(tmp_path):
+    async def salts(first, plaintext, **options):
+        kept = new_spool(Host(), KEY, tmp_path, **options)
+        slot = await kept.add(first, plaintext)
+        await kept.finish()
+        records = await kept.records(slot, 2, 0)
+        kept.close()
+        return [records[at : at + chunks.SALT_BYTES] for at in (0, chunks.RECORD_BYTES)]
+
+    run = bytes(2 * CHUNK_BYTES)
+    assert await salts(0, run) == await salts(0, run)
+    found = await salts(0, run) + await salts(1, run) + await salts(0, run[:-1] + b"x")
+    found += await salts(0, run, seed=b"s" * 32) + await salts(0, run, base=b"b" * 32)
+    assert len(set(found)) == 10
+
+
 async def test_runs_that_straddle_stripes_come_back_whole_to_early_and_late_servers(monkeypatch, tmp_path):
     monkeypatch.setattr(spool, "_STRIPE_SLOTS", 3)
     monkeypatch.setattr(spool, "_UNSTRIPED", 2)
-    rng, kept, runs, first = random.Random(1), spool.Spool(Host(), KEY, tmp_path), [], 0
+    rng, kept, runs, first = random.Random(1), new_spool(Host(), KEY, tmp_path), [], 0
     for count in (rng.randint(1, 17) for _ in range(30)):
         plaintext = rng.randbytes(count * CHUNK_BYTES)
         runs.append((first, await kept.add(first, plaintext), count, plaintext))
@@ -45,7 +67,7 @@ async def test_a_spool_that_closes_under_its_senders_leaves_no_traceback(tmp_pat
     gc.collect()
     reported = []
     asyncio.get_running_loop().set_exception_handler(lambda _, context: reported.append(context))
-    kept = spool.Spool(SteppedHost(), KEY, tmp_path)
+    kept = new_spool(SteppedHost(), KEY, tmp_path)
     slot = await kept.add(0, bytes(CHUNK_BYTES))
     await kept.finish()
     senders = [asyncio.create_task(kept.records(slot, 1, share)) for share in range(3)]
@@ -63,7 +85,7 @@ async def test_a_spool_that_closes_under_its_senders_leaves_no_traceback(tmp_pat
 async def test_closing_frees_the_disk_even_if_cancelled_work_is_still_referred_to(tmp_path):
     gc.collect()
     before = len(os.listdir("/proc/self/fd"))
-    kept = spool.Spool(SteppedHost(), KEY, tmp_path)
+    kept = new_spool(SteppedHost(), KEY, tmp_path)
     slot = await kept.add(0, bytes(CHUNK_BYTES))
     await kept.finish()
     work = [asyncio.create_task(job) for job in (kept.records(slot, 1, 0), kept.plaintext(0, slot, 1))]

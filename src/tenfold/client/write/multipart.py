@@ -23,7 +23,7 @@ from tenfold.net.link import Link
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, CopyPart, Done, Message, Part, Refused
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, CopyPart, Done, Message, Part, Refused, Resumed
 
 _PARTS_IN_FLIGHT = 4
 _LEAST_PART_CHUNKS = 32
@@ -34,7 +34,7 @@ _BORROWED = 0
 
 
 def upload_of(peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> Upload:
-    """`delivered` holds the (server, slot) of the parts that earlier attempts got through."""
+    """`delivered` holds the (server, slot) of the parts that earlier attempts, or processes, may have got through."""
     if draft.loan or any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
         return MultipartUpload(peers, draft, contents, delivered)
     del draft.slots[:]
@@ -114,6 +114,9 @@ class MultipartUpload(Upload):
                 # Parts beyond what the link needs would only delay this device's other requests.
                 window = min(window + 1, _PARTS_IN_FLIGHT) if now() - asked_at < _PART_WAIT_S else 1
                 (_, count), _ = in_flight.popleft()
+                if isinstance(reply, Resumed):
+                    staged = set(reply.parts)
+                    self._delivered.update((key, slot) for first, slot, _ in parts if first in staged)
                 if isinstance(reply, Done):
                     delivery.progressed_at = now()
                     report(commit.share, count)

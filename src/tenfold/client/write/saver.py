@@ -20,7 +20,7 @@ from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_con
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
-from tenfold.format.statements import SESSION_BYTES, Header
+from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.peers import timing
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
@@ -233,6 +233,7 @@ class Saver:
     async def _build(self, save: _Save) -> Event:
         attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
+        save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
         try:
             earlier = batch.attempts.results_in(attempt.base_header, save.session.id)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []

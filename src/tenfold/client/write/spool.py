@@ -2,9 +2,11 @@
 
 A header must be signed before any record is sent, so a large edit is sealed in full first. The spool outlives an
 attempt: the next one reuses every run whose plaintext and position are the same, and so do the servers.
+Salts are derived from the plaintext, so a later process that repeats the edit makes the same records too.
 """
 
 import asyncio
+import hashlib
 from array import array
 from collections import deque
 from collections.abc import Iterator
@@ -15,6 +17,7 @@ from tenfold.base.waiting import abandon, ignore_failure
 from tenfold.client.local.scratch import DiskFile
 from tenfold.format import chunks
 from tenfold.format.chunks import CHUNK_BYTES, CODED_BYTES, HASH_BYTES, SALT_BYTES, SEALED_BYTES
+from tenfold.format.crypto import tagged_hash
 from tenfold.net.host import Host
 
 _PARALLEL = 6
@@ -37,6 +40,12 @@ def _stripes(slot: int, count: int) -> Iterator[tuple[int, int, int]]:
         slot, count = slot + taken, count - taken
 
 
+def salts_for(secret: bytes, first: int, plaintext: bytes) -> bytes:
+    """A salt must never seal two plaintexts, so each depends on every byte of the run, and on where that lies."""
+    run = secret + first.to_bytes(8) + hashlib.sha256(plaintext).digest()
+    return hashlib.shake_256(run).digest(len(plaintext) // CHUNK_BYTES * SALT_BYTES)
+
+
 class Spool:
     """Chunks lie in numbered slots, from 1. A *map* gives each chunk of the file its slot, or 0."""
 
@@ -45,6 +54,7 @@ class Spool:
         """The last attempt's map."""
         self._host = host
         self.key = read_key
+        self._secret = b""
         self._folder = folder
         self._files: dict[int, DiskFile] = {}
         self._leaves = bytearray(HASH_BYTES)
@@ -52,8 +62,13 @@ class Spool:
         self._read_before: set[tuple[int, int]] = set()
         self._sealing: deque[asyncio.Task[None]] = deque()
 
+    def build_on(self, seed: bytes, base: bytes) -> None:
+        """Call this before adding. With the base's id in the salts, servers cannot see old content come back."""
+        self._secret = tagged_hash("salts", seed + base)
+
     async def add(self, first: int, plaintext: bytes) -> int:
         """Start sealing whole chunks. Returns the first of their consecutive slots."""
+        assert self._secret
         count = len(plaintext) // CHUNK_BYTES
         slot = self.previous[first] if first < len(self.previous) else _NONE
         sealed_before = slot and self.previous[first : first + count] == array("I", range(slot, slot + count))
@@ -115,12 +130,11 @@ class Spool:
             self._sealing.popleft()
 
     async def _seal(self, first: int, slot: int, plaintext: bytes) -> None:
-        salts = self._host.random.randbytes(len(plaintext) // CHUNK_BYTES * SALT_BYTES)
-        leaves = await self._host.offload(partial(self._write, first, slot, plaintext, salts))
+        leaves = await self._host.offload(partial(self._write, first, slot, plaintext))
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
-    def _write(self, first: int, slot: int, plaintext: bytes, salts: bytes) -> bytes:
-        coded, leaves = chunks.code(self.key, first, plaintext, salts)
+    def _write(self, first: int, slot: int, plaintext: bytes) -> bytes:
+        coded, leaves = chunks.code(self.key, first, plaintext, salts_for(self._secret, first, plaintext))
         left = memoryview(coded)
         for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
             self._files[number].write(offset, left[:length])

@@ -194,6 +194,12 @@ class Done(Message):
     pass
 
 
+class Resumed(Done):
+    """Answers a Part. The upload has taken over one that was cut off, whose parts began at these chunks."""
+
+    parts: Annotated[list[Chunk], msgspec.Meta(max_length=MAX_SPANS)]
+
+
 class Records(Message):
     first: Chunk
     records: bytes
@@ -280,6 +286,7 @@ Request = (
 )
 Reply = (
     Done
+    | Resumed
     | Refused
     | Records
     | Report

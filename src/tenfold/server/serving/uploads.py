@@ -7,6 +7,7 @@ from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.server.limits.pool import Pool
+from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.staging import Staging
 
@@ -31,6 +32,8 @@ class Uploads:
     def __init__(self, shares: Shares) -> None:
         self._shares = shares
         self._under_way: dict[_Key, tuple[Staging, asyncio.TimerHandle]] = {}
+        self._sent_on: dict[_Key, Connection] = {}
+        """The connection of each upload's last part. One that is being committed has none: a copy may own its parts."""
         self._places = Pool(MAX_UPLOADS)
 
     def find(self, sender: bytes, header: Header, share: int) -> Staging | None:
@@ -38,8 +41,27 @@ class Uploads:
         upload = self._under_way.get(_key(sender, header, share))
         return upload[0] if upload else None
 
-    def open(self, sender: bytes, header: Header, share: int) -> Staging:
+    def take_over(self, peer: Connection, header: Header, share: int) -> list[int]:
+        """Gives a session that has no upload the largest that its device left behind. Returns where the parts begin.
+
+        They are proved again before they count, so nothing rests on its being a repeat of the same change.
+        """
+        key = _key(peer.admission.key, header, share)
+        left = [
+            other
+            for other, gone in self._sent_on.items()
+            if gone.closed and gone.device_key == peer.device_key and other._replace(session=key.session) == key
+        ]
+        if peer.closed or not left:
+            return []
+        old = max(left, key=lambda other: self._under_way[other][0].staged_chunks)
+        del self._sent_on[old]
+        self._under_way[key] = self._under_way.pop(old)
+        return list(self.open(peer, header, share).parts)
+
+    def open(self, peer: Connection, header: Header, share: int, *, committing: bool = False) -> Staging:
         """The session's upload, aimed at this version and begun if need be."""
+        sender = peer.admission.key
         key = _key(sender, header, share)
         if key in self._under_way:
             staging, timer = self._under_way[key]
@@ -51,6 +73,10 @@ class Uploads:
         else:
             raise Refusal(Reason.BUSY, "too many uploads are under way")
         self._under_way[key] = staging, asyncio.get_running_loop().call_later(IDLE_S, self._end, key)
+        if committing:
+            self._sent_on.pop(key, None)
+        else:
+            self._sent_on[key] = peer
         return staging
 
     def staged_chunks(self, sender: bytes, owner: bytes) -> int:
@@ -74,6 +100,7 @@ class Uploads:
 
     def _end(self, key: _Key) -> None:
         if upload := self._under_way.pop(key, None):
+            self._sent_on.pop(key, None)
             self._places.take(key.sender, -1)
             upload[1].cancel()
             upload[0].close()

@@ -13,6 +13,7 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
     MAX_RUN_CHUNKS,
+    MAX_SPANS,
     Announce,
     Commit,
     Done,
@@ -21,6 +22,7 @@ from tenfold.protocol.wire.messages import (
     Propose,
     Refused,
     Report,
+    Resumed,
     Stored,
     Withdraw,
     Write,
@@ -112,13 +114,14 @@ class Writes:
             if accept.is_stale(state, header):
                 return self._stale(state)
             self._shares.check_header(state, header)
-        staging = self.uploads.open(sender, header, request.share)
+        inherited = [] if upload else self.uploads.take_over(peer, header, request.share)
+        staging = self.uploads.open(peer, header, request.share)
         if request.records:
             self._admit_upload(sender, state, staging, len(request.records) // RECORD_BYTES)
             await staging.add(request.first, request.records, request.proof)
         else:
             staging.reuse(request.first, request.proof)
-        return Done()
+        return Resumed(inherited[:MAX_SPANS]) if inherited else Done()
 
     async def announce(self, peer: Connection, request: Announce) -> Done:
         notice = Notice.expect(self._shares.peers.verified(request.notice))
@@ -161,7 +164,7 @@ class Writes:
             if isinstance(request, Write):
                 reply = await self._shares.change(index, partial(self._written, request, header), answer)
             else:
-                rule = await self._committed(peer.admission.key, request, header, state)
+                rule = await self._committed(peer, request, header, state)
                 reply = await self._shares.change(index, rule, answer)
                 self.uploads.end(peer.admission.key, header, share)
         except BaseException as error:
@@ -214,14 +217,14 @@ class Writes:
         copy = accept.changed_copy(base, header, share, spans, change.holes)
         return accept.with_copy(state, copy), delta(request.base, kept=hashes)
 
-    async def _committed(self, sender: bytes, request: Commit, header: Header, state: FileState) -> Rule:
+    async def _committed(self, peer: Connection, request: Commit, header: Header, state: FileState) -> Rule:
         """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
         share = request.share
         if state.find(header.id, share):
             return lambda state: state
         base = self._base_for(request, header, state)
-        staging = self.uploads.open(sender, header, share)
-        self._admit_upload(sender, state, staging, 0)
+        staging = self.uploads.open(peer, header, share, committing=True)
+        self._admit_upload(peer.admission.key, state, staging, 0)
         delta = await staging.delta(base, request.holes)
 
         def keep(state: FileState) -> Step:
