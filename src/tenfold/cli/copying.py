@@ -22,7 +22,7 @@ from tenfold.client.directory.entry import Kind
 from tenfold.client.directory.errors import NotDirectoryError, PathError
 from tenfold.client.directory.names import is_location
 from tenfold.client.local.source import WINDOW_BYTES, Progress
-from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
 
 FILES_AT_ONCE = 64
 SMALL_BYTES = 128 << 10
@@ -96,10 +96,12 @@ class Copy:
         self._levels: list[list[tuple[Job, Item]]] = []
         self._small: dict[Directory, list[Small]] = {}
         self._copied = 0
+        self._changes_grid = False
         self._failure: TenfoldError | None = None
         self._skipped: list[tuple[End, Exception]] = []
 
     async def run(self, sources: list[End], target: End, *, inside: bool) -> None:
+        self._changes_grid = isinstance(target, GridEnd)
         jobs = []
         for source in sources:
             with self._skipping(source):
@@ -227,4 +229,6 @@ class Copy:
             self._failure = error
             if self._copied or len(self._levels) > 1:
                 error.args = (f"{shown(source.label)}: {error}; some others were copied, and repeating skips those",)
+                if self._changes_grid and isinstance(error, UnavailableError):
+                    raise OutcomeUnknownError(str(error)) from error
             raise

@@ -54,7 +54,10 @@ async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
             found = await presence(grid.file(cap))
             if found is Presence.EXISTS:
                 yield cap
-            elif found is Presence.DELETED or time.time() > note.stat().st_mtime + STALLED_UPLOAD_S:
+            elif found is Presence.DELETED:
+                await grid.file(cap).delete(missing_ok=True)  # The notice that frees its space may not have left.
+                _forget(note)
+            elif time.time() > note.stat().st_mtime + STALLED_UPLOAD_S:
                 _forget(note)
 
 

@@ -64,6 +64,7 @@ class Register:
             try:
                 return await self.file.edit(remove)
             except DeletedError:
+                await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
                 return False
             except NotFoundError:
                 if token == FIRST:

@@ -59,7 +59,7 @@ class Removal:
 
     async def delete_file(self, cap: WriteCap, *, missing_ok: bool) -> None:
         async def delete_lease() -> None:
-            if await presence(self._session.file(lease_cap(cap))) is Presence.EXISTS:
+            if await presence(self._session.file(lease_cap(cap))) is not Presence.ABSENT:
                 await self._delete(lease_cap(cap), missing_ok=True)
 
         self._session.chores.new_keys.discard(cap)
