@@ -70,11 +70,11 @@ class Cooperative:
         self._signer = signer
 
     @classmethod
-    def found(cls, path: Path, offers: Sequence[Offer]) -> Self:
+    def found(cls, path: Path, offers: Sequence[Offer], rings: int = RINGS) -> Self:
         if len(offers) < TOTAL_SHARES:
             raise BadInputError(f"a grid needs at least {TOTAL_SHARES} servers, not {len(offers)}")
         signer = Signer(os.urandom(KEY_BYTES))
-        cooperative = cls(path, signer, Roster(signer.key, 0, (), rings=RINGS), b"", [])
+        cooperative = cls(path, signer, Roster(signer.key, 0, (), rings=rings), b"", [])
         servers = cooperative._with_offers(offers)
         make_private_folder(path)
         with locked(path):

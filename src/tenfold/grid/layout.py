@@ -26,10 +26,13 @@ from tenfold.config.settings import SETTINGS_FILE, read_settings
 from tenfold.errors import BadInputError
 from tenfold.grid import ports
 from tenfold.net.names import split_address
+from tenfold.protocol.membership.placement import RINGS
 
 GRID_FILE = "grid.json"
 MEMBER = "member"
 QUOTA_BYTES = 10**15
+MANY_SERVERS = 100
+"""A larger grid has one ring. With four, each server has four times the neighbours, and one machine pays for all."""
 WRITERS = 16
 
 
@@ -77,7 +80,7 @@ class Layout:
             if (self.path / name).exists():
                 raise BadInputError(f"{self.path / name} is in the way; give the grid a folder of its own")
         offers = self._offers(range(count), disk_bytes)
-        cooperative = Cooperative.found(self.cooperative, offers)
+        cooperative = Cooperative.found(self.cooperative, offers, RINGS if count <= MANY_SERVERS else 1)
         create_device(self.home, cooperative.invite(MEMBER, QUOTA_BYTES).keys, cooperative.roster_raw)
         self._create_servers(cooperative, range(count), offers)
 
