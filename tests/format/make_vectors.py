@@ -5,6 +5,7 @@ import json
 from pathlib import Path
 
 from tests.format import reference as ref
+from tests.format.directory_vectors import directory
 from tests.refusals import flipped
 
 FOLDER = Path(__file__).parents[2] / "docs" / "vectors"
@@ -149,8 +150,29 @@ def changes():
     return {"read_key": READ_KEY, "base": base, "proofs": proofs, "changes": cases}
 
 
+def editors():
+    def case(why, base_editors, sequence, clock_us, expected, forgotten=0, last_mark=0, base_session=b"session1"):
+        """`session2` builds on version 900. The answers are worked out from the document."""
+        base = header(900, session=base_session, editors=list(base_editors.items()))
+        writer = {"session": b"session2", "sequence": sequence, "last_mark": last_mark, "clock_us": clock_us}
+        return {"why": why, "base": base, **writer, "editors": sorted(expected.items()), "forgotten": forgotten}
+
+    one, two, late = b"session1", b"session2", 200_000_000
+    crowd = {b"other-%02d" % at: at for at in range(1, 15)}
+    newest = {session: mark for session, mark in crowd.items() if mark > 3}
+    return [
+        case("its number will do", {two: 800}, 901, 30_000_901, {one: 900}, last_mark=800),
+        case("the clock is far ahead of its number", {}, 901, 30_000_902, {one: 900, two: 30_000_902}),
+        case("the base lists its own session", {one: 5000}, 901, 0, {one: 5000, two: 5001}),
+        case("it follows its own marked version", {two: 5000}, 901, 0, {two: 5001}, last_mark=5000, base_session=two),
+        case("a clock past the limit", {}, 901, 2**60, {one: 900, two: 2**52}),
+        case("recent editors stay", crowd, 901, 901, crowd | {one: 900}),
+        case("old editors go, down to twelve", crowd, late, late, newest | {one: 900}, forgotten=3),
+    ]
+
+
 def files():
-    makers = caps, chunk, statements, changes
+    makers = caps, chunk, statements, changes, editors, directory
     return {f"{make.__name__}.json": json.dumps(make(), indent=1, default=bytes.hex) + "\n" for make in makers}
 
 

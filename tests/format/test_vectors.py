@@ -1,20 +1,28 @@
 """The product agrees with the published vectors, and those are what the reference implementation makes."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
-from tenfold.errors import BadInputError
+from tenfold.client.directory.btree import scan
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import MalformedDirectoryError
+from tenfold.client.directory.register import Register
+from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, tree, validate
 from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed, verify_deed
 from tenfold.format.statements import Claim, Header, Notice, Version, parse_statement
+from tenfold.protocol.file.editors import next_editors, next_mark
 from tests.format.make_vectors import FOLDER, files, material
+from tests.members.memory import Content
 from tests.refusals import refused
 
-CAPS, CHUNK, STATEMENTS, CHANGES = (
-    json.loads((FOLDER / f"{name}.json").read_text()) for name in ("caps", "chunk", "statements", "changes")
+CAPS, CHUNK, STATEMENTS, CHANGES, EDITORS, DIRECTORY = (
+    json.loads((FOLDER / f"{name}.json").read_text())
+    for name in ("caps", "chunk", "statements", "changes", "editors", "directory")
 )
 unhex = bytes.fromhex
 
@@ -98,3 +106,34 @@ def test_changes(case):
         change = validate.Change(base.chunks, header.chunks, *spans)
         assert [list(node) for node in change.kept + change.replaced] == case["kept"] + case["replaced"]
         change.check(header, change.check_kept(base, unhex(case["hashes"])), written)
+
+
+@pytest.mark.parametrize("case", EDITORS, ids=lambda case: case["why"])
+def test_editors(case):
+    base = Header.parse(unhex(case["base"]))
+    mark = next_mark(base, case["sequence"], case["last_mark"], case["clock_us"])
+    made = next_editors(base, unhex(case["session"]), case["sequence"], mark)
+    assert made == ({unhex(session): mark for session, mark in case["editors"]}, case["forgotten"])
+
+
+async def entries_of(pages):
+    content = Content(b"".join(unhex(page).ljust(4096, b"\0") for page in pages))
+    cap = WriteCap(unhex(DIRECTORY["secret"]), directory=True)
+    return [Entry.parse(key, raw, cap) for key, raw in await scan(content)]
+
+
+async def test_a_directory():
+    found = await entries_of(DIRECTORY["pages"])
+    for entry, listed in zip(found, DIRECTORY["entries"], strict=True):
+        decoded = {name: unhex(listed.get(name, "")) for name in ("borrowed_key", "digest")}
+        decoded |= {"kind": Kind(listed["kind"].encode()), "cap": listed["cap"] and parse_cap(listed["cap"])}
+        assert entry == Entry(**listed | decoded)
+    caps_for_files = SimpleNamespace(file=lambda cap: cap)
+    assert Register(caps_for_files, found[2]).file.body.hex() == DIRECTORY["register_secret"]
+
+
+@pytest.mark.parametrize("bad", DIRECTORY["bad"], ids=lambda bad: bad["why"])
+async def test_bad_pages(bad):
+    error, words = (MalformedDirectoryError, None) if bad["reason"] == "malformed" else (TenfoldError, "newer release")
+    with pytest.raises(error, match=words):
+        await entries_of([bad["page"]])

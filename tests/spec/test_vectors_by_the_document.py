@@ -6,11 +6,13 @@ from pathlib import Path
 
 import pytest
 
+from tests.spec import directories
 from tests.spec import validator as v
 
 VECTORS = Path(__file__).parents[2] / "docs" / "vectors"
-CAPS, CHUNK, STATEMENTS, CHANGES = (
-    json.loads((VECTORS / f"{name}.json").read_text()) for name in ("caps", "chunk", "statements", "changes")
+CAPS, CHUNK, STATEMENTS, CHANGES, EDITORS, DIRECTORY = (
+    json.loads((VECTORS / f"{name}.json").read_text())
+    for name in ("caps", "chunk", "statements", "changes", "editors", "directory")
 )
 unhex = bytes.fromhex
 SECRET, INDEX, READ_KEY = (unhex(CAPS[name]) for name in ("secret", "index", "read_key"))
@@ -95,3 +97,38 @@ def test_changes(change, share):
     else:
         lists = [[list(node) for node in nodes] for nodes in v.check_change(*arguments)]
         assert lists == [change["kept"], change["replaced"]]
+
+
+@pytest.mark.parametrize("case", EDITORS, ids=lambda case: case["why"])
+def test_editors(case):
+    v.check_statement(base := unhex(case["base"]), INDEX, COOPERATIVE)
+    made = v.next_editors(base, unhex(case["session"]), case["sequence"], case["last_mark"], case["clock_us"])
+    assert made == ({unhex(session): mark for session, mark in case["editors"]}, case["forgotten"])
+
+
+def padded(pages):
+    return b"".join(unhex(page).ljust(4096, b"\0") for page in pages)
+
+
+def test_a_directory():
+    found = directories.read(padded(DIRECTORY["pages"]), unhex(DIRECTORY["secret"]))
+    for entry, listed in zip(found, DIRECTORY["entries"], strict=True):
+        expected = listed | {name: unhex(listed.get(name, "")) for name in ("borrowed_key", "digest")}
+        expected["kind"] = listed["kind"].encode()
+        if listed["cap"]:
+            letters, body = v.parse_cap(listed["cap"])
+            expected["cap"] = letters[1], body
+        assert {name: entry[name] for name in entry if entry[name]} == {n: e for n, e in expected.items() if e}
+    linked = found[2]
+    assert directories.register_secret(linked["cap"][1], linked["register"]).hex() == DIRECTORY["register_secret"]
+
+
+def test_a_directory_without_its_secret():
+    found = directories.read(padded(DIRECTORY["pages"]))
+    assert [entry["name"] for entry in found] == [e["name"] for e in DIRECTORY["entries"] if "\0" not in e["name"]]
+    assert found[0]["cap"] == ("r", v.parse_cap(DIRECTORY["child_read_cap"])[1])
+
+
+@pytest.mark.parametrize("bad", DIRECTORY["bad"], ids=lambda bad: bad["why"])
+def test_bad_pages(bad):
+    assert refusal(directories.read, padded([bad["page"]]), unhex(DIRECTORY["secret"])) == bad["reason"]

@@ -222,3 +222,17 @@ def check_statement(raw, index, cooperative_key):
     if tag == "header":
         check_deed(raw[165:334], index, cooperative_key)
     return statement_id
+
+
+def next_editors(base, session, sequence, last_mark, clock_us):
+    """The editors and `forgotten` of a version that is built on the header `base`."""
+    editors = {base[at : at + 8]: number(base[at + 8 : at + 16]) for at in range(350, len(base) - 64, 16)}
+    mark = max(sequence, 1 + max([last_mark, *editors.values()]))
+    if min(clock_us, 2**52) > mark + 30_000_000:
+        mark = min(clock_us, 2**52)
+    editors.setdefault(base[342:350], number(base[34:42]))
+    editors.pop(session, None)
+    own, forgotten = ({} if mark == sequence else {session: mark}), number(base[334:342])
+    while len(editors | own) > 256 or (len(editors) > 12 and min(editors.values()) <= mark - 120_000_000):
+        forgotten = max(forgotten, editors.pop(min(editors, key=editors.get)))
+    return editors | own, forgotten
