@@ -11,6 +11,7 @@ from tenfold.store.disk import FolderDisk
 from tenfold.store.store import Store
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+FIRST, *LATER = ARCHIVES
 EXPECTED_FILE = "expected.json"
 
 

@@ -15,6 +15,7 @@ import time
 from pathlib import Path
 
 import tenfold
+from tenfold.grid.layout import MEMBER
 from tests.frozen.archive import EXPECTED_FILE, pack, store_of, stored_views
 from tests.live_grid import LiveGrid, wait_for
 
@@ -87,6 +88,28 @@ def make_files(grid):
     return contents, links
 
 
+def make_names(grid):
+    """What directory format 2 added: a hard link across directories, a name not in form NFC, and a moved file."""
+    grid.aliases.add("names", grid.create(directory=True).cap)
+    grid.path("names:inner").mkdir()
+    grid.path("names:first").create(b"two names")
+    grid.path("names:inner/second").link(grid.path("names:first"))
+    grid.path("names:inner/draft").create(b"moved")
+    grid.path("names:inner/draft").rename(grid.path(decomposed := "names:cafe\u0301"))
+    return {"linked": ["names:first", "names:inner/second"], "decomposed": decomposed}
+
+
+def rekey(servers):
+    """Shuts out the grid's own device, and gives it the new key. Returns the recovery code that it had before."""
+    cooperative, other = ("--dir", servers.folder / "cooperative"), ("--home", servers.folder / "other-home")
+    roster, before = servers.folder / "cooperative" / "roster", servers.cli("recovery-code").text
+    servers.cli("join", servers.cli("coop", "invite", "Jun", *cooperative).text, *other)
+    new_key = servers.cli("coop", "rekey", MEMBER, *cooperative).text
+    servers.cli("publish", roster, *other)
+    servers.cli("rekey", new_key)
+    return before
+
+
 def describe(servers, grid, place, content):
     file = grid.open(place)
     return {
@@ -123,26 +146,34 @@ async def describe_views(folder):
         return stored_views(store)
 
 
+def catalog_of(folder):
+    """It changes at each checkpoint."""
+    return {path.name: path.read_bytes() for path in folder.glob("catalog-*")}
+
+
 def fill(servers):
-    expected = lose_seven_disks(servers)
+    expected = lose_seven_disks(servers) | {"stolen_code": rekey(servers)}
     expected |= {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
     with tenfold.connect_blocking(servers.home) as grid:
         contents, expected["symlinks"] = make_files(grid)
+        expected |= make_names(grid)
         (deleted := grid.create(b"gone")).delete()
         expected["deleted"] = str(deleted.cap)
-        servers.cli("repair", "-r", "home:")
+        for alias in "home:", "names:":
+            servers.cli("repair", "-r", alias)
         leave_a_receipt(servers, "home:empty")
         time.sleep(QUIET_S)
 
         expected["killed"] = killed = servers.holders(str(grid.open("home:ledger").cap))[-1]
-        manifest = servers.servers[killed].dir / "manifest-0"
-        checkpoint = manifest.read_bytes()
+        checkpoint = catalog_of(servers.servers[killed].dir)
         grid.open("home:ledger").append(b"twine 3\n")
         contents["home:ledger"] += b"twine 3\n"
         wait_for(lambda: killed in servers.holders(str(grid.open("home:ledger").cap)))
         files = expected["files"] = {"home:ledger": describe(servers, grid, "home:ledger", contents.pop("home:ledger"))}
         servers.pause(killed)
-        assert manifest.read_bytes() == checkpoint, "the last save must be in the log alone; run this again"
+        assert catalog_of(servers.servers[killed].dir) == checkpoint, (
+            "the last save must be in the log alone; run again"
+        )
         servers.kill(killed)
         files |= {place: describe(servers, grid, place, content) for place, content in contents.items()}
     expected["doubted"] = leave_a_doubt(

@@ -7,8 +7,11 @@ import pytest
 
 from tenfold.format import validate
 from tenfold.store.errors import DamagedError, StoreError
+from tests.frozen.archive import FIRST
 from tests.simulation.loop import KilledError
 from tests.store.machine import simulate
+
+pytestmark = pytest.mark.parametrize("frozen", [FIRST], indirect=True, ids=[FIRST.name])
 
 
 @pytest.fixture
