@@ -9,6 +9,7 @@ from tenfold.protocol.wire.messages import Announce, Pin, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.repair.pace import NARROWEST_BYTES
+from tenfold.store.files import GRACE_S
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, offers, restored
 from tests.simulation.world import simulated
 
@@ -115,6 +116,25 @@ async def test_a_slow_rebuild_finishes_on_a_file_that_is_edited_all_the_time(wor
         await file.append(b"applied as it comes")
     await restored(world, file, limit_s=1)
     assert traffic.records_in[server] == fetched
+
+
+@simulated()
+async def test_a_slow_rebuild_pins_the_version_that_it_fetches(world):
+    file = await world.device().create(world.random.randbytes(4 * MIB))
+    await restored(world, file)
+    server, *others = world.holders(file)
+    first = await head(others[0], file)
+    server.wipe()
+    server.bandwidth_bytes_s = 200_000
+    traffic = Traffic(world)
+    server.start()
+    await world.until(lambda: traffic.records_in[server] >= MIB)
+    await file.write(0, b"newer")
+    await file.device.close()
+    await asyncio.sleep(2 * GRACE_S)
+    assert traffic.records_in[server] < 4 * MIB, "the rebuild is still under way"
+    assert all(other.server.store.copy(first.index, first.id, at) for at, other in enumerate(others, 1))
+    await restored(world, file)
 
 
 @simulated()

@@ -90,6 +90,10 @@ BUGS = {
         swap("server.repair.patch.Patch._fetched", only_for_its_own_version()),
         catching_up.test_a_rebuild_whose_version_vanishes_keeps_what_it_has_staged,
     ),
+    "never pin": (
+        swap("server.repair.pull.Pull._hold", nothing),
+        catching_up.test_a_slow_rebuild_pins_the_version_that_it_fetches,
+    ),
     "compare only at the start": (
         swap("server.sync.feed.Feed.tick", nothing),
         lambda: catching_up.test_all_ten_get_a_save_whose_writer_died_at_once(up_s=10),
