@@ -212,7 +212,7 @@ Seeds 6,000,000 to 6,000,499 give the same traces on both.
 
 The device that ended left no traceback. It had been stopped by the run at the moment when the shell that had started the run
 exited. An 8 s run started in the same way did the same.
-The second run had the same seed and a session of its own.
+The second run had the same seed, and was detached from its shell.
 
 Two cores showed two faults. Where the kernel's outgoing ports start at 16384, they took the ports of a local grid. And with 512
 saves on their way from one device, servers fell silent for over a second and 4,096 creates at once failed: 7 of 10 runs failed,

@@ -25,7 +25,7 @@ counts were the same in every run of the first command. Ranges are the lowest an
 
 ## On a member's link
 
-`python bench/edit_unit.py`: a warm 256 MiB file, unaligned offsets, one operation at a time. The link (40 ms round trip,
+`python bench/edit_unit.py`, which is in release 0.1.0: a warm 256 MiB file, unaligned offsets, one operation at a time. The link (40 ms round trip,
 20 Mbit/s up, 100 down) is a queue inside the client, so it has no loss and no TCP slow start. Waits are medians of 5 to 30.
 
 | Write of | 4 KiB: sent | wait, ms | 16 KiB: sent | wait, ms | 128 KiB: sent | wait, ms |

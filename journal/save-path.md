@@ -96,7 +96,7 @@ pause, its 14 sends are the largest item and no Python function comes near them.
 
 ## Where the time goes
 
-`bench/timeline.py` before those changes, µs from the call, in a run whose floor was 1,247:
+`bench/timeline.py` (in release 0.1.0) before those changes, µs from the call, in a run whose floor was 1,247:
 
 | Fetches sent | Third reply | First write sent | Seventh sent | First acknowledgement | Seventh | Returned |
 |---|---|---|---|---|---|---|

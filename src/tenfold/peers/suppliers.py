@@ -32,10 +32,6 @@ class Suppliers:
         self._vain_searches = 0
         self._vain_at = -LATE_S
 
-    @property
-    def recoverable(self) -> bool:
-        return distinct_shares(self.sources) >= NEEDED_SHARES
-
     def add_sources(self, sources: list[Source]) -> None:
         self.sources = list(dict.fromkeys(self.sources + sources))
 

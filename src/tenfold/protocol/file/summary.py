@@ -7,11 +7,11 @@ from typing import NamedTuple, Self
 from tenfold.format.statements import NO_VERSION
 from tenfold.protocol.file.state import FileState
 
-GIST_BYTES = 16
+DIGEST_BYTES = 16
 _ID_BYTES = 4
-_PACKED = struct.Struct(f">{GIST_BYTES}sQQ{_ID_BYTES}sB")
+_PACKED = struct.Struct(f">{DIGEST_BYTES}sQQ{_ID_BYTES}sB")
 SUMMARY_BYTES = _PACKED.size
-LOST = _PACKED.pack(b"\xff" * GIST_BYTES, 0, 0, b"", 0)
+LOST = _PACKED.pack(b"\xff" * DIGEST_BYTES, 0, 0, b"", 0)
 """Stands for a file whose state has rotted away here. The server can neither vouch for any version nor deny one."""
 
 

@@ -8,7 +8,7 @@ import msgspec
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.file.summary import GIST_BYTES, LOST, summarize
+from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States
@@ -123,7 +123,7 @@ class Adoption:
 
 
 def _digest(summary: bytes) -> bytes:
-    return b"" if summary == LOST else summary[:GIST_BYTES]
+    return b"" if summary == LOST else summary[:DIGEST_BYTES]
 
 
 async def _verify(states: dict[bytes, FileState]) -> None:

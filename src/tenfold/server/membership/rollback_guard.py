@@ -27,7 +27,6 @@ WRITE_GAP_S = (0.01, 0.1)
 SYNC_GAP_S = 5.0
 """How much more it may lag after a power cut. No save waits for either."""
 NEIGHBOURS_GAP_S = 60.0
-_RETRY_S = 1.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
 _PAGE = 1024
 
