@@ -10,6 +10,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 
 from tests.audit.devices import mounted
@@ -176,6 +177,42 @@ def cut_off_commands(grid, watch, random):
         grid.start(*grid.stopped)
 
     _killed_commands(grid, watch, random, disturb)
+
+
+@script(10)
+def put_repeated(grid, watch, random):
+    """A large `put` is stopped twice and repeated, with its source changed each time. The last source is saved."""
+
+    def sent():
+        """The script has its network namespace to itself."""
+        return int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
+
+    def stop_midway(command):
+        start = sent()
+        with subprocess.Popen([TENFOLD, *command, "--home", home], stdout=subprocess.PIPE) as process:
+            while sent() - start < 0.3 * coded:
+                assert process.poll() is None, "it ended too soon"
+                time.sleep(0.005)
+            process.send_signal(random.choice(SIGNALS))
+            assert not process.stdout.read()
+
+    size, home, source = 160 * MIB, grid.new_home(), grid.folder / "source"
+    root, coded, caps = grid.do("mkdir").decode().strip(), 3.6 * size, []
+    for what, place in (("a new name", [f"{root}/big"]), ("a replacement", [f"{root}/big"]), ("no name", [])):
+        data = bytearray(random.randbytes(size))
+        for _ in range(2):
+            source.write_bytes(data)
+            stop_midway(["put", source, *place])
+            for offset in (random.randrange(size // 8), random.randrange(size - 1)):
+                data[offset] ^= 1
+        source.write_bytes(data)
+        start = sent()
+        caps += _CAP.findall(grid.do("put", source, *place, home=home).decode())
+        part = (sent() - start) / coded
+        watch.lines.append(f"{what}: the last try sent {part:.0%} of the whole")
+        assert grid.do("get", *(place or caps[-1:])) == data
+        assert part < 0.8, "it started from the beginning"
+    get_everything_back(grid, [root], caps + _CAP.findall(insist(grid, "tidy", home=home)))
 
 
 @script(10)
