@@ -9,7 +9,6 @@ from typing import Self
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
 from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.summary import is_wanting
 from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.store.arm import Urgency, urgency, working_for
 from tenfold.store.checkpoint import LAST_INDEX
@@ -96,11 +95,6 @@ class Store:
     def totals(self, lo: int, hi: int) -> Totals:
         """Of the buckets from `lo` up to `hi`."""
         return self._heads.totals(_bucket_key(lo), _bucket_key(hi))
-
-    def incomplete(self) -> list[bytes]:
-        """Files with a copy that lacks some chunks."""
-        wanting = [index for index in self._heads.rows if is_wanting(self._heads.head(index)[1])]
-        return [index for index in wanting if any(copy.missing for copy in self.head(index).copies)]
 
     @property
     def change_number(self) -> int:
