@@ -167,3 +167,11 @@ def test_missing_chunks_are_stored_and_a_state_of_format_1_has_none():
     assert FileState.decode(state.encode()) == state
     format_1 = msgspec.msgpack.encode(msgspec.msgpack.decode(state.encode())[:6])
     assert [copy.missing for copy in FileState.decode(format_1).copies] == [(), ()]
+
+
+def test_finding_rot_frees_no_older_copy():
+    old, saved = version(1, size=4096), version(2, size=4096)
+    state = accept.with_copy(holding(old), Copy(saved, SHARE, 0, ((0, 1),)))
+    state = accept.with_rot(accept.with_notice(state, notice(saved)), old.id, SHARE, [(0, 1)])
+    assert [copy.header for copy in state.copies] == [old, saved]
+    assert [copy.header for copy in accept.with_records(state, saved.id, SHARE, [(0, 1)]).copies] == [saved]

@@ -13,11 +13,11 @@ def session(number):
     return number.to_bytes(8)
 
 
-def version(sequence, by=0, saved=None, **fields):
+def version(sequence, by=0, saved=None, size=0, **fields):
     return Header.sign(
         SIGNER,
         sequence=sequence,
-        size=0,
+        size=size,
         root=bytes(32),
         deed=bytes(DEED_BYTES),
         session=session(by),

@@ -89,11 +89,15 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
 def with_records(state: FileState, version_id: bytes, share: int, spans: Sequence[Span]) -> FileState:
     """These chunks of a copy have been stored, or found to be sound."""
     copy = state.copy(version_id, share)
-    return _with_missing(state, copy, tree.subtract(copy.missing, spans)) if copy else state
+    filled = _with_missing(state, copy, tree.subtract(copy.missing, spans)) if copy else state
+    return state if filled is state else pruned(filled)
 
 
 def with_rot(state: FileState, version_id: bytes, share: int, spans: Sequence[Span]) -> FileState:
-    """These chunks of a copy no longer validate. Those that do not fit in its list will be found again."""
+    """These chunks of a copy no longer validate. Those that do not fit in its list will be found again.
+
+    Finding rot frees nothing, since the disk may only have failed to read.
+    """
     copy = state.copy(version_id, share)
     if not copy:
         return state
@@ -104,7 +108,7 @@ def _with_missing(state: FileState, copy: Copy, missing: Sequence[Span]) -> File
     if tuple(missing) == copy.missing:
         return state
     copies = tuple(replace(copy, missing=tuple(missing)) if other is copy else other for other in state.copies)
-    return pruned(replace(state, copies=copies))
+    return replace(state, copies=copies)
 
 
 def to_fill(state: FileState, share: int) -> list[Copy]:
