@@ -1,7 +1,7 @@
-"""The command line on a metered link: python metered.py FOLDER LIMIT ARGUMENT...
+"""The command line on a metered link: python metered.py FOLDER SERVERS LIMIT ARGUMENT...
 
-No server is sent more than LIMIT bytes of parts. Once all ten have acknowledged those, FOLDER gets a file `stalled`.
-Its file `sent` has the number of bytes in all requests.
+That many servers are sent at most LIMIT bytes of parts. Once they have acknowledged those, and the others have
+committed, FOLDER gets a file `stalled`. Its file `sent` has the number of bytes in all requests.
 """
 
 import runpy
@@ -12,8 +12,8 @@ from pathlib import Path
 from tenfold.net.host import Host
 from tenfold.protocol.wire import messages
 
-folder, limit = Path(sys.argv.pop(1)), int(sys.argv.pop(1))
-sent, offered, awaited, dial = Counter(), Counter(), set(), Host.dial
+folder, servers, limit = Path(sys.argv.pop(1)), int(sys.argv.pop(1)), int(sys.argv.pop(1))
+sent, offered, awaited, ended, dial = Counter(), Counter(), set(), set(), Host.dial
 
 
 class Meter:
@@ -31,9 +31,14 @@ class Meter:
         self._note_stall()
 
     def send(self, number, body):
-        if number and isinstance(request := messages.decode_request(body), messages.Part):
+        request = number and messages.decode_request(body)
+        if isinstance(request, messages.Commit):
+            ended.add(self._key)
+            awaited.add((self._key, number))
+        elif isinstance(request, messages.Part):
             offered[self._key] += len(request.records)
-            if offered[self._key] > limit:
+            if offered[self._key] > limit and self._key in list(offered)[:servers]:
+                ended.add(self._key)
                 return self._note_stall()
             awaited.add((self._key, number))
         sent[self._key] += len(body)
@@ -41,7 +46,7 @@ class Meter:
         self._channel.send(number, body)
 
     def _note_stall(self):
-        if not awaited and sum(size > limit for size in offered.values()) == 10:
+        if not awaited and len(ended) == 10:
             (folder / "stalled").touch()
 
 

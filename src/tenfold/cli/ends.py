@@ -17,7 +17,9 @@ from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.local.source import WINDOW_BYTES, Progress
+from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import open_output, pour
@@ -206,6 +208,8 @@ class GridEnd:
                 stat = await self.file.replace(data, progress=progress)
             with finishing(f"{self.label} has the new content, but may have its old mode and time"):
                 await self._set_attributes(item, stat, upload.digest)
+        elif item.size > RESUMABLE_BYTES and self._path.grid.folder:
+            await create_resumably(await self._above(), upload, self._path.grid.folder)
         else:
             for outcome in await (await self._above()).create_each([upload], replace=True):
                 if isinstance(outcome, Exception):

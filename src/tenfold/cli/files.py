@@ -11,9 +11,10 @@ from tenfold.base.tasks import stop
 from tenfold.cli.options import add_home
 from tenfold.cli.places import PLACE, SALVAGE, on_grid, source_at
 from tenfold.cli.progress import progress_bar
-from tenfold.cli.unprinted import create_and_print
+from tenfold.cli.unprinted import create_and_print, resume_and_print
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.names import parse_location
+from tenfold.client.local.tickets import is_resumable
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import POLL_S, STANDARD, open_input, open_output, pour
@@ -38,7 +39,9 @@ async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
             file = await grid.path(arguments.cap).open()
             await file.replace(data, if_version=arguments.if_version, progress=progress)
         elif arguments.cap is not None:
-            await grid.path(arguments.cap).put(data, progress=progress)
+            await grid.path(arguments.cap).put(data, progress=progress, resumable=is_resumable(data))
+        elif is_resumable(data):
+            await resume_and_print(grid, data, progress)
         else:
             await create_and_print(grid, data, progress)
 

@@ -1,15 +1,16 @@
 """Making a file that has no name, whose only key is the cap that the command prints.
 
 The cap is kept in the device folder until it is printed, so that a command that is killed leaves no space behind that
-nobody could free.
+nobody could free. A large upload that is interrupted keeps it there, and a repeat of the command uses it again.
 """
 
 import asyncio
 import os
 import time
 from collections.abc import AsyncIterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import IO
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.chores import INTERRUPTED_S
@@ -17,7 +18,8 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
 from tenfold.client.local.source import Data, Progress
-from tenfold.errors import BadInputError, TenfoldError
+from tenfold.client.local.tickets import Ticket, ticket_name
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.format.crypto import KEY_BYTES
 
@@ -28,22 +30,74 @@ async def create_and_print(grid: Grid, data: Data, progress: Progress | None, *,
     assert grid.folder
     file = grid.file(WriteCap(os.urandom(KEY_BYTES), directory=directory))
     note = grid.folder / (file.cap.index[:8].hex() + SUFFIX)
-    with suppress(OSError), open(note, "x", encoding="ascii", opener=_private) as out:  # The folder may be read-only.
-        out.write(str(file.cap))
+    ticket = Ticket.take(note)  # The folder may be read-only.
+    if ticket:
+        ticket.write(str(file.cap))
+    forget = ticket.forget if ticket else lambda: None
     try:
         with preparing():
             await file.create(data, progress, new_key=True)
         print(file.cap, flush=True)
     except TenfoldError:
-        _forget(note)  # A creation that fails deletes what it has sent.
+        forget()  # A creation that fails deletes what it has sent.
         raise
     except BaseException:
         with suppress(TenfoldError, TimeoutError):
             async with asyncio.timeout(INTERRUPTED_S):
                 await file.delete(missing_ok=True)
-            _forget(note)
+            forget()
         raise
-    _forget(note)
+    forget()
+
+
+async def resume_and_print(grid: Grid, data: IO[bytes], progress: Progress | None) -> None:
+    """The same for a large local file. A key is used again only while its file is absent, and so was never printed."""
+    assert grid.folder
+    start, subject = data.tell(), os.path.abspath(data.name) if isinstance(data.name, str) else ""
+    prefix = ticket_name(grid.folder, os.fsencode(subject))
+    for note in sorted(grid.folder.glob(f"{prefix}-*{SUFFIX}")):
+        if ticket := Ticket.take(note, create=False):
+            with closing(ticket):
+                if (cap := await _unused_cap(grid, ticket)) and await _send(grid, cap, ticket, data, progress):
+                    return
+                data.seek(start)
+    cap = WriteCap(os.urandom(KEY_BYTES))
+    if not (ticket := Ticket.take(grid.folder / f"{prefix}-{cap.index[:8].hex()}{SUFFIX}")):
+        return await create_and_print(grid, data, progress)
+    with closing(ticket):
+        try:
+            await _send(grid, cap, ticket, data, progress, new_key=True)
+        except TenfoldError as error:
+            if not isinstance(error, UnavailableError):  # A repeat would fare no better.
+                await _free(grid, cap, ticket)
+            raise
+
+
+async def _unused_cap(grid: Grid, ticket: Ticket) -> Cap | None:
+    with suppress(BadInputError, UnavailableError):
+        cap = parse_cap(ticket.text)
+        if await presence(grid.file(cap)) is Presence.ABSENT:
+            return cap
+    return None
+
+
+async def _send(
+    grid: Grid, cap: Cap, ticket: Ticket, data: IO[bytes], progress: Progress | None, *, new_key: bool = False
+) -> bool:
+    """Whether this made the file. The version of an earlier process may have arrived after all."""
+    ticket.write(str(cap))
+    with preparing():
+        made = await grid.file(cap).create(data, progress, new_key=new_key, recorded=True)
+    if made:
+        print(cap, flush=True)
+        ticket.forget()
+    return made
+
+
+async def _free(grid: Grid, cap: Cap, ticket: Ticket) -> None:
+    with suppress(TenfoldError):
+        await grid.file(cap).delete(missing_ok=True)
+        ticket.forget()
 
 
 async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
@@ -58,11 +112,15 @@ async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
                 await grid.file(cap).delete(missing_ok=True)  # The notice that frees its space may not have left.
                 _forget(note)
             elif time.time() > note.stat().st_mtime + STALLED_UPLOAD_S:
-                _forget(note)
+                await _give_up(grid, note)
 
 
-def _private(path: str, flags: int) -> int:
-    return os.open(path, flags, 0o600)
+async def _give_up(grid: Grid, note: Path) -> None:
+    """A server or two may have a version of a file that is absent."""
+    if ticket := Ticket.take(note, create=False):
+        with closing(ticket):
+            if cap := await _unused_cap(grid, ticket):
+                await _free(grid, cap, ticket)
 
 
 def _forget(note: Path) -> None:

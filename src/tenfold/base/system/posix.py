@@ -80,6 +80,11 @@ def locked(path: Path) -> Iterator[None]:
         yield
 
 
+def lock_or_raise(descriptor: int) -> None:
+    """Locks a file until it is closed. Others can still read it. Raises OSError if one of them has the lock."""
+    fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
 def can_seek(file: IO[bytes]) -> bool:
     return file.seekable()
 

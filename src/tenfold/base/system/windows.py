@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import msvcrt
 import os
 import re
 import signal
@@ -97,6 +98,16 @@ def locked(path: Path) -> Iterator[None]:
         yield
     finally:
         win32event.ReleaseMutex(mutex)
+
+
+def lock_or_raise(descriptor: int) -> None:
+    """A locked byte cannot be read, so this takes one far past the end."""
+    position = os.lseek(descriptor, 0, os.SEEK_CUR)
+    os.lseek(descriptor, 1 << 30, os.SEEK_SET)
+    try:
+        msvcrt.locking(descriptor, msvcrt.LK_NBLCK, 1)
+    finally:
+        os.lseek(descriptor, position, os.SEEK_SET)
 
 
 def can_seek(file: IO[bytes]) -> bool:

@@ -124,10 +124,13 @@ class File(Reader):
         with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
             await replace(draft, source, self._finder.read_key, None)
 
-    async def create(self, data: Data, progress: Progress | None, *, new_key: bool, shared: bool = False) -> bool:
+    async def create(
+        self, data: Data, progress: Progress | None, *, new_key: bool, shared: bool = False, recorded: bool = False
+    ) -> bool:
         """Give the file its first version. Returns False if it has one.
 
         Only the maker of a key may call it new, once. If it is already `shared`, others may be writing under it.
+        A failure deletes the file, unless the caller has `recorded` the key, to try again or to free it later.
         """
         secret = new_key and not shared
         if new_key:
@@ -146,7 +149,7 @@ class File(Reader):
             except FileExistsError:
                 return False
             except TenfoldError:
-                if secret:
+                if secret and not recorded:
                     await self._saver.abandon_new_file()
                 raise
         return True

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import IO, Protocol
@@ -11,7 +11,7 @@ from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
 from tenfold.client.directory import moving
 from tenfold.client.directory.aliases import Aliases
-from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import (
     EntryExistsError,
@@ -25,6 +25,7 @@ from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.resealing import reseal
+from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.session import Session
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
@@ -221,14 +222,21 @@ class GridPath:
         )
         return self.grid.file(entry.write_cap)
 
-    async def put(self, data: Data, *, progress: Progress | None = None) -> File:
-        """Replaces the content of the file here, sending only what changed, or creates the file."""
+    async def put(self, data: Data, *, progress: Progress | None = None, resumable: bool = False) -> File:
+        """Replaces the content of the file here, sending only what changed, or creates the file.
+
+        With `resumable`, the data is a seekable file, and an interrupted creation is kept for a repeat to go on with.
+        """
         trail = await self.known_trail()
         if len(trail) < len(self.names):
             raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
         if len(trail) == len(self.names):
             holder = self._directory_of(trail[-1])
-            entry = await holder.create(self.name, data, replace=True, progress=progress, wait=True)
+            if resumable and self.grid.folder:
+                upload = Upload(self.name, lambda: nullcontext(data), progress=progress)
+                entry = await create_resumably(holder, upload, self.grid.folder)
+            else:
+                entry = await holder.create(self.name, data, replace=True, progress=progress, wait=True)
             return self.grid.file(entry.write_cap)
         file = self._file_of(trail[-1])
         await file.replace(data, progress=progress)

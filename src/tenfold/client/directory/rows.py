@@ -88,8 +88,11 @@ class Rows:
         return new
 
     async def hide(self, entry: Entry, state: State) -> Entry:
-        host = self._session.peers.host
-        row = entry.hide(host.random.randbytes(4).hex(), state, max(0, host.wall_us() // 10**6) + HOLD_S[state])
+        return await self.renew(entry.hide(self._session.peers.host.random.randbytes(4).hex(), state, 0))
+
+    async def renew(self, row: Entry) -> Entry:
+        """Makes a hidden row this session's."""
+        row = row.but(until_s=max(0, self._session.peers.host.wall_us() // 10**6) + HOLD_S[row.state])
         await self.set(row.name, row)
         return row
 

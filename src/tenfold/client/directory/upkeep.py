@@ -138,6 +138,11 @@ class Upkeep:
         if hold := self._chores.holds.pop(row.name, None):
             hold.renewing.cancel()
 
+    def leave_on_close(self, row: Entry) -> None:
+        """If the session ends while it holds this row, the row stays for a later one."""
+        if hold := self._chores.holds.get(row.name):
+            hold.give_up = partial(self.let_go, row)
+
     def later(self, key: str, change: Change) -> None:
         """Changes a row with the directory's next edit, or soon."""
         rider = Rider(key, change)

@@ -1,0 +1,92 @@
+"""Uploading a large new file so that the device's next process can go on with it.
+
+An interruption leaves the expected row, as a process that is killed would. The row has the file's key. A ticket says
+which row it is, and its lock that the process has ended. A row that is still expected has never had a name.
+"""
+
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+from tenfold.client.api.file import File
+from tenfold.client.directory.directory import Directory, Upload
+from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
+from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.names import fold
+from tenfold.client.directory.removing import given_up
+from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
+from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
+from tenfold.client.local.tickets import Ticket, ticket_name
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
+
+SUFFIX = ".ticket"
+
+
+async def create_resumably(directory: Directory, upload: Upload, folder: Path) -> Entry:
+    """As `Directory.create` with `replace`. The upload must be of a seekable file."""
+    check_time(upload.mtime_ns or 0)
+    _forget_old_tickets(folder)
+    subject = directory.cap.index + fold(upload.name).encode(errors="surrogatepass")
+    if ticket := Ticket.take(folder / (ticket_name(folder, subject) + SUFFIX)):
+        with closing(ticket):
+            return await _create(directory, upload, ticket)
+    (outcome,) = await directory.create_each([upload], replace=True)
+    if isinstance(outcome, Exception):
+        raise outcome
+    return outcome
+
+
+async def _create(directory: Directory, upload: Upload, ticket: Ticket) -> Entry:
+    fresh = directory.new_entry(upload.name, mode=upload.mode)
+
+    async def expect(rows: Rows) -> Entry:
+        await rows.check(fresh, replace=True)
+        left = await rows.row(fold(fresh.name) + HIDDEN + ticket.text) if ticket.text else None
+        if left and left.state is State.EXPECTED:
+            with suppress(UnavailableError):
+                if await presence(directory.session.file(left.write_cap)) is not Presence.DELETED:
+                    return await rows.renew(left)
+            await rows.swap(left.name, given_up)
+        return await rows.hide(fresh, State.EXPECTED)
+
+    async def name_it(rows: Rows) -> None:
+        await rows.receive(Arrival(entry, row, file))
+        if displaced := await rows.put(entry, replace=True):
+            await rows.discard(displaced)
+
+    with preparing():
+        row = await directory.edit(expect)
+    directory.leave_on_close(row)
+    entry, file = fresh.but(cap=row.cap), directory.session.file(row.write_cap)
+    try:
+        ticket.write(row.name.partition(HIDDEN)[2])
+        with preparing():
+            await _send(file, upload, new_key=row.cap == fresh.cap)
+        if upload.mtime_ns is not None:
+            entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
+        await directory.edit(name_it)
+    except (TenfoldError, OSError) as error:
+        if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
+            directory.give_up(row)
+            ticket.forget()
+        raise
+    finally:
+        directory.let_go(row)
+    ticket.forget()
+    return entry
+
+
+async def _send(file: File, upload: Upload, *, new_key: bool) -> None:
+    async with upload.opened() as data:
+        assert not isinstance(data, bytes | bytearray | memoryview)
+        start = data.tell()
+        if not await file.create(data, upload.progress, new_key=new_key, recorded=True):
+            data.seek(start)  # The earlier process got as far as a version, perhaps of other content.
+            await file.replace(data, progress=upload.progress)
+
+
+def _forget_old_tickets(folder: Path) -> None:
+    for path in folder.glob("*" + SUFFIX):
+        with suppress(OSError):
+            if time.time() > path.stat().st_mtime + STALLED_UPLOAD_S and (ticket := Ticket.take(path, create=False)):
+                ticket.forget()
