@@ -19,7 +19,7 @@ from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.local.tickets import Ticket, ticket_name
-from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.format.crypto import KEY_BYTES
 
@@ -109,7 +109,8 @@ async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
             if found is Presence.EXISTS:
                 yield cap
             elif found is Presence.DELETED:
-                await grid.file(cap).delete(missing_ok=True)  # The notice that frees its space may not have left.
+                with suppress(NotFoundError):  # The notice that frees its space may not have left.
+                    await grid.file(cap).delete(missing_ok=True)
                 _forget(note)
             elif time.time() > note.stat().st_mtime + STALLED_UPLOAD_S:
                 await _give_up(grid, note)

@@ -8,6 +8,8 @@ deleted after its file, or once its last name has become a sole name again, so a
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 """
 
+from contextlib import suppress
+
 import msgspec
 
 from tenfold.client.directory.entry import Entry
@@ -64,7 +66,8 @@ class Register:
             try:
                 return await self.file.edit(remove)
             except DeletedError:
-                await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
+                with suppress(NotFoundError):  # Servers free it only on a notice, which may not have left.
+                    await self.file.delete(missing_ok=True)
                 return False
             except NotFoundError:
                 if token == FIRST:
