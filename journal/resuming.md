@@ -1,0 +1,54 @@
+# Repeating an interrupted upload
+
+## The problem
+
+Servers kept an upload's parts for 20 idle minutes, but only the process that had sent them could use them. A new one
+sealed under fresh salts, had another session id and, for a new file, another key. So it sent everything again.
+
+## Result
+
+200 MiB of random data on a local grid of ten, stopped by Ctrl-C once every server had 180 parts. The bytes are those of
+all requests, counted by `tests/cluster/metered.py`, and the content was compared after each repeat.
+
+| Command | Bytes sent |
+|---|---|
+| One whole upload, which is what a repeat used to cost | 756.6 MB |
+| Repeat of `put` or `cp` to a new name, or of `put` with no name | 80.7 MB |
+| Repeat of `put` over an existing file | 81.2 MB |
+
+The 20 missing parts are 75.5 MB. The first part, which is sent again, is 3.8 MB, and most of the rest is proofs.
+
+## Options
+
+Only the chosen ones were built.
+
+| Need | Option | Verdict |
+|---|---|---|
+| The same records | Keep the spool on disk | It would leave more than the file's size behind after every interruption |
+| | Keep a random seed, and derive salts from it and the position | A changed source would seal two plaintexts under one salt |
+| | Derive them from a writer's secret, the base, the position and the run's hash | Chosen. It needs no state. It takes 0.8 ms of CPU per MiB, beside 5.6 ms for sealing and coding (on a busy machine) |
+| Finding the parts | Use the old session id again | Exactly-once saving rests on one session being one process |
+| | Take over an upload with the same root | One changed byte in the source would lose every part |
+| | Take over the same device's upload whose connection has closed | Chosen. Proofs decide which parts count |
+| Learning which parts | Ask first, or try each as a reuse until one fails | Every first upload would pay a round trip |
+| | List them in the reply to the first part | Chosen. A repeat pays one part instead |
+| The same key | Derive it from the destination | A deleted key can never be used again, and the old file may have been renamed |
+| | Adopt any expected row that has not been renewed for 15 s | A live upload on a full line can miss a renewal |
+| | A locked ticket that names the row | Chosen. The row stays the only authority, so a stale ticket is harmless |
+
+A file with no name has no row, and `tidy` may have shown its cap to the member. So its key is used again only while it
+is absent. A named destination whose file has arrived meanwhile gets the differences instead.
+
+## What went wrong
+
+Letting go of the row when the upload was cancelled worked for `put` and not for `cp`. There the session closes before
+the cancellation reaches the worker, and closing gave up every row. The row is now marked beforehand.
+
+## Not built
+
+- A new file from a pipe, the library, a mount or WebDAV starts again. Their replacements take the same path as `put`.
+- Staged parts do not survive a server's restart, or 20 idle minutes.
+- If a device lost power, servers hand over its parts only once they have found the old connection dead.
+- A server that had committed its parts is sent them again, unless enough had for the version to become the base.
+- An upload with no name that was stopped after some servers had committed may exist. Its repeat then sends everything,
+  and `tidy` prints the first one's cap.
