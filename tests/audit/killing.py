@@ -28,6 +28,15 @@ with tenfold.connect_blocking(sys.argv[1]) as grid:
     file.delete()
     os._exit(0)
 """
+_REMOVE_AND_DIE = """
+import os, sys, tenfold
+with tenfold.connect_blocking(sys.argv[1]) as grid:
+    folder = grid.path(input())
+    (folder / "draft").create(bytes(range(256)) * 80)
+    (folder / "draft").remove()
+    (folder / os.urandom(4).hex()).symlink("nowhere")
+    os._exit(0)
+"""
 _PROGRAMS = """
 import itertools, os, shutil, sqlite3, sys
 os.chdir(sys.argv[1])
@@ -226,6 +235,15 @@ def deleter_dies(grid, watch, random):
     time.sleep(3)
     watch.lines.append(f"charged after the deletions: {used_bytes(grid):,} bytes")
     get_everything_back(grid, [root], caps[1:])
+
+
+@script(10)
+def remover_dies(grid, watch, random):
+    """A device makes a file, removes it, changes the directory again and dies, all at once. Nothing stays charged."""
+    root = grid.do("mkdir").decode().strip()
+    for _ in range(10):
+        on_a_device(grid, _REMOVE_AND_DIE, root)
+    get_everything_back(grid, [root], [])
 
 
 @script(10)

@@ -202,6 +202,12 @@ def stand_ins_with_only_changes(grid, watch, random):
             wait_until(file.write, "a save", 60)
             assert len(file.allowed) < 8, "too many saves were of unknown outcome"
 
+    grid.kill(*grid.everyone)
+    for index in grid.everyone:  # On loopback a stand-in could otherwise have it all within seconds.
+        with (grid.keys(index) / "server.conf").open("a") as settings:
+            settings.write("\nbandwidth = 1 MB/s\n")
+    grid.start(*grid.everyone)
+    grid.wait_until_ready()
     file = File(grid, random, 48 * MIB)
     first = file.holders
     grid.kill(*first[:4])
