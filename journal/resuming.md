@@ -18,6 +18,9 @@ all requests, counted by `tests/cluster/metered.py`, and the content was compare
 
 The 20 missing parts are 75.5 MB. The first part, which is sent again, is 3.8 MB, and most of the rest is proofs.
 
+`bench/bulk.py --size 1G`, run alternately on a shared machine of 32 cores, uploaded at 121, 134 and 166 MB/s with random
+salts, and at 132, 134 and 121 MB/s with derived ones. That noise would hide a cost of several percent.
+
 ## Options
 
 Only the chosen ones were built.
