@@ -129,9 +129,10 @@ async def test_a_device_that_is_rolled_back_while_running_drops_no_save(home, sa
             session = grid.cache.sessions.take(file.cap.index)
             snapshot = msgspec.structs.replace(session, saved_at=-math.inf)
             grid.cache.sessions.put_back(file.cap.index, session)
+            folder = shutil.copytree(home, home.with_name(file.cap.index.hex()), ignore=shutil.ignore_patterns("*.db*"))
             for _ in range(saves_since):
                 await file.append(b"A")
-            async with tenfold.connect(shutil.copytree(home, home.with_name(file.cap.index.hex()))) as restored:
+            async with tenfold.connect(folder) as restored:
                 restored.cache.sessions.put_back(file.cap.index, snapshot)
                 again = await restored.open(file.cap)
                 with pytest.raises(tenfold.OutcomeUnknownError, match="gone back in time"):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -70,3 +71,15 @@ async def test_they_also_outlast_a_stall_of_every_server(make_grid):
         grid.resume(*range(10))
         for file in (await creating)[::100]:
             assert await file.read() == b""
+
+
+async def test_they_also_outlast_a_stall_of_the_device(make_grid):
+    async def create(number):
+        if number == 100:
+            time.sleep(LATE_S + 0.5)
+        return await client.create(b"%d" % number)
+
+    async with tenfold.connect(make_grid().home) as client:
+        await client.create()
+        files = await asyncio.gather(*map(create, range(4 * MAX_REQUESTS_PER_CONNECTION)))
+        assert await files[-1].read() == b"%d" % (len(files) - 1)

@@ -197,8 +197,9 @@ class Saver:
         finder = self._finder
         claim, save.session.claim = save.session.claim, None
         links = finder.links()
-        responsive = timing.responsive(links) >= WRITE_QUORUM
-        if not (claim and responsive and claim.is_worth_using(finder.floor, self._host.wall_us())):
+        # A new file does not wait to hear from silent servers: they ration claims on files that they do not have.
+        likely = sum(not link.down for link in links) if claim and not claim.base else timing.responsive(links)
+        if not (claim and likely >= WRITE_QUORUM and claim.is_worth_using(finder.floor, self._host.wall_us())):
             return Event.NO_CLAIM if self._line.is_first(save.batch) else Event.OVERTAKEN
         for link in links:
             link.connect()
