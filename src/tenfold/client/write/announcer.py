@@ -32,8 +32,13 @@ class Announcer:
         self._stragglers: dict[asyncio.Task[None], float] = {}
 
     def saved(self, signer: Signer, header: Header) -> None:
-        """The notice leaves before this returns, unless the file's last one has only just left."""
+        """The notice leaves before this returns, unless the file's last one has only just left.
+
+        That of a deletion always does: servers free the space only on the notice, and the caller may now drop the key.
+        """
         self._due[header.index] = signer, header
+        if header.deleted and header.index in self._gaps:
+            self._gaps.pop(header.index).cancel()
         if header.index not in self._gaps:
             self._announce(header.index)
 
