@@ -7,7 +7,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.format import chunks, tree, validate
-from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
@@ -191,7 +191,7 @@ class Intake:
             # One that fails once may only have been slow. It goes last, and is given up if it fails again.
             self._gaps[offer] = tree.merge([*self._gaps.get(offer, ()), span])
             if key in fetcher.let_down:
-                self._gaps[offer] = [(0, header.chunks)]
+                self._gaps[offer] = [(0, MAX_CHUNKS)]  # The span may lie past the end of another version.
             fetcher.let_down[key] = None
             self._sources_in_doubt = True
         else:
