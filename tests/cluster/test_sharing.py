@@ -162,3 +162,28 @@ async def test_reads_beside_a_writer_never_mix_versions_or_go_back(client, other
         assert number >= last
         last = number
     await writing
+
+
+async def test_a_slow_edit_gets_through_when_its_own_devices_reads_show_each_loss(client, other):
+    file = await client.create(b"_")
+    rival, tries = await other.open(file.cap), 0
+
+    async def disturb():
+        while True:
+            await rival.write(0, b"r")
+            await file.stat()
+            await asyncio.sleep(0.1)
+
+    async def slowly(draft):
+        nonlocal tries
+        tries += 1
+        assert tries <= 4
+        await asyncio.sleep(2.5)
+        await draft.write(1, b"slow")
+
+    disturbing = asyncio.create_task(disturb())
+    try:
+        await file.edit(slowly)
+    finally:
+        disturbing.cancel()
+    assert await file.read(1) == b"slow"

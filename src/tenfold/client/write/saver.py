@@ -189,6 +189,8 @@ class Saver:
                 raise
             except UnavailableError as error:
                 save.error, event = error, Event.UNANSWERED
+            if event is Event.OVERTAKEN and step in (Step.BUILD, Step.WRITE):
+                save.work_s = self._host.now() - save.attempt.started_at
             step = NEXT[step][event]
 
     # ---- The steps ----
@@ -346,7 +348,6 @@ class Saver:
             save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)
         if delivery.highest:
             self._claims.note(delivery.highest)
-            save.work_s = self._host.now() - attempt.started_at
         elif delivery.may_be_stored:
             self._highest_failed = attempt.sequence
         if refusal := delivery.lasting_refusal():
