@@ -82,6 +82,8 @@ def _damage_everywhere(grid, watch, random, running):
     grid.kill(*grid.everyone)
     grid.start(*grid.everyone)
     grid.wait_until_ready()
+    assert library.reads()
+    library.repair()  # Damage to records in a log shows only now, since they were served from memory.
     grid.kill(*random.sample(grid.everyone, 6))
     assert library.reads()
 
@@ -101,13 +103,20 @@ def damage_while_down(grid, watch, random):
 @script(10)
 def damage_to_each_kind(grid, watch, random):
     """One kind of file at a time has bits flipped on all ten disks. Then one of its two copies is deleted."""
-    library = Library(grid, random)
+
+    def catalogs():
+        return {path for index in grid.everyone for path in grid.disk(index).glob("catalog-*")}
+
+    library, halved = Library(grid, random), set()
     for pattern in ("manifest-*", "catalog-*", "log-*", "ballast", "manifest-0", "catalog-*-a", "catalog-*-b"):
         library.edit()
+        watch.start()
+        watch.within(20, "two mirrors again", lambda old=halved: not old & catalogs())
         grid.kill(*grid.everyone)
         for index in grid.everyone:
             for path in grid.disk(index).glob(pattern):
                 flip_bits_in(path, 10, random) if pattern.endswith("*") else path.unlink()
+        halved = catalogs() if pattern.startswith("catalog-*-") else set()
         grid.start(*grid.everyone)
         watch.start()
         watch.within(20, f"every file right after harm to {pattern}", library.reads)
