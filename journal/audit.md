@@ -214,7 +214,7 @@ The store, reading, saving and directories had been rewritten, and the manual pr
 |---|---|
 | Rules *fleeting* and *less* | The injector records every spell in which it may harm more than three servers. A read outside those that took under 3 s must be of a version that stays, and no later read may show less |
 | Lying servers | `liar.py` builds the product's server and wraps its handlers. It is the one file that imports the product's insides |
-| Damage everywhere | Sectors of every file on every disk become zeros, noise or a copy of another sector, or lose a bit. The rates stop at 2%, where about one run in a thousand should lose a chunk by chance. The kernel counts what repair then fetches |
+| Damage everywhere | Sectors of every file on every disk become zeros, noise or a copy of another sector, or lose a bit. The rates stop at 2%, where damaged records alone should lose a chunk in about one run in a thousand. The kernel counts what repair then fetches |
 | Warm devices | Processes share three device folders, which are backed up, restored (also into the same inodes), copied and damaged |
 | Killed commands | The tree is listed through its read cap after every command, since a write cap would finish the dead command's work. At the end `rm -r` must leave a usage of 0 |
 
@@ -222,16 +222,17 @@ Two checks of the checks. The first release, under `--faults three` for 100 s (s
 *less* once in 12,205 reads; the new code broke neither in 10,592. And with four denials planted in place of seven,
 both cases of `test_liars.py` read the old version.
 
-It found three faults in the product.
+It found four faults in the product that have been fixed, and in [the last check](#the-last-check) one more.
 
 | Fault | How | Cause |
 |---|---|---|
 | One misplaced sector on each disk made every file unavailable for good | `--faults damage` at 0.3%, in all three runs. Zeros and flipped bits, which the store's own tests use, do not show it. Nor did `damage_while_down` | A catalog cell with a right checksum was believed wherever it lay, so the sound mirror was never read. The stray split a frame, recovery saw a gap, and the store came up fresh. `misplaced_sector` is the smallest case |
 | A killed `mv`, `ln` or `rm` left 9.8 kB charged for good | `killed_commands`, twice in 800 commands | The device died between deleting a register and the notice, so holders kept the older copy. The next device saw "deleted" and did no more |
+| After that fix, a killed mount or `mv` still left a file charged for good | `killed_mounts` and `killed_commands`, seed 12081 | A deletion within 50 ms of the file's last save had its notice held back, and the row with the only key was dropped meanwhile. `remover_dies` leaked in 8 tries of 10 |
 | `cp -r` that was cut off midway exited with 3, "not applied", with folders made | `cut_off_commands` | Its message was true, and its exit code was not |
 
 My first account of the leak was wrong. I took it to hit any deleted file, and said so before the smallest case had run. That
-case, `deleter_dies`, passes: ordinary files are deleted anew by whoever comes next.
+case, `deleter_dies`, passes: ordinary files are deleted anew by whoever comes next. They leaked only by the second way.
 
 Five times the audit was wrong or out of date.
 
@@ -252,3 +253,49 @@ Five times the audit was wrong or out of date.
 | The field, 14 servers, 150 s | 12022 | Held |
 | Damage at rising rates, backups, returning disks, stand-ins | 12021 | Held. With 0.1, 0.3, 1 and 2% of the sectors spoilt, servers fetched 0.9, 2.0, 6.1 and 11.9% of a full rebuild |
 | `killed_commands`; `cut_off_commands`; `killed_mounts` | 12030; 12020; 12030 | **Leaked**; **false exit code**; held |
+| `--faults damage` after the catalog's fix, on 10, 14 and 10 servers | 12061, 12062, 12012 | Held |
+| 13 machines, as below | 12070 | Held |
+
+A trial of the scripts with seven at once on eight cores, at a load of 80, was stopped part of the way. In it `revoked_servers` was late,
+and in `damage_while_running` one of 103 simultaneous edits ended as unavailable. That was not traced, and did not recur in four
+runs with less load. `stand_ins_with_only_changes` found no incomplete share to test, so it now limits repair to 1 MB/s.
+
+### The last check
+
+Every run is of the product at 4fc8e80. None gave a wrong answer or left a member charged. One lost six chunks to damage.
+
+| Run | Seed | Confirmed edits | Reads that had to stay | Result |
+|---|---|---|---|---|
+| 10 servers, 150 s; 40 servers | 13101; 13103 | 6,725; 6,176 | 1,855; 1,313 | Held |
+| `--faults lies`; `damage`; `three` | 13102; 13104; 13105 | 5,055; 6,720; 6,563 | 3,410; 2,945; 4,774 | Held |
+| The field, 14 servers, 180 s | 13106 | 9,066 | 493 | Held |
+| 13 machines, 175 s | 13170 | 6,539 | 1,726 | Held. No traceback or cap in any log |
+| `python -m tests.chaos 100` | | 19,996 | | No violation |
+| All 61 scripts | 13100 | | | 58 held, **one late, two failed** |
+| Those three again, two of them mended, and `damage_while_down` | 13100 | | | The three held. **`damage_while_down` failed** |
+| `killed_commands`, `killed_mounts` | 13107 | | | Held |
+
+The machines ran 24 servers on twelve, and 16 devices on one more, 25 to 35 ms away. They had three partitions (one of them one-way), two
+old disks and an empty one, and seven power cuts that dropped unsynced writes, three of them everywhere and one of those amid a partition.
+
+`seven_lost_of_forty` took 31.1 s of 30 for its new files beside three other scripts, and 4.8 s alone. Both failures were the scripts' own:
+
+- `damage_to_each_kind` deleted the second mirror of every catalog 3 s after the first, before any checkpoint had written that again.
+  It now requires the mirror to be back within 20 s, which took 10 s, and then holds.
+- `damage_while_running` ends with a restart and a read from four servers, which was unavailable. Records that wait in a log are
+  served from memory, so damage to the log shows only when it is replayed, and `repair` cannot see it before. After one round of damage and repair, a
+  restart turned up no rotten chunk; after two rounds in a row, about 30 on each server. The script now reads from all ten after
+  the restart, repairs, and then reads from four. It then holds.
+
+The failure of `damage_while_down` is the product's, and is **not fixed**. With 2% of the sectors spoilt, six chunks of the 40 MiB file
+were missing on eight servers each, and stayed so. Four of those servers had reported thousands of rotten chunks in its first 32 MiB,
+where the others reported hundreds. A map is lost whole if one cell is bad in both mirrors, and after the earlier rounds' refills that
+map had about 550 cells. So a server should lose it with a chance of 20% at that rate, 5% at 1% and 0.5% at 0.3%. The sizes were measured
+on the kept disks; that the four lost their maps is inferred. It failed once in nine runs of the two scripts that reached that rate. They
+are left as they are, so they will fail now and then until a map can be read in part.
+
+Seen and left: a `mkdir` without a name that is killed when its first version has reached two servers stays on those two, though
+`usage` shows nothing of it. Ctrl-C in a command's first moments prints a Python warning.
+
+Not shown from outside: lies about membership, which `liar.py` does not tell; liars in the field or on several machines; killed WebDAV
+and fsspec programs; a device rolled back while running; and each row of [the promises](../docs/promises.md) whose last column is empty.
