@@ -5,6 +5,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.tree import Node
 from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
@@ -43,6 +44,10 @@ class Saved(msgspec.Struct, array_like=True, gc=False):
 _encode = msgspec.msgpack.Encoder().encode
 
 
+def _chunks(state: FileState) -> int:
+    return max((copy.header.chunks for copy in state.copies), default=0)
+
+
 class Parts:
     def __init__(self, volume: Volume, capacity_bytes: int | None) -> None:
         names = volume.disk.names()
@@ -68,6 +73,8 @@ class Parts:
         """About what changed rows and meta values will add to the catalog."""
         self.dirty_since: float | None = None
         self.saves = 0
+        self.freed_bytes = 0
+        """About how much files have shrunk by, since that last made a difference to the free space."""
         self._allowance_bytes = 0
         self.wake: Callable[[], None] = lambda: None
         """Tells the background jobs that there is work."""
@@ -172,6 +179,8 @@ class Parts:
         if made and not self.volume.blocking:
             made.check_root()
         self._changed(2 * size if file.changed_in != files.next_checkpoint else 0)
+        if len(state.copies) < len(file.state.copies):
+            self.freed_bytes += max(0, _chunks(file.state) - _chunks(state)) * RECORD_BYTES
         files.change(file, number, state, made, now)
         self.log.change = max(self.log.change, number)
         if files.superseded_count > MAX_SUPERSEDED and not self.volume.blocking:

@@ -8,6 +8,7 @@ from tenfold.store import cleaner
 from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.checkpoint import checkpoint
+from tenfold.store.files import GRACE_S
 from tenfold.store.log import MIN_LOG_BYTES
 from tenfold.store.packs import BUFFER_BYTES, Pack
 from tenfold.store.parts import RESERVE_BYTES, Parts
@@ -45,6 +46,8 @@ class Upkeep:
         """Nothing has been saved since an idle store was last cleaned. Cleaning must not feed on its own garbage."""
         self._cramped = False
         """The cleaner lacked room, and should try again once some is freed."""
+        self._freeing_until = 0.0
+        """Deletions have freed much, which a store that is never idle should not keep until its usual checkpoint."""
         parts.wake = self.wake
 
     def _pressing(self) -> bool:
@@ -101,8 +104,11 @@ class Upkeep:
         if parts.dirty_since is None:
             return False
         # Space comes back only with a checkpoint.
-        short_of_room = parts.files.dirty and parts.free_bytes < parts.log_limit_bytes
-        return parts.volume.now() - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
+        now, free_bytes = parts.volume.now(), parts.free_bytes
+        if parts.freed_bytes > free_bytes // 16:
+            parts.freed_bytes, self._freeing_until = 0, now + 3 * GRACE_S
+        short_of_room = parts.files.dirty and (free_bytes < parts.log_limit_bytes or now < self._freeing_until)
+        return now - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
         parts = self._parts

@@ -94,6 +94,11 @@ class Uploads:
     def end(self, sender: bytes, header: Header, share: int) -> None:
         self._end(_key(sender, header, share))
 
+    def end_all(self, index: bytes) -> None:
+        """The file has been deleted. Parts left for it would keep their packs from being cleaned."""
+        for key in [key for key in self._under_way if key.file == index]:
+            self._end(key)
+
     def close(self) -> None:
         for key in list(self._under_way):
             self._end(key)

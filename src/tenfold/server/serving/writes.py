@@ -147,6 +147,8 @@ class Writes:
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
             self._bases.note_written(index)
+            if header.deleted:
+                self.uploads.end_all(index)
             end_turn()
             return reply
 
