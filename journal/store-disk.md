@@ -147,3 +147,12 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
 - Scattered edits are never gathered back into segments, so a map can grow to 700 kB.
 - Rotten leaves are made again at each read, and not written back.
 - Converting a full disk of format 1 reads every segment's page, which takes hours.
+
+## Two late findings
+
+- **Two mirrors are too few for a large map.** One cell lost in both drops the whole map, and after refills a map had about 550 cells. At 2% of
+  sectors that is one server in five, and the independent check lost six chunks of a file in one run of nine. Decoding a map in part would need
+  another layout. A map of over 8 cells now has a third mirror, which by arithmetic makes that one server in 230, and is read only when the others fail.
+- **A store that is never idle kept deleted files' space for a minute.** The cleaner waits for a checkpoint, and a member who retried a refused
+  upload every second kept the store from idling. The first guess, that staged parts pinned the packs, was true of a few servers only. A store now
+  checkpoints early once deletions have freed a sixteenth of its free space.

@@ -458,3 +458,14 @@ def test_a_newer_format_is_refused_and_left_alone():
         assert machine.drive.snapshot() == newer
 
     simulate(scenario)
+
+
+def test_a_large_map_outlives_the_same_sector_in_two_mirrors():
+    async def scenario(machine):
+        file = await large_file(machine, 4096)
+        places = find_all(machine, "pack", file.head.hashes()[5, 1])
+        assert len(places) == 3
+        flip(machine, places[:2])
+        assert not await machine.run(unsound_chunks(await machine.start(), file))
+
+    simulate(scenario)

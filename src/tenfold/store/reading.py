@@ -100,7 +100,7 @@ class Reading:
             if tree.map.place not in self._loaded:
                 self._loaded[tree.map.place] = self._maps.cached(tree.map) or self._unread(tree.map)
             if not self._loaded[tree.map.place]:
-                raise DamagedError("both mirrors of a map have rotted", span_of((level, index)))
+                raise DamagedError("every mirror of a map has rotted", span_of((level, index)))
             found = self._found[level, index] = beneath(tree, level, index, self._loaded), level
         return found
 
