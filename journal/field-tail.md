@@ -55,5 +55,5 @@ Three designs could move it, and none was built.
 ## A wrong guess about the field itself
 
 Thirty-server runs on a busy machine collapsed, with a p99 of seconds, which looked like a fault of Tenfold's. It was the
-one thread that carries all packets, starved of processor time. `peak` now prints `carrier_busy`, and a run above 0.6 says nothing
-about Tenfold.
+one thread that carries all packets, starved of processor time. `peak` now prints `carrier_busy`, since a run that comes near 1
+measures the field as much as Tenfold.
