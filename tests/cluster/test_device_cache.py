@@ -139,3 +139,10 @@ async def test_a_device_that_is_rolled_back_while_running_drops_no_save(home, sa
                     await again.append(b"B")
                 await again.append(b"C")
             assert await file.read() == b"_" + b"A" * saves_since + b"C"
+
+
+async def test_so_does_one_whose_schema_is_no_longer_text(home):
+    cap = await create(home)
+    (home / "device.db").write_bytes((home / "device.db").read_bytes().replace(b"contents", b"c\xefntents", 1))
+    await append(home, cap, b"A")
+    assert await read(home, cap) == SECRET + b"A"

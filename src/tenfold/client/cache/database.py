@@ -72,7 +72,8 @@ class Database:
 
     def _connect(self) -> sqlite3.Connection:
         if not self._connection:
-            assert self._path
+            if not self._path:
+                raise sqlite3.OperationalError("it has been found damaged")
             # Closing a descriptor of an existing file would drop the locks of this process's other connections.
             with contextlib.suppress(FileExistsError):
                 os.close(os.open(self._path, os.O_CREAT | os.O_EXCL, 0o600))
@@ -88,9 +89,10 @@ class Database:
             yield
         except (sqlite3.OperationalError, OSError):
             pass  # It is locked, or the folder is read-only or full.
-        except sqlite3.DatabaseError:  # It is damaged. The next process begins a new one.
+        except (sqlite3.DatabaseError, UnicodeDecodeError):  # The second comes of a message that quotes damaged text.
+            # The next process begins a new one.
             path = self._path
             self.close()
-            for suffix in "", "-wal", "-shm":
+            for suffix in ("", "-wal", "-shm") if path else ():
                 with contextlib.suppress(OSError):
                     os.unlink(f"{path}{suffix}")
