@@ -27,3 +27,33 @@ each after a search through all of the device's links. Nearly all were for files
 A silent connection is now also looked at every 2 s in place of four times a second, once its first steps are over. The harness had
 turned garbage collection off, which was harmless until connections came and went. It now collects young objects.
 
+## The second run, and a second fault
+
+It was worse, and said little about the relays: its hosts were probably busier (133 cores for the servers' calm, against 102), two machines started too late, and the two
+with the busiest files had not finished their check when it was stopped. The median in the storm was 305 ms, and 2 to 4% of saves failed in every phase.
+
+But most of those failures came from one machine, and said "other devices kept the file busy for too long". Its file had one writer with a backlog, and
+a new device about once a second. A writer asks for a turn as long as its last attempt took, but noted that time only when holders refused its write. When its own
+device's reads showed first that it had lost, it gave up before sending, and so asked for the same short turn again, for eight minutes. A test with a slow edit and a reader
+reproduces that on ten servers. The time is now noted for every overtaken attempt.
+
+## The third run
+
+Both fixes, and half the load, so that the harness would keep up. No save failed in the storm or the return, and the p99 was 2.6 times calm. That is no proof of
+the first fix, since the load changed with it. The devices' processes still went from 22 to 40 cores in the storm, and what they spend that on was not found. The
+revocation overloaded servers in all three runs. Those two are the next things to look at.
+
+## Fresh schedules
+
+Of about 100,000 on the code of the second run, 14 failed, and none with a wrong answer.
+
+| Failures | What | Fate |
+|---|---|---|
+| 3 | A chunk "given up" that had just been found rotten | Finding rot no longer frees a copy |
+| 1 | Repair asked one server for a chunk past its version's end, for minutes | Mended |
+| 6 | Ten shares not back within 40 s, with tiny windows | Two pass when given 200 s. Four were not examined |
+| 2 | Over 200 `Pin` requests in 5 s between two servers | Not examined |
+| 1 | An exception logged as never retrieved, on a device whose read had failed | Not mended |
+| 1 | An unconfirmed version on exactly three servers, one of which rots, and then a power cut: reads stay unavailable | Not mended |
+
+After those two changes, 13,000 more had no failure.

@@ -1,4 +1,4 @@
-"""Draws a storm over time from its tally. Needs matplotlib: python -m bench.scale.plot SCENARIO TALLY PNG"""
+"""Draws a storm over time from its tally. Needs matplotlib: python -m bench.scale.plot SCENARIO TALLY PNG [PACE]"""
 
 import itertools
 import math
@@ -9,17 +9,17 @@ import msgspec
 from matplotlib import pyplot
 from matplotlib.ticker import ScalarFormatter
 
-from bench.scale.scenarios import SCENARIOS
+from bench.scale.scenarios import phases_of
 from bench.scale.tally import Tally
 
 STEP_S = 5
-EVENTS = {"vanish": "15% vanish", "come_back": "three in five of them return"}
+EVENTS = {"vanish": "15% vanish", "come_back": "60% return", "revoke": "the rest are revoked"}
 SHARE_COUNTS = {"10": (10,), "9": (9,), "8": (8,), "7": (7,), "4 to 6": (4, 5, 6), "3 or fewer": (0, 1, 2, 3)}
 
 
-def main(scenario: str, tally_path: str, picture: str) -> None:
+def main(scenario: str, tally_path: str, picture: str, pace: str = "1") -> None:
     tally = msgspec.msgpack.decode(Path(tally_path).read_bytes(), type=Tally)
-    phases = SCENARIOS[scenario]
+    phases = phases_of(scenario, 1, float(pace))
     times = range(20, int(sum(phase.length_s for phase in phases)), STEP_S)
     figure, (waits, confirmed, shares) = pyplot.subplots(3, sharex=True, figsize=(10, 8), layout="constrained")
 
@@ -32,7 +32,6 @@ def main(scenario: str, tally_path: str, picture: str) -> None:
     waits.set(ylabel="save p99, ms", yscale="log")
     waits.yaxis.set_major_formatter(ScalarFormatter())
     confirmed.plot(times, [100 * share for share in over_time("save", "confirmed")], label="all files")
-    confirmed.axhline(99, color="grey", linewidth=0.7, label="target from 30 s on")
     confirmed.set(ylabel="saves confirmed, %")
     for label, counts in SHARE_COUNTS.items():
         sampled = [[tally.sums[f"sampled_with_{count:02}_shares"][at] for count in range(11)] for at in times]
