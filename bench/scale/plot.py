@@ -13,7 +13,7 @@ from bench.scale.scenarios import phases_of
 from bench.scale.tally import Tally
 
 STEP_S = 5
-EVENTS = {"vanish": "15% vanish", "come_back": "60% return", "revoke": "the rest are revoked"}
+EVENTS = {"vanish": "15% vanish", "come_back": "return", "revoke": "the rest are revoked"}
 SHARE_COUNTS = {"10": (10,), "9": (9,), "8": (8,), "7": (7,), "4 to 6": (4, 5, 6), "3 or fewer": (0, 1, 2, 3)}
 
 
