@@ -1,5 +1,6 @@
 """What a device keeps in its folder between runs."""
 
+import contextlib
 import math
 import os
 import shutil
@@ -12,6 +13,7 @@ import pytest
 
 import tenfold
 from tenfold.client.cache import device
+from tenfold.client.write.line import RolledBackError
 
 SECRET = b"the seed list of the allotment " * 400
 
@@ -135,10 +137,12 @@ async def test_a_device_that_is_rolled_back_while_running_drops_no_save(home, sa
             async with tenfold.connect(folder) as restored:
                 restored.cache.sessions.put_back(file.cap.index, snapshot)
                 again = await restored.open(file.cap)
-                with pytest.raises(tenfold.OutcomeUnknownError, match="gone back in time"):
+                confirmed = b""
+                with contextlib.suppress(RolledBackError):  # It may instead find its base gone, and claim anew.
                     await again.append(b"B")
+                    confirmed = b"B"
                 await again.append(b"C")
-            assert await file.read() == b"_" + b"A" * saves_since + b"C"
+            assert await file.read() == b"_" + b"A" * saves_since + confirmed + b"C"
 
 
 async def test_so_does_one_whose_schema_is_no_longer_text(home):

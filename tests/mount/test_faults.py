@@ -128,7 +128,7 @@ def test_a_full_grid_is_no_space(tmp_path, start_mount):
 
         def fits():
             """Parts that were still on their way take a moment to be freed. No other error may show meanwhile."""
-            said = sh("echo fits > small; cat small", mount.path, code=None)
+            said = sh("echo fits | dd of=small status=none && cat small", mount.path, code=None)  # dd checks close.
             assert said == "fits" or said.endswith(os.strerror(errno.ENOSPC))
             return said == "fits"
 

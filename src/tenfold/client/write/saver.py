@@ -227,6 +227,8 @@ class Saver:
         edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
         proposal = proposal or self._claims.prepare(save.session.id, edit.hint, save.losses, save.work_s)
         base = await self._claims.claim(proposal, edit)
+        if base and save.delivery and base.header.session == save.session.id:
+            self._check_remembered(save, [base.header] if base.header.sequence >= save.delivery.header.sequence else [])
         save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
         if base:
             save.session.note_base(base.header, self._host.now())
@@ -340,9 +342,7 @@ class Saver:
         attempt, attempts = save.attempt, save.batch.attempts
         if save.batch.stranded:
             return Event.OVERTAKEN
-        if any(sibling.id not in self._author.signed for sibling in delivery.siblings):
-            save.session.id = self._host.random.randbytes(SESSION_BYTES)
-            raise RolledBackError
+        self._check_remembered(save, delivery.siblings)
         if attempt.standing and not attempt.base and not delivery.highest:
             # The key is still new, and servers ration claims on unknown files.
             save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)
@@ -360,6 +360,12 @@ class Saver:
             save.patience.renew()  # Time spent on a first, long upload was not spent on an outage.
             save.patience.allow(timing.outage_s(invested_s))
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
+
+    def _check_remembered(self, save: _Save, siblings: list[Header]) -> None:
+        """These are of the session, and no older than its last attempt."""
+        if any(sibling.id not in self._author.signed for sibling in siblings):
+            save.session.id = self._host.random.randbytes(SESSION_BYTES)
+            raise RolledBackError
 
     async def _yield(self, save: _Save) -> Event:
         save.losses += 1
