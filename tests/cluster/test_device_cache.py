@@ -12,8 +12,14 @@ import msgspec
 import pytest
 
 import tenfold
+from tenfold.client.api.grid import Grid
 from tenfold.client.cache import device
 from tenfold.client.write.line import RolledBackError
+from tenfold.config.device import load_device
+from tenfold.format.refusal import Reason
+from tenfold.net.host import Host
+from tenfold.peers.peers import Peers
+from tenfold.protocol.wire import messages
 
 SECRET = b"the seed list of the allotment " * 400
 
@@ -121,6 +127,41 @@ async def test_the_next_run_knows_who_holds_the_file(home):
         holders = grid.peers.groups.holders(index)
     async with tenfold.connect(home) as grid:
         assert grid.peers.groups.holders(index) == holders
+
+
+class DeafHost(Host):
+    """It never hears why a version was stale."""
+
+    def dial(self, server, receiver):
+        on_frame = receiver.on_frame
+
+        def take(number, body):
+            reply = messages.decode_reply(body)
+            stale = isinstance(reply, messages.Refused) and reply.reason == Reason.STALE
+            on_frame(number, messages.encode(messages.Refused(Reason.FAILED)) if stale else body)
+
+        receiver.on_frame = take
+        return super().dial(server, receiver)
+
+
+async def test_a_rolled_back_device_that_hears_no_refusal_does_not_take_the_lost_save_for_its_edit(home):
+    folder = load_device(home)
+    async with tenfold.connect(home) as grid:
+        file = await grid.create()
+        grid.cache.sessions.take(file.cap.index)  # After a claim, two versions of one number also have one mark.
+        await file.append(b"_")
+        session = grid.cache.sessions.take(file.cap.index)
+        snapshot = msgspec.structs.replace(session, saved_at=-math.inf)
+        grid.cache.sessions.put_back(file.cap.index, session)
+        await file.append(b"A")
+        restored = Grid(Peers(DeafHost(), folder.identity, folder.roster, folder.roster_raw))
+        restored.cache.sessions.put_back(file.cap.index, snapshot)
+        confirmed = b""
+        with contextlib.suppress(RolledBackError):
+            await (await restored.open(file.cap)).append(b"B")
+            confirmed = b"B"
+        await restored.close()
+        assert await file.read() == b"_A" + confirmed
 
 
 @pytest.mark.parametrize("saves_since", [1, 2])
