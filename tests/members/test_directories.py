@@ -1,6 +1,7 @@
 """Directories and aliases on a real grid."""
 
 import asyncio
+import hashlib
 import json
 import os
 import random
@@ -281,6 +282,19 @@ def test_a_repeated_copy_saves_only_what_differs(cli, root, tmp_path):
     cli("cp", "-r", f"{root.cap()}/tree/.", back)
     assert describe(back) == describe(tree)
     assert inodes == {path: path.stat().st_ino for path in inodes}
+
+
+def test_a_directory_tells_nothing_of_what_was_erased_from_a_copied_file(cli, grid, root, tmp_path):
+    """The same content leaves different digests, so no guess can be tested against one."""
+    (tmp_path / "note").write_text("the code is 4711")
+    cli("cp", tmp_path / "note", f"{root.cap()}/note")
+    file, first = (root / "note").open(), (root / "note").entry()
+    assert first.digest_at(file.stat()) == hashlib.sha256(b"the code is 4711").digest()[:20]
+    blanked = file.write(12, b"____")
+    assert hashlib.sha256(b"the code is 4711").digest()[:8] not in grid.open(root.cap().read_cap()).read()
+    assert not first.digest_at(blanked)
+    cli("cp", tmp_path / "note", f"{root.cap()}/note")
+    assert first.digest != (root / "note").entry().digest
 
 
 def test_mv_reports_sources_whose_names_collide(fails, root):

@@ -13,7 +13,7 @@ from typing import IO, NamedTuple
 from tenfold.base import system
 from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory, Upload
-from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Entry, Kind
+from tenfold.client.directory.entry import DIGEST_BYTES, FILE_TYPES, MODE_BITS, Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.path import GridPath
@@ -24,8 +24,6 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
-
-DIGEST_BYTES = 16
 
 _KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}
 
@@ -157,8 +155,9 @@ class GridEnd:
     async def item(self) -> Item:
         if not self._entry:
             raise NoSuchEntryError(f"{self.label} does not exist")
-        entry, info = self._entry, await self._path.info(self._entry)
-        digest = entry.digest if info.sequence == entry.sequence else b""
+        entry, file = self._entry, self._entry.cap and self.file
+        info = await self._path.info(entry)
+        digest = entry.digest_at(file.last_seen) if file and file.last_seen else b""
         item = Item(entry.kind, entry.mode, info.mtime_ns, info.size, entry.target, entry.cap and entry.cap.index)
         return item._replace(digest=digest or bytes.fromhex(info.version)[:DIGEST_BYTES])
 
@@ -190,7 +189,7 @@ class GridEnd:
         entry = self._entry
         if not (entry and entry.digest and (entry.mode, entry.mtime_ns) == (item.mode & MODE_BITS, item.mtime_ns)):
             return False
-        return entry.digest == await source.digest(item) and (await self.file.stat()).sequence == entry.sequence
+        return entry.digest_at(await self.file.stat()) == await source.digest(item)
 
     async def make_directory(self, item: Item) -> object:
         if not await self.is_directory():

@@ -15,6 +15,7 @@ from tenfold.format.crypto import KEY_BYTES, tagged_hash
 
 MAX_TARGET_BYTES = 1023
 MODE_BITS = 0o7777
+DIGEST_BYTES = 20
 
 HIDDEN = "\0"
 """No name contains this. The key of a hidden row is the name that it had or will have, this, and a random ending."""
@@ -72,7 +73,7 @@ class Entry(msgspec.Struct, frozen=True):
     borrowed_key: bytes = b""
     """The read key of another file, under which some of this file's chunks are still sealed."""
     digest: bytes = b""
-    """What `tenfold cp` copied here, as the version of `sequence`. It lets the next copy skip an unchanged file."""
+    """What `tenfold cp` copied here, masked. It lets the next copy skip an unchanged file. See `digest_at`."""
 
     @classmethod
     def for_cap(cls, name: str, cap: Cap, mode: int | None = None, *, owned: bool = False) -> Self:
@@ -106,7 +107,15 @@ class Entry(msgspec.Struct, frozen=True):
 
     def timed(self, mtime_ns: int, stat: Stat | None, digest: bytes = b"") -> Self:
         """The entry with a modification time, which holds until the file changes from this version."""
-        return self.but(mtime_ns=mtime_ns, sequence=self._version_of(stat) if stat else 0, digest=digest)
+        masked = _mask_digest(digest, stat) if stat else b""
+        return self.but(mtime_ns=mtime_ns, sequence=self._version_of(stat) if stat else 0, digest=masked)
+
+    def digest_at(self, stat: Stat) -> bytes:
+        """The digest that `timed` was given, if that was for this version.
+
+        The entry outlives edits of its file, and a plain hash would let its readers test guesses at what was erased.
+        """
+        return _mask_digest(self.digest, stat) if stat.sequence == self.sequence else b""
 
     def _version_of(self, stat: Stat) -> int:
         """A directory is also saved when none of its names changes. Such a save keeps the time of the one before."""
@@ -204,6 +213,14 @@ def _mask(parent: WriteCap, index: bytes, seed: bytes) -> bytes:
     """Hides or reveals a seed. An index belongs to one seed only, so no mask is ever used for two."""
     mask = tagged_hash("child-mask", parent.body + index)
     return (int.from_bytes(mask) ^ int.from_bytes(seed)).to_bytes(KEY_BYTES)
+
+
+def _mask_digest(digest: bytes, stat: Stat) -> bytes:
+    """Hides or reveals it."""
+    if len(digest) != DIGEST_BYTES:
+        return b""
+    mask = tagged_hash("digest-mask", stat.header)[:DIGEST_BYTES]
+    return (int.from_bytes(mask) ^ int.from_bytes(digest)).to_bytes(DIGEST_BYTES)
 
 
 def _unmask(index: bytes, masked: bytes, kind: Kind, parent: WriteCap) -> WriteCap:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncGenerator, Container, Sequence
 from contextlib import closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tenfold.client.cache.contents import Contents
 from tenfold.client.read.readahead import ReadAhead
@@ -22,10 +22,12 @@ class Stat:
     sequence: int
     version: str
     modified_ns: int = 0
+    header: bytes = field(default=b"", repr=False, compare=False)
+    """As it was signed. Unlike the version's id, which the next header repeats, it is gone with the version."""
 
     @classmethod
     def of(cls, header: Header) -> "Stat":
-        return cls(header.size, header.sequence, header.id.hex(), 1000 * header.modified_us)
+        return cls(header.size, header.sequence, header.id.hex(), 1000 * header.modified_us, header.raw)
 
 
 def check_place(offset: int, length: int | None = None) -> None:
