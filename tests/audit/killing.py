@@ -190,7 +190,7 @@ def cut_off_commands(grid, watch, random):
 
 @script(10)
 def put_repeated(grid, watch, random):
-    """A large `put` is stopped twice and repeated, with its source changed each time. The last source is saved."""
+    """A large `put` is stopped twice and repeated. The source of a replacement is changed each time."""
 
     def sent():
         """The script has its network namespace to itself."""
@@ -213,7 +213,7 @@ def put_repeated(grid, watch, random):
             source.write_bytes(data)
             stop_midway(["put", source, *place])
             for offset in (random.randrange(size // 8), random.randrange(size - 1)):
-                data[offset] ^= 1
+                data[offset] ^= what == "a replacement"  # A new file with other content must get another key.
         source.write_bytes(data)
         start = sent()
         caps += _CAP.findall(grid.do("put", source, *place, home=home).decode())

@@ -1,6 +1,7 @@
 """Repeating an interrupted command sends only what had not arrived."""
 
 import contextlib
+import io
 import os
 import random
 import shutil
@@ -11,7 +12,11 @@ from pathlib import Path
 
 import pytest
 
+from tenfold import connect_blocking
+from tenfold.client.directory.table import Table
+from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.format.chunks import RECORD_BYTES
+from tenfold.net.host import Host
 from tests.live_grid import tenfold, wait_for
 from tests.operations.test_cooperative import Member
 from tests.operations.test_space import used
@@ -65,7 +70,8 @@ class Uploader(Member):
     def _start(self, servers, limit_mib, command):
         runner = [sys.executable, Path(__file__).with_name("metered.py"), self.folder]
         command = [str(servers), str(limit_mib * PART_BYTES), *command]
-        return subprocess.Popen([*runner, *command, "--home", self.home], stdout=subprocess.PIPE)
+        with self.source.open("rb") as stdin:
+            return subprocess.Popen([*runner, *command, "--home", self.home], stdin=stdin, stdout=subprocess.PIPE)
 
 
 @pytest.fixture
@@ -118,15 +124,44 @@ def test_a_new_file_goes_on_where_it_was(member, verb, target, by):
     member.interrupt(verb, member.source, *target, by=by, after_mib=7)
     assert member("ls", "work:").text == ""
     assert [note.stat().st_mode & 0o777 for note in notes(member)] == [0o600]
-    member.change_source(2 * MIB)
     printed, sent_mib = member.finish(verb, member.source, *target)
-    assert sent_mib < LEFT_MIB + 1.2
+    assert sent_mib < LEFT_MIB + 0.2
     place = printed or target[0]
     assert member.has_source_at(place)
     assert (member("tidy").text, notes(member)) == ("", [])
     assert member.has_source_at(place)
     member("rm", place)
     wait_for(lambda: is_empty(member))
+
+
+def unfinished_keys(member):
+    with connect_blocking(member.home) as grid:
+        hidden = grid.thread.run(Table(grid.twin, grid.path("work:").cap()).listing).hidden
+    return {str(row.cap) for row in hidden} | {note.read_text().split()[0] for note in member.home.glob("*.unprinted")}
+
+
+@pytest.mark.parametrize("command", ["put -", "put SOURCE", "put - work:new", "cp SOURCE work:new"])
+@pytest.mark.parametrize("changed", [False, True])
+def test_an_interrupted_upload_leaves_its_key_only_to_the_same_content(member, command, changed):
+    """The other content has the same path, size and times, and differs in the part that was never sent."""
+    command = [member.source if word == "SOURCE" else word for word in command.split()]
+    member.interrupt(*command)
+    (key,), times = unfinished_keys(member), member.source.stat()
+    if changed:
+        member.change_source((SIZE_MIB - 1) * MIB)
+        os.utime(member.source, ns=(times.st_atime_ns, times.st_mtime_ns))
+    place = member.finish(*command)[0] or "work:new"
+    assert (member("cap", "write", place).text != key) == changed
+    assert member.has_source_at(place)
+
+
+async def test_a_source_that_changes_after_it_was_recognised_is_not_read():
+    source = io.BytesIO(bytes(3 * MIB))
+    await (content := Fingerprinted(Host(), source)).read_through()
+    source.getbuffer()[2 * MIB] = 1
+    assert content.rewound().read(2 * MIB) == bytes(2 * MIB)
+    with pytest.raises(ValueError, match="changed while"):
+        content.read(1)
 
 
 @pytest.mark.parametrize("target", [["work:new"], []])
@@ -145,7 +180,7 @@ def test_a_copy_of_the_device_folder_takes_no_key(member, tmp_path):
     member.interrupt("put", member.source)
     (note,) = notes(member)
     copy = shutil.copytree(member.home, tmp_path / "copy")
-    assert tenfold("put", member.source, "--home", copy).text != note.read_text()
+    assert tenfold("put", member.source, "--home", copy).text != note.read_text().split()[0]
 
 
 @pytest.mark.parametrize("committed", [2, 5])
@@ -176,7 +211,7 @@ def test_a_stale_ticket_does_not_lead_to_a_file_that_has_had_a_name(member):
 def test_tidy_gives_up_an_upload_with_no_name_after_a_day(member):
     member.interrupt("put", member.source, by=signal.SIGINT, servers=8)
     (note,) = notes(member)
-    cap = note.read_text()
+    cap = note.read_text().split()[0]
     os.utime(note, (0, 0))
     assert (member("tidy").text, notes(member)) == ("", [])
     assert b"deleted" in member("get", cap, code=3).stderr

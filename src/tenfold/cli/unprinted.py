@@ -1,7 +1,7 @@
 """Making a file that has no name, whose only key is the cap that the command prints.
 
 The cap is kept in the device folder until it is printed, so that a command that is killed leaves no space behind that
-nobody could free. A large upload that is interrupted keeps it there, and a repeat of the command uses it again.
+nobody could free. A large upload that is interrupted keeps it there, and a repeat with the same content uses it again.
 """
 
 import asyncio
@@ -17,8 +17,9 @@ from tenfold.client.directory.chores import INTERRUPTED_S
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
+from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.source import Data, Progress
-from tenfold.client.local.tickets import Ticket, ticket_name
+from tenfold.client.local.tickets import Ticket, parse_ticket, ticket_name
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.format.crypto import KEY_BYTES
@@ -53,41 +54,50 @@ async def create_and_print(grid: Grid, data: Data, progress: Progress | None, *,
 async def resume_and_print(grid: Grid, data: IO[bytes], progress: Progress | None) -> None:
     """The same for a large local file. A key is used again only while its file is absent, and so was never printed."""
     assert grid.folder
-    start, subject = data.tell(), os.path.abspath(data.name) if isinstance(data.name, str) else ""
-    prefix = ticket_name(grid.folder, os.fsencode(subject))
-    for note in sorted(grid.folder.glob(f"{prefix}-*{SUFFIX}")):
+    content = Fingerprinted(grid.peers.host, data)
+    prefix = ticket_name(grid.folder, content.size.to_bytes(8))
+    notes = sorted(grid.folder.glob(f"{prefix}-*{SUFFIX}"))
+    if notes:
+        await content.read_through()
+    for note in notes:
         if ticket := Ticket.take(note, create=False):
             with closing(ticket):
-                if (cap := await _unused_cap(grid, ticket)) and await _send(grid, cap, ticket, data, progress):
+                cap = await _unused_cap(grid, ticket)
+                if cap and ticket.is_for(content, cap) and await _send(grid, cap, ticket, content, progress):
                     return
-                data.seek(start)
     cap = WriteCap(os.urandom(KEY_BYTES))
     if not (ticket := Ticket.take(grid.folder / f"{prefix}-{cap.index[:8].hex()}{SUFFIX}")):
-        return await create_and_print(grid, data, progress)
+        return await create_and_print(grid, content.rewound(), progress)
     with closing(ticket):
         try:
-            await _send(grid, cap, ticket, data, progress, new_key=True)
+            await _send(grid, cap, ticket, content, progress, new_key=True)
         except TenfoldError as error:
             if not isinstance(error, UnavailableError):  # A repeat would fare no better.
                 await _free(grid, cap, ticket)
             raise
 
 
-async def _unused_cap(grid: Grid, ticket: Ticket) -> Cap | None:
+async def _unused_cap(grid: Grid, ticket: Ticket) -> WriteCap | None:
     with suppress(BadInputError, UnavailableError):
-        cap = parse_cap(ticket.text)
+        cap = parse_cap(ticket.text).write_cap()
         if await presence(grid.file(cap)) is Presence.ABSENT:
             return cap
     return None
 
 
 async def _send(
-    grid: Grid, cap: Cap, ticket: Ticket, data: IO[bytes], progress: Progress | None, *, new_key: bool = False
+    grid: Grid,
+    cap: WriteCap,
+    ticket: Ticket,
+    content: Fingerprinted,
+    progress: Progress | None,
+    *,
+    new_key: bool = False,
 ) -> bool:
     """Whether this made the file. The version of an earlier process may have arrived after all."""
-    ticket.write(str(cap))
+    ticket.issue(str(cap), content, cap)
     with preparing():
-        made = await grid.file(cap).create(data, progress, new_key=new_key, recorded=True)
+        made = await grid.file(cap).create(content.rewound(), progress, new_key=new_key, recorded=True)
     if made:
         print(cap, flush=True)
         ticket.forget()
@@ -104,7 +114,7 @@ async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
     """The caps that may never have been printed. Each is given until its file has been deleted."""
     for note in sorted(grid.folder.glob("*" + SUFFIX)) if grid.folder else ():
         with suppress(FileNotFoundError, BadInputError):
-            cap = parse_cap(note.read_text("ascii", "replace"))
+            cap = parse_cap(parse_ticket(note.read_bytes())[0])
             found = await presence(grid.file(cap))
             if found is Presence.EXISTS:
                 yield cap

@@ -2,13 +2,13 @@
 
 An interruption leaves the expected row, as a process that is killed would. The row has the file's key. A ticket says
 which row it is, and its lock that the process has ended. A row that is still expected has never had a name.
+The key is used again only for the very same content (see `fingerprints.py`).
 """
 
 import time
 from contextlib import closing, suppress
 from pathlib import Path
 
-from tenfold.client.api.file import File
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
@@ -16,6 +16,7 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
 from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
+from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.tickets import Ticket, ticket_name
 from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 
@@ -29,14 +30,16 @@ async def create_resumably(directory: Directory, upload: Upload, folder: Path) -
     subject = directory.cap.index + fold(upload.name).encode(errors="surrogatepass")
     if ticket := Ticket.take(folder / (ticket_name(folder, subject) + SUFFIX)):
         with closing(ticket):
-            return await _create(directory, upload, ticket)
+            async with upload.opened() as data:
+                assert not isinstance(data, bytes | bytearray | memoryview)
+                return await _create(directory, upload, Fingerprinted(directory.session.peers.host, data), ticket)
     (outcome,) = await directory.create_each([upload], replace=True)
     if isinstance(outcome, Exception):
         raise outcome
     return outcome
 
 
-async def _create(directory: Directory, upload: Upload, ticket: Ticket) -> Entry:
+async def _create(directory: Directory, upload: Upload, content: Fingerprinted, ticket: Ticket) -> Entry:
     fresh = directory.new_entry(upload.name, mode=upload.mode)
 
     async def expect(rows: Rows) -> Entry:
@@ -44,7 +47,8 @@ async def _create(directory: Directory, upload: Upload, ticket: Ticket) -> Entry
         left = await rows.row(fold(fresh.name) + HIDDEN + ticket.text) if ticket.text else None
         if left and left.state is State.EXPECTED:
             with suppress(UnavailableError):
-                if await presence(directory.session.file(left.write_cap)) is not Presence.DELETED:
+                key = left.write_cap
+                if ticket.is_for(content, key) and await presence(directory.session.file(key)) is not Presence.DELETED:
                     return await rows.renew(left)
             await rows.swap(left.name, given_up)
         return await rows.hide(fresh, State.EXPECTED)
@@ -54,14 +58,18 @@ async def _create(directory: Directory, upload: Upload, ticket: Ticket) -> Entry
         if displaced := await rows.put(entry, replace=True):
             await rows.discard(displaced)
 
+    if ticket.fingerprint:
+        await content.read_through()
     with preparing():
         row = await directory.edit(expect)
     directory.leave_on_close(row)
     entry, file = fresh.but(cap=row.cap), directory.session.file(row.write_cap)
     try:
-        ticket.write(row.name.partition(HIDDEN)[2])
+        ticket.issue(row.name.partition(HIDDEN)[2], content, row.write_cap)
         with preparing():
-            await _send(file, upload, new_key=row.cap == fresh.cap)
+            if not await file.create(content.rewound(), upload.progress, new_key=row.cap == fresh.cap, recorded=True):
+                # The earlier process got as far as a version, but perhaps not on seven servers.
+                await file.replace(content.rewound(), progress=upload.progress)
         if upload.mtime_ns is not None:
             entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
         await directory.edit(name_it)
@@ -74,15 +82,6 @@ async def _create(directory: Directory, upload: Upload, ticket: Ticket) -> Entry
         directory.let_go(row)
     ticket.forget()
     return entry
-
-
-async def _send(file: File, upload: Upload, *, new_key: bool) -> None:
-    async with upload.opened() as data:
-        assert not isinstance(data, bytes | bytearray | memoryview)
-        start = data.tell()
-        if not await file.create(data, upload.progress, new_key=new_key, recorded=True):
-            data.seek(start)  # The earlier process got as far as a version, perhaps of other content.
-            await file.replace(data, progress=upload.progress)
 
 
 def _forget_old_tickets(folder: Path) -> None:

@@ -59,10 +59,8 @@ class Source:
         done = 0
         while done < self.size:
             length = min(self.size - done, WINDOW_BYTES - (offset + done) % WINDOW_BYTES)
-            if isinstance(self._content, bytes):
-                yield self._content[done : done + length]
-            else:
-                yield await self._host.offload(partial(self._read, self._content, self._start + done, length))
+            read = partial(self.read, done, length)
+            yield read() if isinstance(self._content, bytes) else await self._host.offload(read)
             done += length
 
     async def write_to(self, write: Callable[[int, bytes], Awaitable[None]], offset: int) -> None:
@@ -77,12 +75,14 @@ class Source:
         if self._owned and not isinstance(self._content, bytes):
             self._content.close()
 
-    @staticmethod
-    def _read(file: IO[bytes], at: int, length: int) -> bytes:
-        file.seek(at)
+    def read(self, at: int, length: int) -> bytes:
+        """This blocks, unless the content is in memory."""
+        if isinstance(self._content, bytes):
+            return self._content[at : at + length]
+        self._content.seek(self._start + at)
         part = b""
         while len(part) < length:
-            more = file.read(length - len(part))
+            more = self._content.read(length - len(part))
             if not more:
                 raise BadInputError("the input became shorter while it was being read")
             part += more

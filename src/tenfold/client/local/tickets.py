@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import IO, Self
 
 from tenfold.base import system
+from tenfold.client.local.fingerprints import Fingerprinted
+from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 RESUMABLE_BYTES = 4 << 20
@@ -21,11 +23,19 @@ def ticket_name(folder: Path, subject: bytes) -> str:
     return tagged_hash("ticket", f"{folder.stat().st_ino} ".encode() + subject)[:8].hex()
 
 
+def parse_ticket(raw: bytes) -> tuple[str, str]:
+    text, _, fingerprint = raw.decode("ascii", "replace").partition(" ")
+    return text, fingerprint
+
+
 class Ticket:
-    """A private file that stays locked while its process lives, even if that is paused."""
+    """A private file that stays locked while its process lives, even if that is paused.
+
+    Its `text` leads to the upload's key. Its `fingerprint` stands for the one content that may be sealed under it.
+    """
 
     def __init__(self, path: Path, file: IO[bytes]) -> None:
-        self.text = file.read().decode("ascii", "replace")
+        self.text, self.fingerprint = parse_ticket(file.read())
         self._path = path
         self._file = file
 
@@ -46,6 +56,20 @@ class Ticket:
         except OSError:
             file.close()
             return None
+
+    def is_for(self, content: Fingerprinted, key: WriteCap) -> bool:
+        """The content must have been read through."""
+        return bool(self.fingerprint) and self.fingerprint == content.fingerprint(key)
+
+    def issue(self, text: str, content: Fingerprinted, key: WriteCap) -> None:
+        """Writes the text now, and adds the fingerprint once the upload has read all of the content."""
+
+        def complete() -> None:
+            if fingerprint := content.fingerprint(key):
+                self.write(f"{text} {fingerprint}")
+
+        self.write(f"{text} {content.fingerprint(key)}".rstrip())
+        content.on_progress = complete
 
     def write(self, text: str) -> None:
         """A full disk only means that the upload cannot be resumed."""
