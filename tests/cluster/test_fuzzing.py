@@ -80,11 +80,6 @@ def file_requests(base, edit, share):
         GetHashes(index, version, share, [(2, 0), (1, 2), (0, 6)]),
         Pin(index, version),
         Watch(index, 0),
-        messages.Hush(0, index, 1),
-        *(
-            messages.CopyPart(edit.header.raw, share, first, 2, edit.part(share, first, 2).proof, index, version)
-            for first in (0, 2)
-        ),
         *(
             made
             for built in (base, edit)

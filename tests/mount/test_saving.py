@@ -1,4 +1,4 @@
-"""However a program saves, those who were given the file's cap see the new content."""
+"""Saving by renaming gives what it gives on a local disk."""
 
 import errno
 import fcntl
@@ -30,13 +30,13 @@ EDITORS = {
 
 
 @pytest.mark.parametrize("editor", EDITORS)
-def test_a_file_keeps_its_cap(here, there, root, tmp_path, editor):
+def test_an_editor_saves(here, there, root, tmp_path, editor):
     script, backup = EDITORS[editor]
-    shared = (root / "note").create(b"old old\n", mode=0o640)
+    (root / "note").create(b"old old\n", mode=0o640)
     for before, after in (("old old\n", "new old\n"), ("new old\n", "new new\n")):
         sh(f"LOCAL={tmp_path}/local; {script}", here.path)
-        assert shared.read().decode() == (here / "note").read_text() == (there / "note").read_text() == after
-        assert ((root / "note").cap(), (root / "note").entry().mode) == (shared.cap, 0o640)
+        assert (here / "note").read_text() == (there / "note").read_text() == after
+        assert (root / "note").entry().mode == 0o640
         assert set(os.listdir(there.path)) == {"note", backup} - {None}
         assert not backup or (there / backup).read_text() == before
 
@@ -44,13 +44,12 @@ def test_a_file_keeps_its_cap(here, there, root, tmp_path, editor):
 @pytest.mark.parametrize(("old_size", "new_size"), [(0, 50_000), (3_000_000, 0), (3_000_000, 2_000_001)])
 def test_the_saved_file_has_the_drafts_content_mode_and_time(here, there, root, old_size, new_size):
     data = random.Random(0).randbytes(3_000_000)
-    shared = (root / "file").create(data[:old_size])
+    (root / "file").create(data[:old_size])
     (here / "draft").write_bytes(data[:new_size])
     draft = (root / "draft").open()
     sh("chmod 600 draft; touch -d @77 draft; mv draft file", here.path)
-    assert shared.read() == (here / "file").read_bytes() == data[:new_size]
+    assert draft.read() == (here / "file").read_bytes() == data[:new_size]
     assert sh("stat -c '%a %Y' file", here.path) == sh("stat -c '%a %Y' file", there.path) == "600 77"
-    wait_for(lambda: is_deleted(draft))
 
 
 def test_a_file_that_is_only_moved_takes_its_cap_along(here, root):
@@ -61,7 +60,7 @@ def test_a_file_that_is_only_moved_takes_its_cap_along(here, root):
 
 
 def test_descriptors_go_on_as_on_a_local_disk(here, root):
-    shared = (root / "file").create(b"old" * 100_000)
+    (root / "file").create(b"old" * 100_000)
     with open(here / "file", "r+b", buffering=0) as old, open(here / "draft", "w+b", buffering=0) as new:
         fcntl.flock(old, fcntl.LOCK_EX)
         new.write(b"new")
@@ -72,7 +71,7 @@ def test_descriptors_go_on_as_on_a_local_disk(here, root):
             file.write(b"er")
             os.fsync(file.fileno())
         assert os.pread(old.fileno(), 1 << 20, 0) == b"erd" + b"old" * 99_999
-    assert shared.read() == (here / "file").read_bytes() == b"newer"
+    assert (root / "file").open().read() == (here / "file").read_bytes() == b"newer"
 
 
 def test_a_log_that_is_rotated_while_it_is_written_is_not_taken_for_a_save(here, root):
@@ -96,17 +95,16 @@ def test_a_save_does_not_follow_a_file_that_another_device_has_moved(here, root)
 
 
 def test_two_devices_that_save_by_renaming_leave_one_whole_version(here, there, root):
-    shared = (root / "note").create(b"start")
+    (root / "note").create(b"start")
 
     def save(mount):
         mark = b"h" if mount is here else b"t"
         for number in range(1, 15):
             (draft := mount / f"note.{mark.decode()}").write_bytes(mark * 5000 * number)
             os.rename(draft, mount / "note")
-            assert len(set(shared.read())) == 1
 
     at_once(save, here, there)
-    assert len(shared.read()) == 70_000 and os.listdir(here.path) == ["note"]
+    assert (here / "note").read_bytes() in (b"h" * 70_000, b"t" * 70_000) and os.listdir(here.path) == ["note"]
 
 
 def test_a_rename_that_must_not_replace_does_not(here, root):
@@ -115,3 +113,8 @@ def test_a_rename_that_must_not_replace_does_not(here, root):
     with pytest.raises(OSError, match=os.strerror(errno.EEXIST)):
         (here / "note").touch(exist_ok=False)
     assert stored.read() == b"old"
+
+
+def test_a_name_that_was_moved_aside_starts_afresh(here):
+    assert sh("echo old > n; mv n n.bak; echo new > n; cat n n.bak", here.path) == "new\nold"
+    assert sh("mv n n.bak; cat < n.bak > n; cat n n.bak", here.path) == "new\nnew"

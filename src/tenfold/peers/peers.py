@@ -33,7 +33,7 @@ class Peers:
         self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
         """Held while a version is on its way. Further saves wait here: a server with a long queue seems silent."""
         self.borrowed_keys: dict[bytes, bytes] = {}
-        """By index, the read keys that directories have shown for files with borrowed chunks."""
+        """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
         self._links: dict[bytes, Link] = {}
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}

@@ -1,7 +1,5 @@
 """A storage server: its parts, wired together."""
 
-from functools import partial
-
 from tenfold.net.host import Host, Listener
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.placement import Group
@@ -12,8 +10,6 @@ from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Files, Membership
 from tenfold.server.repair.service import Repair
 from tenfold.server.serving.connection import Connections, Handler
-from tenfold.server.serving.copies import copy_part
-from tenfold.server.serving.hush import Hushes
 from tenfold.server.serving.reads import Reads
 from tenfold.server.serving.relay import Relay
 from tenfold.server.serving.shares import Shares
@@ -56,7 +52,6 @@ class Server:
         self._listener: Listener | None = None
         self.membership.on_roster(lambda _: self.connections.drop_revoked())
         gated = self.membership.gate.before
-        hushes = Hushes(self.shares, self.membership.standing, lambda index: self.membership.seat(index).witness_since)
         self.handle(messages.Look, gated(reads.look))
         self.handle(messages.Fetch, reads.fetch)
         self.handle(messages.GetHashes, reads.get_hashes)
@@ -64,11 +59,9 @@ class Server:
         self.handle(messages.Watch, reads.watch)
         self.handle(messages.Propose, gated(writes.propose))
         self.handle(messages.Withdraw, writes.withdraw)
-        self.handle(messages.Hush, hushes.hush)
-        self.handle(messages.Write, hushes.delaying(gated(writes.write)))
-        self.handle(messages.CopyPart, partial(copy_part, self.shares, writes))
+        self.handle(messages.Write, gated(writes.write))
         self.handle(messages.Part, writes.part)
-        self.handle(messages.Commit, hushes.delaying(gated(writes.commit)))
+        self.handle(messages.Commit, gated(writes.commit))
         self.handle(messages.Announce, writes.announce)
         self.handle(status_messages.GetUsage, self.quota.usage)
         self.handle(status_messages.GetStatus, self.reporter.get_status)

@@ -22,8 +22,8 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
+from tenfold.client.directory.mending import mend
 from tenfold.client.directory.register import FIRST, Register
-from tenfold.client.directory.resealing import reseal
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.upkeep import Upkeep
@@ -157,7 +157,7 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
     with preparing():
         stamped = await source.edit(stamp)
         if stamped.borrowed_key:
-            await reseal(source, stamped)
+            await mend(source, stamped)
             stamped = await source.edit(stamp)
         return stamped, token
 

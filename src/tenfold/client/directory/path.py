@@ -22,9 +22,9 @@ from tenfold.client.directory.errors import (
     finishing,
 )
 from tenfold.client.directory.guesses import Guesses
+from tenfold.client.directory.mending import mend
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.removing import Removal
-from tenfold.client.directory.resealing import reseal
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.session import Session
 from tenfold.client.local.scratch import scratch_file
@@ -141,10 +141,10 @@ class GridPath:
             return None
 
     async def cap(self) -> Cap:
-        """One that can be handed out. If the file was just copied on a mount, that first takes sending it whole."""
+        """One that can be handed out."""
         entry = await self.entry()
         if entry.borrowed_key and isinstance(entry.cap, WriteCap):
-            await reseal(await self.holder(), entry)
+            await mend(await self.holder(), entry)
         return self._cap_of(entry)
 
     async def file(self) -> File:

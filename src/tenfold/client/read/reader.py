@@ -7,7 +7,6 @@ from typing import TypeVar
 
 from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.client.read.finder import Finder
-from tenfold.client.read.hush import Hushing
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.errors import OverloadedError, TenfoldError
 from tenfold.format import tree
@@ -34,27 +33,9 @@ class Reader:
         self.cap = cap
         self._finder = finder
         self._peers = finder.peers
-        self._hushings: list[Hushing] = []
 
     async def stat(self) -> Stat:
-        return (await self._current(NO_HINT)).stat
-
-    def hush(self) -> None:
-        """Lets `stat`, `snapshot` and `look` do without the servers for a moment, if nobody else is saving.
-
-        A save that another device begins in that moment waits for its end.
-        """
-        if not self._hushings or self._hushings[-1].part_used > 1 / 3:
-            self._hushings = [*self._hushings[-2:], Hushing(self._peers, self.cap.index)]
-
-    @property
-    def is_hushed(self) -> bool:
-        """Whether `latest` is known to be current."""
-        latest = self._finder.latest
-        if not (self._hushings and latest) or latest.header.deleted or self._finder.let_down:
-            return False
-        version = latest.header.version
-        return version >= self._finder.floor and any(hushing.vouches_for(version) for hushing in self._hushings)
+        return (await self._finder.current(NO_HINT)).stat
 
     @property
     def last_seen(self) -> Stat | None:
@@ -112,7 +93,7 @@ class Reader:
     async def snapshot(self, near: tuple[int, int] | None = None) -> AsyncIterator[Snapshot]:
         """The current version, which stays readable until the block ends. `near` is the offset and length needed."""
         self.cap.read_cap()
-        snapshot = await self._current(hint_for(*near) if near else self._first_need())
+        snapshot = await self._finder.current(hint_for(*near) if near else self._first_need())
         with self.pinned(snapshot, brief=True):
             yield snapshot
 
@@ -169,9 +150,6 @@ class Reader:
             yield
         finally:
             timer.cancel()
-
-    async def _current(self, hint: Hint) -> Snapshot:
-        return self._finder.latest if self._finder.latest and self.is_hushed else await self._finder.current(hint)
 
     def _first_need(self) -> Hint:
         """Every use of a directory starts at its first chunk, and most are so small that all can come at once."""

@@ -48,10 +48,7 @@ def _unseal(keys: list[bytes], first: int, sealed: bytes) -> bytes:
             return chunks.unseal(key, first, sealed)
     half = len(sealed) // SEALED_BYTES // 2
     if not (half and keys[1:]):
-        raise TenfoldError(
-            "the file does not unseal with this cap. If it was just copied on a mount, "
-            "use its name or run 'tenfold cap' on that; otherwise its writer used another key"
-        )
+        raise TenfoldError("the file does not unseal with this cap: its writer used another key")
     at = half * SEALED_BYTES
     return _unseal(keys, first, sealed[:at]) + _unseal(keys, first + half, sealed[at:])
 

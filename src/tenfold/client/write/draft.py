@@ -6,7 +6,6 @@ has not been cut off, zeros. Partial writes lie on top as patches, so that their
 
 from array import array
 from collections.abc import Awaitable, Iterable
-from typing import NamedTuple
 
 from tenfold.base.waiting import together
 from tenfold.client.local.source import check_size
@@ -15,7 +14,6 @@ from tenfold.client.write.spool import Spool
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
 from tenfold.format.tree import Span
-from tenfold.peers.fetch import Fetcher
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 _ZEROS = bytes(CHUNK_BYTES)
@@ -24,13 +22,6 @@ _NEAR_CHUNKS = 2
 """Chunks this close are fetched by one request."""
 
 Mark = tuple[int, int, bool, dict[int, bytes], dict[int, tuple[tuple[int, bytes], ...]], "array[int]"]
-
-
-class Loan(NamedTuple):
-    """Chunks that the servers copy, as they are, from the same place in a version of another file."""
-
-    lender: Fetcher
-    spans: list[Span]
 
 
 class Draft:
@@ -55,8 +46,6 @@ class Draft:
         self.whole: dict[int, bytes] = {}
         self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}
         self.slots = array("I")
-        self.loan: Loan | None = None
-        """Set last of all: reads and further changes do not see it."""
         self.checking: Awaitable[object] | None = None
         """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
 

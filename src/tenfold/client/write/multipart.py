@@ -2,11 +2,8 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable
 from functools import partial
-from itertools import pairwise
-
-from msgspec.structs import replace
 
 from tenfold.base.waiting import abandon
 from tenfold.client.cache.contents import Contents
@@ -14,41 +11,26 @@ from tenfold.client.local.source import Progress
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.spool import runs_of
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload
-from tenfold.errors import TenfoldError
-from tenfold.format import chunks, tree
+from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
-from tenfold.format.tree import Node, Span
-from tenfold.net.link import Link
-from tenfold.peers.fetch import Fetcher
+from tenfold.format.tree import Node
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, CopyPart, Done, Message, Part, Refused, Resumed
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Part, Refused, Resumed
 
 _PARTS_IN_FLIGHT = 4
 _LEAST_PART_CHUNKS = 32
 """What a smaller part counts as."""
 _PART_WAIT_S = 0.25
-_BORROWED = 0
-"""The slot of a part that is not in the spool."""
 
 
 def upload_of(peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> Upload:
     """`delivered` holds the (server, slot) of the parts that earlier attempts, or processes, may have got through."""
-    if draft.loan or any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
+    if any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
         return MultipartUpload(peers, draft, contents, delivered)
     del draft.slots[:]
     return SmallUpload(peers, draft, contents)
-
-
-def _weight(slot: int, count: int) -> int:
-    return _LEAST_PART_CHUNKS if slot == _BORROWED else max(count, _LEAST_PART_CHUNKS)
-
-
-def _split(spans: Iterable[Span]) -> Iterator[Span]:
-    for first, count in spans:
-        edges = [first, *range(first - first % MAX_RUN_CHUNKS + MAX_RUN_CHUNKS, first + count, MAX_RUN_CHUNKS)]
-        yield from ((start, stop - start) for start, stop in pairwise([*edges, first + count]))
 
 
 class MultipartUpload(Upload):
@@ -63,16 +45,11 @@ class MultipartUpload(Upload):
         await spool.finish()
         spool.previous = draft.slots
         self._parts = list(runs_of(draft.slots, MAX_RUN_CHUNKS))
-        borrowed = list(_split(draft.loan.spans)) if draft.loan else []
-        self._parts = sorted(self._parts + [(first, _BORROWED, count) for first, count in borrowed])
         change = self._plan([(first, count) for first, _, count in self._parts])
         known = await self._base.fetcher.hashes(change.kept) if self._base else {}
         written: dict[Node, bytes] = {}
-        if draft.loan:
-            written |= await draft.loan.lender.hashes([node for span in borrowed for node in tree.cover(*span)])
         for first, slot, count in self._parts:
-            if slot != _BORROWED:
-                written |= tree.cover_hashes(first, spool.leaves(slot, count))
+            written |= tree.cover_hashes(first, spool.leaves(slot, count))
         self._fold(change, known, written)
 
     def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
@@ -100,20 +77,20 @@ class MultipartUpload(Upload):
         self, delivery: Delivery, key: bytes, commit: Commit, report: Callable[[int, int], None]
     ) -> None:
         now = self._peers.host.now
-        in_flight: deque[tuple[tuple[int, int], asyncio.Task[Message | None]]] = deque()
+        in_flight: deque[tuple[int, asyncio.Task[Message | None]]] = deque()
         parts = deque(self._parts)
         window = 1
         reply: Message | None = Done()
         try:
             while isinstance(reply, Done) and (parts or in_flight):
-                while parts and sum(_weight(*sent) for sent, _ in in_flight) < window * MAX_RUN_CHUNKS:
+                while parts and sum(max(n, _LEAST_PART_CHUNKS) for n, _ in in_flight) < window * MAX_RUN_CHUNKS:
                     part = parts.popleft()
-                    in_flight.append((part[1:], asyncio.create_task(self._send_part(key, commit, *part))))
+                    in_flight.append((part[2], asyncio.create_task(self._send_part(key, commit, *part))))
                 asked_at = now()
                 reply = await in_flight[0][1]
                 # Parts beyond what the link needs would only delay this device's other requests.
                 window = min(window + 1, _PARTS_IN_FLIGHT) if now() - asked_at < _PART_WAIT_S else 1
-                (_, count), _ = in_flight.popleft()
+                count, _ = in_flight.popleft()
                 if isinstance(reply, Resumed):
                     staged = set(reply.parts)
                     self._delivered.update((key, slot) for first, slot, _ in parts if first in staged)
@@ -134,9 +111,6 @@ class MultipartUpload(Upload):
         link, spool = self._peers.link(key), self.draft.spool
         proof = b"".join([self._tiling[node] for node in tree.around([(first, count)], self._chunks)])
         timeout_s = 6 * self._peers.timeout_s
-        if self.draft.loan and slot == _BORROWED:
-            part = Part(commit.header, commit.share, first, b"", proof)
-            return await self._send_borrowed(link, part, count, self.draft.loan.lender, timeout_s)
         if (key, slot) in self._delivered:
             reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s)
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
@@ -146,18 +120,3 @@ class MultipartUpload(Upload):
         if isinstance(reply, Done):
             self._delivered.add((key, slot))
         return reply
-
-    async def _send_borrowed(
-        self, link: Link, part: Part, count: int, lender: Fetcher, timeout_s: float
-    ) -> Message | None:
-        """A server that lacks the lender's chunks is sent them."""
-        copy = CopyPart(part.header, part.share, part.first, count, part.proof, lender.header.index, lender.header.id)
-        reply = await link.ask(copy, timeout_s)
-        if not (isinstance(reply, Refused) and reply.reason in (Reason.NOT_HELD, Reason.DAMAGED)):
-            return reply
-        try:
-            shares = await lender.records(part.first, count)
-        except TenfoldError:
-            return reply
-        coded = await self._peers.host.offload(lambda: chunks.encode(chunks.decode(*shares)))
-        return await link.ask(replace(part, records=chunks.records(coded, part.share)), timeout_s)

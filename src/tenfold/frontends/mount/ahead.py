@@ -1,8 +1,7 @@
 """Asking ahead of a program that walks a tree, so that `rsync` or `git status` does not wait once for each file.
 
 Only `stat` is answered from what is found here, since it may be a second old anyway. An open, a listing and a name that
-seems not to exist need the last save. They go to the grid, unless the directory's holders have promised that there is
-no newer one (`client/read/hush.py`).
+seems not to exist need the last save. They go to the grid.
 """
 
 import asyncio
@@ -15,7 +14,6 @@ from itertools import count, islice
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from tenfold.base.tasks import Tasks
-from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import fold
@@ -118,16 +116,9 @@ class Ahead:
         """The files that have been asked about ahead, and that no program has come to yet."""
         self._passed: _Recent[Cap, None] = _Recent(_PASSED_S)
         self._listings: _Recent[Cap, list[Entry]] = _Recent()
-        self._hushed: _Recent[Cap, File] = _Recent()
-        """A file forgets what it was promised once nothing refers to it."""
         self._files, self._directories = _Pace(), _Pace()
         self._sweeps: Tasks[int] = Tasks()
         self._numbers = count()
-
-    def hush(self, directory: Cap) -> None:
-        file = self._grid.file(directory)
-        file.hush()
-        self._hushed.note(directory, now(), file)
 
     def note_listing(self, directory: Cap, asked_at: float, entries: list[Entry]) -> None:
         if len(entries) <= _WHOLE_BYTES // 64:
@@ -152,7 +143,7 @@ class Ahead:
         places = list(trail)
         self._directories.note(listed := places[0].directory)
         self._passed.note(listed, now(), None)
-        if not self._grid.file(listed).is_hushed and (directories := self._directories.lead()):
+        if directories := self._directories.lead():
             self._start(places, _Sweep(0, directories))
 
     async def close(self) -> None:
@@ -186,7 +177,6 @@ class Ahead:
     async def _to_come(self, place: Place, files: int) -> list[Entry]:
         """Programs go in order of the names, or nearly. Of those before the place, they may want what they skipped."""
         cap, directory, asked_at = place.directory, self._grid.directory(place.directory), now()
-        self.hush(cap)
         if (listing := self._listings.get(cap)) and asked_at - listing.at < FRESH_S / 2:
             entries = listing.value
         elif (directory.file.last_seen or await directory.file.stat()).size <= _WHOLE_BYTES:

@@ -11,20 +11,17 @@ import errno
 import itertools
 import os
 from collections.abc import AsyncIterator, Coroutine
-from functools import partial
 from typing import Any
 
 from tenfold.base.waiting import abandon
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.client.write.borrowing import LEAST_BORROWED_BYTES
 from tenfold.errors import TenfoldError
-from tenfold.frontends.mount.clock import NEVER, now
+from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.open_files import OpenFiles
-from tenfold.frontends.mount.siblings import Siblings
 from tenfold.frontends.mount.view import View, extends
 
 IDLE_SAVE_S = 5.0
@@ -41,7 +38,6 @@ class Files:
         self._nodes = nodes
         self._grid = nodes.grid
         self.opened = OpenFiles(nodes)
-        self.siblings = Siblings(nodes, self.opened.is_open)
         self._ids = itertools.count(1)
         self._retries: dict[int, tuple[Node, float]] = {}
         """The threads whose open was sent back, each with the node that it will come back for."""
@@ -164,14 +160,6 @@ class Files:
                     await self._save(node, node.view, shared)
 
     @contextlib.asynccontextmanager
-    async def holding(self, node: Node) -> AsyncIterator[None]:
-        """Saves the file, and keeps programs from changing it meanwhile. This comes before any directory's turn."""
-        async with self.opened.using(node) as shared, shared.turn:
-            if node.view:
-                await self._save(node, node.view, shared)
-            yield
-
-    @contextlib.asynccontextmanager
     async def guarded(self, *folders: Node | None) -> AsyncIterator[None]:
         """A program that has lost a lock must not touch the files beside the locked one, such as its journal."""
         beside = (shared for shared in self.leased if any(handle.node.lies_in(*folders) for handle in shared.handles))
@@ -189,8 +177,7 @@ class Files:
             return
         try:
             async with self.guarded(node.parent):
-                if not await self._save_as_copy(node, view, shared):
-                    await view.save()
+                await view.save()
         except FAILURES as error:
             if errno_of(error) == errno.ESTALE:
                 view.failure = error
@@ -198,15 +185,7 @@ class Files:
             raise os_error(errno_of(error)) from None
         node.note(view.saved)
         node.incomplete, node.measured_at = False, now()
-        if node.written_at != NEVER:
-            node.written_at = now()
         shared.newest = view.base if view.is_plain else None
-
-    async def _save_as_copy(self, node: Node, view: View, shared: OpenFile) -> bool:
-        new = node.written_at != NEVER and view.is_first and view.size >= LEAST_BORROWED_BYTES
-        alone = node.attached and not shared.lease and all(handle.node is node for handle in shared.handles)
-        content = view.whole_content() if new and alone else None
-        return bool(content and await self.siblings.save(node, content, view.size, partial(self.opened.repoint, node)))
 
     def _save_later(self, shared: OpenFile, delay_s: float) -> None:
         if shared.timer:
@@ -261,7 +240,6 @@ class Files:
         task.add_done_callback(self._background.discard)
 
     async def finish(self) -> None:
-        await self.siblings.close()
         while self._background:
             await asyncio.wait(self._background)
 

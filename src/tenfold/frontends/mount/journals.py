@@ -14,7 +14,6 @@ from tenfold.client.directory.names import fold
 from tenfold.client.directory.rows import Rows
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.frontends.mount.clock import NEVER
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.lease import Lease
 from tenfold.frontends.mount.node import Node
@@ -52,7 +51,7 @@ class Journals:
             (lease.missing.add if missing else lease.missing.discard)((folder.cap, fold(name)))
 
     def is_reusable(self, node: Node) -> bool:
-        made_here = node.written_at != NEVER and node.entry.sole_name
+        made_here = node.made_here and node.entry.sole_name
         return bool(made_here and node.parent and self._lease_over(node.parent, node.key))
 
     def keep(self, folder: Node, entry: Entry) -> None:

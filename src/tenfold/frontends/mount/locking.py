@@ -96,19 +96,6 @@ class Locking:
         if shared.lease_turn.locked() or (shared.lease and not shared.ranges.locks):
             await self._give_back(shared, handle.node.parent)
 
-    def give_up(self, shared: OpenFile) -> None:
-        """Locks on a file that has been saved over no longer keep anyone from the new one."""
-
-        async def give_up() -> None:
-            async with shared.lease_turn:
-                lease, shared.lease = shared.lease, None
-                self._files.leased.discard(shared)
-                if lease:
-                    await lease.give_back()
-
-        if shared.lease:
-            self._files.spawn(give_up())
-
     async def _prepare(self, handle: Handle) -> bool:
         """Gets the lease, if another device could be using the file, and shows the handle what it left."""
         shared, node = handle.shared, handle.node

@@ -1,7 +1,6 @@
 """Changes to directories. Each is saved before it returns."""
 
 import contextlib
-import enum
 import errno
 from collections.abc import AsyncIterator
 
@@ -9,53 +8,39 @@ from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
-from tenfold.frontends.mount.clock import NEVER, now
+from tenfold.frontends.mount.clock import NEVER
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
-from tenfold.frontends.mount.habits import is_backup, is_gits_draft
 from tenfold.frontends.mount.journals import Journals
-from tenfold.frontends.mount.keeping import Keeping
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 
 
-class Made(enum.Enum):
-    """What a program gets when it asks for a new file."""
-
-    NEW = enum.auto()
-    TAKEN_BACK = enum.auto()
-    """The file that it has just renamed to a backup's name. It still has to be emptied."""
-    FOUND = enum.auto()
-    """One that another device has made since the kernel looked."""
-
-
 class Names:
-    def __init__(self, nodes: Nodes, files: Files, journals: Journals, keeping: Keeping) -> None:
+    def __init__(self, nodes: Nodes, files: Files, journals: Journals) -> None:
         self._nodes = nodes
         self._files = files
         self._journals = journals
-        self._keeping = keeping
 
     # ---- Adding ----
 
-    async def create(self, parent: Node, name: str, mode: int, *, exclusive: bool) -> tuple[Node, Made]:
+    async def create(self, parent: Node, name: str, mode: int, *, exclusive: bool) -> tuple[Node, bool]:
+        """Also says whether the file is new. Another device may have made one since the kernel looked."""
         while True:
             try:
                 async with self._changing((parent, name)):
-                    if node := await self._keeping.take_back(parent, name, mode):
-                        return node, Made.TAKEN_BACK
                     entry = await self._journals.reuse(parent, name, mode)
                     entry = entry or await self._nodes.directory(parent).add_empty(name, Kind.FILE, mode)
                     node = self._added(parent, entry)
-                    node.written_at = now()
-                    return node, Made.NEW
+                    node.made_here = True
+                    return node, True
             except EntryExistsError:
                 if exclusive:
                     raise
-            if node := await self._nodes.find(parent, name):
-                if node.kind is not Kind.FILE:
+            if found := await self._nodes.find(parent, name):
+                if found.kind is not Kind.FILE:
                     raise os_error(errno.ESTALE)
-                return node, Made.FOUND
+                return found, False
 
     async def make_empty(self, parent: Node, name: str, kind: Kind, mode: int) -> Node:
         async with self._changing((parent, name)):
@@ -69,8 +54,6 @@ class Names:
     async def link(self, source: Node, parent: Node, name: str) -> Node:
         if not source.parent or source.removed:
             raise os_error(errno.ENOENT)
-        if is_gits_draft(source.key):
-            raise os_error(errno.EPERM)
         await self._files.save_node(source)
         async with self._changing((source.parent, source.key), (parent, name)):
             home = self._nodes.directory(source.parent)
@@ -78,9 +61,8 @@ class Names:
             node = self._nodes.attach(parent, entry, source.kind)
         source.entry = source.entry.but(register=entry.register)
         source.names += entry.counted
-        source.named_at, source.written_at = NEVER, NEVER
+        source.named_at, source.made_here = NEVER, False
         node.inode = source.inode
-        self._keeping.note_new_name(source.parent, source.key, node)
         await self._nodes.measure(node)
         return node
 
@@ -90,10 +72,6 @@ class Names:
         node = parent.children.get(fold(name))
         if node and node.named_by == caller and node.entry.name != name:
             raise os_error(errno.EEXIST)  # As `tar` does before it unpacks the name's other Unicode form.
-        if node and (draft := self._keeping.successor_of(node)):
-            async with self._files.holding(draft), self._changing((parent, name), (parent, draft.key)):
-                if not draft.incomplete and await self._keeping.save_over(draft, node, draft.entry.name):
-                    return
         directory = self._nodes.directory(parent)
         reusable = bool(node and self._journals.is_reusable(node) and not self._files.opened.is_open(node.entry))
         link = node.entry if node and node.kind is not node.entry.kind else None
@@ -124,11 +102,6 @@ class Names:
             await self._files.save_node(node)
             if node.incomplete and replace and old:
                 raise os_error(errno.EIO)
-        if node and self._keeping.is_draft(node) and not is_backup(fold(new_name), node.key):
-            async with self._files.holding(node), self._changing((parent, name), (new_parent, new_name)):
-                old = old if replace and old else await self._keeping.take_back(new_parent, new_name, None)
-                if old and await self._keeping.save_over(node, old, new_name):
-                    return
         async with self._changing((parent, name), (new_parent, new_name)):
             displaced = await self._nodes.directory(parent).rename(
                 name,
@@ -144,7 +117,6 @@ class Names:
             if node:
                 node.parent, node.key, node.entry = new_parent, fold(new_name), node.entry.but(name=new_name)
                 new_parent.children[node.key] = node
-                self._keeping.note_new_name(parent, fold(name), node)
         self._journals.drop_those_of(parent, name)
         self._files.opened.free(displaced)
 

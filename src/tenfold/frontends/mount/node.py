@@ -5,7 +5,6 @@ import errno
 import hashlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.read.snapshot import Stat
@@ -20,15 +19,6 @@ BEHIND_LINK = ".linked-"
 to its name with this in front, which no listing shows."""
 KERNEL_S = 0.25
 """How long the kernel believes what it is told of a directory."""
-
-
-class Borrowed(NamedTuple):
-    """How a version that this mount saved was made from a sibling."""
-
-    version: str
-    lender: Cap
-    one_key: bool
-    """All of it is sealed under the lender's key."""
 
 
 @dataclass(eq=False, slots=True)
@@ -60,20 +50,14 @@ class Node:
     """The Unicode form of its name by which it was last looked up."""
     named_by: int = 0
     """The thread that gave it its name, if that was through this mount."""
-    opened_by: int = 0
-    """The thread that last opened it."""
     named_at: float = NEVER
     measured_at: float = NEVER
     doubted_at: float = NEVER
     """Nothing that was heard of a directory's children before this is believed."""
-    written_at: float = NEVER
-    """When it was last saved, if this mount made it and it has not yet taken another file's place."""
-    borrowed: Borrowed | None = None
+    made_here: bool = False
     cached_version: str = ""
     """The version whose pages the kernel may still have."""
     removed: bool = False
-    apart: bytes = b""
-    """Once its file has been saved over, it shares its locks and turns only with the nodes that have this too."""
     incomplete: bool = False
     """What was last written to it could not be saved."""
 

@@ -74,8 +74,7 @@ class Nodes:
     def successor(self, old: Node, stat: Stat) -> Node:
         """A new node for the same file, which takes over the name."""
         node = Node(next(self._ids), old.entry, old.parent, old.key, old.kind, old.inode, stat, old.names)
-        node.named_at, node.measured_at, node.written_at = old.named_at, now(), old.written_at
-        node.borrowed = old.borrowed
+        node.named_at, node.measured_at, node.made_here = old.named_at, now(), old.made_here
         if old.parent and old.attached:
             old.parent.children[old.key] = node
         return node
@@ -114,7 +113,6 @@ class Nodes:
             await self._refreshing.wait((node, "time"))
 
     async def find(self, parent: Node, name: str) -> Node | None:
-        self.ahead.hush(parent.cap)
         return (await self.find_each(parent, [name]))[0]
 
     async def find_each(self, parent: Node, names: list[str]) -> list[Node | None]:
@@ -130,6 +128,7 @@ class Nodes:
             self.note_last_seen(parent)
             for name in names:
                 behind = found[name.removeprefix(BEHIND_LINK)]
+                self.ahead.entries.note((parent.cap, fold(name)), asked_at, found[name])
                 if entry := found[name]:
                     self.attach(parent, entry, await self.kind_shown(parent, entry)).named_at = asked_at
                 elif behind and behind.kind is Kind.DIRECTORY:
@@ -143,7 +142,6 @@ class Nodes:
         """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
         asked_at = now()
         self.ahead.sweep_directories(_trail(folder, ""))
-        self.ahead.hush(folder.cap)
         entries = await self.directory(folder).entries()
         self.ahead.note_listing(folder.cap, asked_at, entries)
         self.note_last_seen(folder)
@@ -211,8 +209,6 @@ class Nodes:
 
     async def _ask_about(self, node: Node) -> None:
         asked_at, before = now(), node.stat
-        if node.kind is Kind.DIRECTORY:
-            self.ahead.hush(node.cap)
         stat, names = await asyncio.gather(self._stat(node.cap), self._count_names(node.entry))
         if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
             node.stat = stat

@@ -16,10 +16,9 @@ from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle
 from tenfold.frontends.mount.journals import Journals
-from tenfold.frontends.mount.keeping import Keeping
 from tenfold.frontends.mount.kernel import Feature, Op
 from tenfold.frontends.mount.locking import Locking
-from tenfold.frontends.mount.names import Made, Names
+from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.node import BEHIND_LINK, KERNEL_S, Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
@@ -49,7 +48,7 @@ class Operations:
         self._channel = channel
         self._journals = Journals(nodes, self.files)
         self._locking = Locking(nodes, self.files, self._journals, channel)
-        self._names = Names(nodes, self.files, self._journals, Keeping(nodes, self.files, self._locking))
+        self._names = Names(nodes, self.files, self._journals)
         self._companions = self._locking.companions
         self._listings: dict[int, list[tuple[str, Kind, int]]] = {}
         self._listing_ids = itertools.count(1)
@@ -179,17 +178,16 @@ class Operations:
             raise os_error(errno.EEXIST)  # It is copying two names that differ only in their Unicode form.
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)
-        handle.node.opened_by = request.caller
         return await self._opened(handle, flags)
 
     async def create(self, request: Request) -> Reply:
         flags, mode = kernel.CREATE_IN.unpack_from(request.body)
         place = self._nodes[request.node], _name(request.body, kernel.CREATE_IN.size), mode & MODE_BITS
-        node, made = await self._names.create(*place, exclusive=bool(flags & os.O_EXCL))
-        if made is not Made.FOUND:
+        node, is_new = await self._names.create(*place, exclusive=bool(flags & os.O_EXCL))
+        if is_new:
             node.named_by, node.spelling = request.caller, node.entry.name
             flags |= os.O_TRUNC
-        handle = await (self.files.open(node, flags, None) if made is Made.FOUND else self.files.open_new(node, flags))
+        handle = await (self.files.open_new(node, flags) if is_new else self.files.open(node, flags, None))
         opened = await self._opened(handle, flags)
         return self._entry(handle.node) + opened
 

@@ -6,15 +6,14 @@ of mixing with it. Appends depend on nothing, and go to the end of whatever is t
 
 import errno
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
-from typing import IO, NamedTuple
+from contextlib import ExitStack
+from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
 from tenfold.client.local.source import Data
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot, Stat
-from tenfold.client.write.borrowing import LEAST_BORROWED_BYTES, Lender, write_like
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError, UnavailableError
 from tenfold.format import tree
@@ -94,14 +93,12 @@ class View:
         self._grid = grid
         self._pin = ExitStack()
         self._changes = Changes(0, None)
-        self._emptied: Snapshot | None = None
         self.move_to(base, just_opened=True)
         if not base:
             self._note_change(appended=True)
 
     def move_to(self, base: Snapshot | None, *, just_opened: bool = False) -> None:
         self.close()
-        self._emptied = None
         self.base = base
         self.saved = base.stat if base else NOTHING
         """The base, or a later version that has these programs' saves in it."""
@@ -118,13 +115,8 @@ class View:
             self._pin.enter_context(pinned_through_sleep(base, 0 if at_once else 1))
 
     def note_saved(self, saved: Saved) -> None:
-        old = self.base
         if saved.exact:
             self.move_to(saved.exact)
-            # A shell closes a descriptor of `> file` before anything is written. What follows is often much the same.
-            if old and old.size >= LEAST_BORROWED_BYTES and not saved.exact.size:
-                self._emptied = old
-                self._pin.enter_context(self.file.pinned(old))
         else:
             # Others have written too. Going on from the old base keeps their bytes from appearing in mid-read.
             self.saved, self.changed_ns, self.appends_only, self._saved_size = saved.stat, 0, True, self.size
@@ -143,27 +135,18 @@ class View:
         return bool(self.base and self.saved == self.base.stat and not self.changed_ns)
 
     @property
-    def is_first(self) -> bool:
-        """Whether the file had no content before these changes."""
-        return not (self.saved.size or self._emptied)
-
-    @property
     def unreported(self) -> bool:
         """There are changes that the programs have every reason to think will be saved."""
         return self.changed_ns not in (0, self.reported_ns)
-
-    def whole_content(self) -> IO[bytes] | None:
-        """The file's bytes, if every one of them is an unsaved change."""
-        return self._changes.whole_content()
 
     def shows(self, snapshot: Snapshot) -> bool:
         """Whether this is that version, but for changes that are not saved yet."""
         if self.failure or not self.base:
             return not (self.failure or snapshot.size or self._saved_size)
         old, new = self.base.header, snapshot.header
-        # Sealing borrowed chunks afresh changes the root, and is the only save that keeps the time.
-        resealed = old.index in self._grid.peers.borrowed_keys and old.modified_us == new.modified_us
-        return old.size == new.size and (old.root == new.root or resealed)
+        # Mending a file of 0.2.0 changes the root, and is the only save that keeps the time.
+        mended = old.index in self._grid.peers.borrowed_keys and old.modified_us == new.modified_us
+        return old.size == new.size and (old.root == new.root or mended)
 
     async def read(self, offset: int, length: int, ahead: ReadAhead | None) -> bytes | memoryview:
         """`ahead` must be of the base."""
@@ -250,10 +233,6 @@ class View:
             if draft.size and not changes.kept and (content := changes.whole_content()):
                 await self.file.replace_in(draft, content)
                 return
-            if self._emptied and changes.size >= LEAST_BORROWED_BYTES and (content := changes.whole_content()):
-                with suppress(FetchError):
-                    return await write_like(Lender(self._emptied, draft.spool.key, False), content, draft)
-                draft.reset()
             await draft.truncate(changes.kept)
             await changes.write_to(draft)
             await draft.truncate(changes.size)

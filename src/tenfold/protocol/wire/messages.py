@@ -26,7 +26,6 @@ MAX_RUN_CHUNKS = 256
 MAX_NODES = 8192
 MAX_SPANS = 1 << 16
 MAX_TURN_MS = 60_000
-MAX_HUSH_MS = 300
 MAX_REQUESTS_PER_CONNECTION = 1024
 PIN_S = 30
 LONGEST_PIN_S = 12 * 3600
@@ -115,18 +114,6 @@ class Part(Message):
     proof: bytes
 
 
-class CopyPart(Message):
-    """A Part whose records lie at the same place in this server's share of a version of the file at `index`."""
-
-    header: bytes
-    share: Share
-    first: Chunk
-    count: RunLength
-    proof: bytes
-    index: Hash
-    version: Hash
-
-
 class Commit(Message):
     """A new version made of a base, these holes, and the parts sent for it."""
 
@@ -170,14 +157,6 @@ class Pin(Message):
     """Tells apart the pins of one member's open files."""
     for_s: Annotated[int, msgspec.Meta(ge=0, le=LONGEST_PIN_S)] = PIN_S
     """From now, in place of what this holder asked before. Zero ends its pin."""
-
-
-class Hush(Message):
-    """Acknowledge no other connection's save of this file for so long."""
-
-    stamp: int
-    index: Hash
-    for_ms: Annotated[int, msgspec.Meta(ge=0, le=MAX_HUSH_MS)]
 
 
 class Watch(Message):
@@ -251,14 +230,6 @@ class Hashes(Message):
     hashes: bytes
 
 
-class Hushed(Message):
-    """The promise, with the highest version that the server knows of."""
-
-    standing: Standing
-    sequence: int
-    version: bytes
-
-
 class Pinned(Message):
     shares: Annotated[list[Share], msgspec.Meta(max_length=TOTAL_SHARES)]
     missing: Annotated[list[Spans], msgspec.Meta(max_length=TOTAL_SHARES)] = msgspec.field(default_factory=list)
@@ -271,13 +242,11 @@ Request = (
     | Withdraw
     | Write
     | Part
-    | CopyPart
     | Commit
     | Announce
     | Fetch
     | GetHashes
     | Pin
-    | Hush
     | Watch
     | GroupRequest
     | RepairRequest
@@ -293,7 +262,6 @@ Reply = (
     | Stored
     | Hashes
     | Pinned
-    | Hushed
     | GroupReply
     | RepairReply
     | SyncReply

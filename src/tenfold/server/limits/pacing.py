@@ -7,7 +7,7 @@ import math
 from collections.abc import Callable
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.protocol.wire.messages import CopyPart, Message, Part
+from tenfold.protocol.wire.messages import Message, Part
 from tenfold.server.limits.overload import is_small
 
 CHUNKS_PER_S = 16_384
@@ -27,12 +27,12 @@ class Pacer:
 
     def delay_s(self, request: Message, peer: object) -> float:
         """How long a member's request should wait before it is served."""
-        if isinstance(request, Part | CopyPart):
+        if isinstance(request, Part):
             now = self._now()
             if now - (self._other_asked_at if peer is self._asker else self._asked_at) > QUIET_S:
                 return 0.0
             start = min(max(now, self._free_at), now + MAX_DELAY_S)
-            chunks = len(request.records) / RECORD_BYTES if isinstance(request, Part) else request.count
+            chunks = len(request.records) / RECORD_BYTES
             self._free_at = start + chunks / CHUNKS_PER_S
             return start - now
         if is_small(request):

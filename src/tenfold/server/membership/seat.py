@@ -89,7 +89,6 @@ class Seat(Known):
         self.informed = False
         self.adopting = False
         self.invitation: Invitation | None = None
-        self.witness_since = math.inf
         self.hurried_until = 0.0
         self.loss = DiskLoss(local.host)
         self.missed: list[bytes] = []
@@ -240,7 +239,6 @@ class Seat(Known):
         if self.term and (self.kept == NO_SLOT or view.holders[self.kept].rank != self.term.tenure.rank):
             self.term = None
         witness = self.term is not None and view.bids[self.kept].rank == self.term.rank
-        self.witness_since = min(self.witness_since, self.local.host.now()) if witness else math.inf
         self.standing = Standing(self.slot, witness, view.stamp, book.roster.serial, book.digest, None, self.since)
         self.standing_with_view = replace(self.standing, view=view)
 

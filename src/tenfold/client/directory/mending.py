@@ -1,24 +1,31 @@
-"""Ending a loan of chunks. See `write/borrowing.py`.
+"""Mending an entry that carries another file's read key.
 
-It has to end before the file's cap is handed out, which could not read it, and before its entry is copied to another
-directory, whose readers must not get the lender's key.
+Release 0.2.0 let a new file on a mount reuse chunks that were sealed under a neighbour's key, and kept that key in the
+entry. Such a file can be read through its entry, but not by its own cap, and the entry gives the neighbour away. So
+the file is saved again under its own key, and the other key is dropped.
 """
+
+from contextlib import aclosing
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.client.write import borrowing
 from tenfold.client.write.draft import Draft
 
 
-async def reseal(directory: Upkeep, entry: Entry) -> None:
+async def mend(directory: Upkeep, entry: Entry) -> None:
     """Sends the whole file. Its content and its time stay as they are."""
     old_sequence = 0
 
     async def write_again(draft: Draft) -> None:
         nonlocal old_sequence
         old_sequence = draft.base.sequence
-        await borrowing.reseal(draft)
+        if old := draft.snapshot:
+            await draft.truncate(0)
+            async with aclosing(old.stream()) as parts:
+                async for part in parts:
+                    await draft.write(draft.size, part)
+            draft.modified_us = old.header.modified_us
 
     def without_key(now: Entry | None) -> Entry | None:
         if not (now and now.cap == entry.cap):
