@@ -40,6 +40,12 @@ def header(sequence=7, format_byte=1, **changes):
     return ref.statement(SEED, "header", sequence, ref.header_fields(**fields), format_byte)
 
 
+def with_sections(*sections, chunks=0, sequence=7, **changes):
+    fields = {"size": 0, "root": ref.EMPTY, "deed": DEED, "session": SESSION} | changes
+    framed = b"".join(bytes([tag]) + len(body).to_bytes(2) + body for tag, body in sections)
+    return ref.statement(SEED, "header", sequence, ref.header_fields(**fields) + chunks.to_bytes(4) + framed, 3)
+
+
 def header_of(sequence, labels):
     return header(sequence, size=len(labels) * ref.CHUNK, root=ref.root(leaves_of(labels)))
 
@@ -75,6 +81,8 @@ def statements():
         "claim": ref.statement(SEED, "claim", 901, SESSION),
         "notice": ref.statement(SEED, "notice", 900, ref.tagged("header", full[:-64])),
     }
+    editor, later = (1, b"session2" + (800).to_bytes(8)), (200, b"from a later release")
+    sectioned = with_sections(editor, later, chunks=3, sequence=900, **fields)
     other_key = ref.statement(MEMBER, "header", 7, header()[42:-64])
     bad = [
         ("signed by another file's key", "wrong-key", other_key),
@@ -92,6 +100,18 @@ def statements():
         ("a deleted flag of 2", "malformed", header(deleted=2)),
         ("says that its own number is saved", "malformed", header(saved=(7, b"\x33" * 32))),
         ("257 editors", "malformed", header(editors=[(at.to_bytes(8), 1) for at in range(257)])),
+        ("format 4", "unknown-format", header(format_byte=4)),
+        ("a claim of format 3", "unknown-format", ref.statement(SEED, "claim", 901, SESSION, 3)),
+        ("format 3 with editors alone", "malformed", with_sections(editor)),
+        ("sections out of order", "malformed", with_sections(later, editor)),
+        ("a section twice", "malformed", with_sections(later, later)),
+        ("an empty section", "malformed", with_sections((200, b""))),
+        ("a section with tag 0", "malformed", with_sections((0, b"x"))),
+        ("a section cut short", "malformed", ref.statement(SEED, "header", 900, sectioned[42:-65], 3)),
+        ("half an editor in a section", "malformed", with_sections((1, b"session2"), later)),
+        ("2,049 bytes of sections", "too-large", with_sections((200, bytes(2046)))),
+        ("one chunk over the most", "too-large", with_sections(later, chunks=2**20 + 1)),
+        ("deleted but with chunks", "malformed", with_sections(later, chunks=1, deleted=1)),
         ("a deed for another file", "bad-deed", header(deed=ref.deed(COOPERATIVE, MEMBER, bytes(32), 1))),
         ("a pass from another cooperative", "bad-deed", header(deed=ref.deed(MEMBER, MEMBER, INDEX, 1))),
         ("a server's deed", "bad-deed", header(deed=ref.deed(COOPERATIVE, MEMBER, INDEX, 1, role=2))),
@@ -102,6 +122,7 @@ def statements():
         "member_seed": MEMBER,
         "deed": DEED,
         "good": {tag: {"bytes": raw, "id": ref.tagged(tag, raw[:-64])} for tag, raw in good.items()},
+        "with_sections": {"bytes": sectioned, "id": ref.tagged("header", sectioned[:-64])},
         "bad": [{"why": why, "reason": reason, "bytes": raw} for why, reason, raw in bad],
     }
 

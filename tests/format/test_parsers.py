@@ -52,9 +52,9 @@ def test_a_fuzzed_cap_is_the_same_cap_or_one_line_that_does_not_repeat_it():
             assert str(cap)[20:30] not in str(error)
 
 
-@pytest.mark.parametrize("tag", ["header", "claim", "notice"])
+@pytest.mark.parametrize("tag", ["header", "claim", "notice", "with_sections"])
 def test_no_altered_statement_verifies(tag):
-    raw = statements()["good"][tag]["bytes"]
+    raw = (statements()["good"].get(tag) or statements()[tag])["bytes"]
     rng = random.Random(tag)
     altered = {flipped(raw, at, bit) for at in range(len(raw)) for bit in range(8)}
     altered |= {raw[:at] for at in range(len(raw))} | {mutated(rng, raw) for _ in range(2000)}

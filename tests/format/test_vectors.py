@@ -73,6 +73,19 @@ def test_statements():
         made.verify(cap.index)
 
 
+def test_a_header_with_a_section_that_this_release_does_not_know():
+    cap = WriteCap(unhex(STATEMENTS["secret"]))
+    fields = {"sequence": 900, "size": 5000, "chunks": 3, "root": b"\x11" * 32, "deed": unhex(STATEMENTS["deed"])}
+    fields |= {"parent": b"\x22" * 32, "editors": {b"session2": 800}, "session": b"session1"}
+    header = Header.sign(
+        cap.signer, **fields, modified_us=1_700_000_000_000_000, sections={200: b"from a later release"}
+    )
+    assert {"bytes": header.raw.hex(), "id": header.id.hex()} == STATEMENTS["with_sections"]
+    assert {name: getattr(header, name) for name in fields} == fields
+    assert (header.tags, header.section(200), header.section(201)) == (bytes([200]), b"from a later release", b"")
+    header.verify(cap.index)
+
+
 @pytest.mark.parametrize("case", STATEMENTS["bad"], ids=lambda case: case["why"])
 def test_bad_statements(case):
     index = unhex(CAPS["index"])

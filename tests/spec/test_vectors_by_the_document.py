@@ -69,6 +69,12 @@ def test_good_statements(kind):
     assert v.check_statement(unhex(good["bytes"]), INDEX, COOPERATIVE).hex() == good["id"]
 
 
+def test_a_header_with_sections():
+    raw = unhex(STATEMENTS["with_sections"]["bytes"])
+    assert v.check_statement(raw, INDEX, COOPERATIVE).hex() == STATEMENTS["with_sections"]["id"]
+    assert (v.chunk_count(raw), list(v.sections_of(raw))) == (3, [1, 200])
+
+
 @pytest.mark.parametrize("bad", STATEMENTS["bad"], ids=lambda bad: bad["why"])
 def test_bad_statements(bad):
     assert refusal(v.check_statement, unhex(bad["bytes"]), INDEX, COOPERATIVE) == bad["reason"]

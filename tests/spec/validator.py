@@ -163,7 +163,7 @@ def leaves_of(records, share):
 
 
 def chunk_count(header):
-    return -(-number(header[45:53]) // 4096)
+    return number(header[350:354]) if header[0] == 3 else -(-number(header[45:53]) // 4096)
 
 
 def check_records(header, share, records, proof):
@@ -191,12 +191,26 @@ def check_change(base, header, share, records, new_holes, proof):
 # Statements
 
 
+def sections_of(header):
+    if header[0] == 1:
+        return {1: header[350:-64]}
+    sections, rest = {}, header[354:-64]
+    while rest:
+        tag, length = rest[0], number(rest[1:3])
+        require(tag > max(sections, default=0) and 0 < length <= len(rest) - 3, "malformed")
+        sections[tag], rest = rest[3 : 3 + length], rest[3 + length :]
+    require(sections.keys() - {1}, "malformed")
+    require(sum(3 + len(body) for tag, body in sections.items() if tag != 1) <= 2048, "too-large")
+    return sections
+
+
 def check_header_fields(raw):
-    require(len(raw) >= 414 and (len(raw) - 414) % 16 == 0 and len(raw) <= 414 + 16 * 256, "malformed")
+    editors = sections_of(raw).get(1, b"")
+    require(len(raw) >= 414 and len(editors) % 16 == 0 and len(editors) <= 16 * 256, "malformed")
     require(raw[42:44] == bytes([3, 10]), "unknown-format")
     deleted, size = raw[44], number(raw[45:53])
-    require(size <= 4 << 30, "too-large")
-    require(deleted == 0 or (deleted == 1 and size == 0), "malformed")
+    require(size <= 4 << 30 and chunk_count(raw) <= 1 << 20, "too-large")
+    require(deleted == 0 or (deleted == 1 and size == chunk_count(raw) == 0), "malformed")
     require(number(raw[125:133]) < number(raw[34:42]), "malformed")
 
 
@@ -208,7 +222,7 @@ def check_deed(deed, index, cooperative_key):
 def check_statement(raw, index, cooperative_key):
     """Returns the statement's id."""
     require(raw and raw[0] > 0, "malformed")
-    require(raw[0] == 1, "unknown-format")
+    require(raw[0] == 1 or raw[:2] == b"\3H", "unknown-format")
     require(len(raw) > 1 and raw[1] in TAGS, "malformed")
     tag = TAGS[raw[1]]
     if tag == "header":
@@ -226,7 +240,8 @@ def check_statement(raw, index, cooperative_key):
 
 def next_editors(base, session, sequence, last_mark, clock_us):
     """The editors and `forgotten` of a version that is built on the header `base`."""
-    editors = {base[at : at + 8]: number(base[at + 8 : at + 16]) for at in range(350, len(base) - 64, 16)}
+    listed = sections_of(base).get(1, b"")
+    editors = {listed[at : at + 8]: number(listed[at + 8 : at + 16]) for at in range(0, len(listed), 16)}
     mark = max(sequence, 1 + max([last_mark, *editors.values()]))
     if min(clock_us, 2**52) > mark + 30_000_000:
         mark = min(clock_us, 2**52)

@@ -5,17 +5,21 @@ over its id. Parsing checks the shape only. Nothing from a peer is believed befo
 """
 
 import struct
+from collections.abc import Mapping
 from typing import ClassVar, NamedTuple, Self
 
 import msgspec
 
 from tenfold.format import crypto
-from tenfold.format.chunks import MAX_FILE_BYTES, NEEDED_SHARES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import MAX_CHUNKS, MAX_FILE_BYTES, NEEDED_SHARES, TOTAL_SHARES, chunk_count
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.sections import Tag, pack, unpack
 
 FORMAT = 1
+WITH_SECTIONS = 3
+"""The format of a header that has a section besides its editors."""
 MAX_SEQUENCE = (1 << 63) - 2
 MAX_EDITORS = 256
 SESSION_BYTES = 8
@@ -25,6 +29,8 @@ _START = struct.Struct(">Bc32sQ")
 _HEADER = struct.Struct(f">BB?QQ32s32sQ32s{DEED_BYTES}sQ{SESSION_BYTES}s")
 _EDITOR = struct.Struct(f">{SESSION_BYTES}sQ")
 _EDITORS_AT = _START.size + _HEADER.size
+_CHUNKS_BYTES = 4
+_SECTIONS_AT = _EDITORS_AT + _CHUNKS_BYTES
 _DELETED_AT = _START.size + 2
 
 
@@ -48,6 +54,7 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
 
     kind: ClassVar[bytes]
     tag: ClassVar[str]
+    formats: ClassVar[tuple[int, ...]] = (FORMAT,)
 
     def verify(self, index: bytes) -> None:
         if self.index != index:
@@ -63,12 +70,12 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
 
     @classmethod
     def parse(cls, raw: bytes) -> Self:
-        if raw[:1] > bytes([FORMAT]):
+        if raw[:1] > bytes([FORMAT]) and raw[0] not in cls.formats:
             raise Refusal(Reason.UNKNOWN_FORMAT, f"format {raw[0]} needs a newer release of Tenfold")
         if len(raw) < _START.size + SIGNATURE_BYTES:
             raise Refusal(Reason.MALFORMED, f"the {cls.tag} is cut short")
         version, kind, key, sequence = _START.unpack_from(raw)
-        if version != FORMAT or kind != cls.kind or not 0 < sequence <= MAX_SEQUENCE:
+        if not version or kind != cls.kind or not 0 < sequence <= MAX_SEQUENCE:
             raise Refusal(Reason.MALFORMED, f"this is not a {cls.tag}")
         own_id = crypto.tagged_hash(cls.tag, raw[:-SIGNATURE_BYTES])
         return cls._build(raw, own_id, key, crypto.storage_index(key), sequence)
@@ -78,8 +85,8 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
         raise NotImplementedError
 
     @classmethod
-    def _sign(cls, signer: Signer, sequence: int, fields: bytes) -> Self:
-        signed = _START.pack(FORMAT, cls.kind, signer.key, sequence) + fields
+    def _sign(cls, signer: Signer, sequence: int, fields: bytes, version: int = FORMAT) -> Self:
+        signed = _START.pack(version, cls.kind, signer.key, sequence) + fields
         return cls.parse(signed + signer.sign(cls.tag, crypto.tagged_hash(cls.tag, signed)))
 
     @classmethod
@@ -96,6 +103,7 @@ class Header(Statement, frozen=True, gc=False):
     deleted: bool
     size: int
     chunks: int
+    """How many the tree has. With extents, that does not follow from the size."""
     modified_us: int
     """The writer's time of day. No rule depends on it."""
     root: bytes
@@ -107,14 +115,22 @@ class Header(Statement, frozen=True, gc=False):
     """The highest number of any entry that has been dropped from `editors`."""
     session: bytes
     """The open file that signed this version."""
+    tags: bytes
+    """Those of its sections, apart from the editors."""
 
     kind = b"H"
     tag = "header"
+    formats = FORMAT, WITH_SECTIONS
+
+    def section(self, tag: int) -> bytes:
+        """Empty if the header has no such section."""
+        return unpack(self.raw[_SECTIONS_AT:-SIGNATURE_BYTES]).get(tag, b"") if self.tags else b""
 
     @property
     def editors(self) -> dict[bytes, int]:
         """Other sessions that recently wrote this version's ancestors, each with the last number that it used."""
-        return dict(_EDITOR.iter_unpack(self.raw[_EDITORS_AT:-SIGNATURE_BYTES]))
+        listed = self.section(Tag.EDITORS) if self.tags else self.raw[_EDITORS_AT:-SIGNATURE_BYTES]
+        return dict(_EDITOR.iter_unpack(listed))
 
     @classmethod
     def sign(
@@ -132,27 +148,42 @@ class Header(Statement, frozen=True, gc=False):
         forgotten: int = 0,
         deleted: bool = False,
         modified_us: int = 0,
+        sections: Mapping[int, bytes] | None = None,
+        chunks: int | None = None,
     ) -> Self:
+        """Only a header with `sections` can have other `chunks` than its size needs."""
         content = NEEDED_SHARES, TOTAL_SHARES, deleted, size, modified_us, root
         fixed = _HEADER.pack(*content, parent, *saved, deed, forgotten, session)
-        return cls._sign(signer, sequence, fixed + b"".join(_EDITOR.pack(*entry) for entry in (editors or {}).items()))
+        listed = b"".join(_EDITOR.pack(*entry) for entry in (editors or {}).items())
+        if not (sections and any(sections.values())):
+            return cls._sign(signer, sequence, fixed + listed)
+        fixed += (chunk_count(size) if chunks is None else chunks).to_bytes(_CHUNKS_BYTES)
+        return cls._sign(signer, sequence, fixed + pack({**sections, Tag.EDITORS: listed}), WITH_SECTIONS)
 
     @classmethod
     def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
-        entries, extra = divmod(len(raw) - _EDITORS_AT - SIGNATURE_BYTES, _EDITOR.size)
+        listed_bytes, tags = len(raw) - _EDITORS_AT - SIGNATURE_BYTES, b""
+        if raw[0] == WITH_SECTIONS:
+            sections = unpack(raw[_SECTIONS_AT:-SIGNATURE_BYTES])
+            listed_bytes = len(sections.pop(Tag.EDITORS, b""))
+            if not (tags := bytes(sections)):
+                raise Refusal(Reason.MALFORMED, "the header lacks the sections that its format announces")
+        entries, extra = divmod(listed_bytes, _EDITOR.size)
         if extra or not 0 <= entries <= MAX_EDITORS:
             raise Refusal(Reason.MALFORMED, "the header has the wrong length")
         fields = _HEADER.unpack_from(raw, _START.size)
-        needed, total, deleted, size, modified_us, root, parent, saved_sequence, saved_id, *rest = fields
+        needed, total, deleted, size, modified_us, root, parent, saved_sequence, saved_id = fields[:9]
+        deed, forgotten, session = fields[9:]
         if (needed, total) != (NEEDED_SHARES, TOTAL_SHARES):
             raise Refusal(Reason.UNKNOWN_FORMAT, f"{needed}-of-{total} coding is not supported")
-        if size > MAX_FILE_BYTES:
+        chunks = int.from_bytes(raw[_EDITORS_AT:_SECTIONS_AT]) if tags else chunk_count(size)
+        if size > MAX_FILE_BYTES or chunks > MAX_CHUNKS:
             raise Refusal(Reason.TOO_LARGE, f"a file holds at most {MAX_FILE_BYTES} bytes")
-        if raw[_DELETED_AT] > 1 or (deleted and size) or saved_sequence >= sequence:
+        if raw[_DELETED_AT] > 1 or (deleted and (size or chunks)) or saved_sequence >= sequence:
             raise Refusal(Reason.MALFORMED, "the header contradicts itself")
         start = raw, own_id, key, index, sequence, Version(sequence, own_id)
         saved = Version(saved_sequence, saved_id) if saved_sequence else NO_VERSION
-        return cls(*start, deleted, size, chunk_count(size), modified_us, root, parent, saved, *rest)
+        return cls(*start, deleted, size, chunks, modified_us, root, parent, saved, deed, forgotten, session, tags)
 
 
 class Claim(Statement, frozen=True, gc=False):

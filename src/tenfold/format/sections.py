@@ -1,0 +1,45 @@
+"""The tagged sections that end a header, so that it can gain fields without another format.
+
+Servers check only their framing, and keep whatever they do not know.
+"""
+
+import struct
+from collections.abc import Mapping
+from enum import IntEnum
+
+from tenfold.format.refusal import Reason, Refusal
+
+MAX_BYTES = 2048
+"""For all sections but the editors, with their framing. Servers keep every header in memory."""
+FIRST_OPTIONAL = 128
+"""A lower tag changes what a version means, so a device must know it. Others are copied into the next version."""
+
+_FRAME = struct.Struct(">BH")
+
+
+class Tag(IntEnum):
+    EDITORS = 1
+    EXTENTS = 2
+    SUCCESSOR = 3
+
+
+def pack(sections: Mapping[int, bytes]) -> bytes:
+    """An empty section is left out."""
+    return b"".join(_FRAME.pack(tag, len(body)) + body for tag, body in sorted(sections.items()) if body)
+
+
+def unpack(raw: bytes) -> dict[int, bytes]:
+    sections: dict[int, bytes] = {}
+    at = last = used = 0
+    while at < len(raw):
+        if at + _FRAME.size > len(raw):
+            raise Refusal(Reason.MALFORMED, "a section of the header is cut short")
+        tag, length = _FRAME.unpack_from(raw, at)
+        at += _FRAME.size + length
+        if tag <= last or not length or at > len(raw):
+            raise Refusal(Reason.MALFORMED, "a section of the header is out of order, empty or cut short")
+        used += 0 if tag == Tag.EDITORS else _FRAME.size + length
+        if used > MAX_BYTES:
+            raise Refusal(Reason.TOO_LARGE, f"a header's sections hold at most {MAX_BYTES} bytes")
+        sections[tag], last = raw[at - length : at], tag
+    return sections
