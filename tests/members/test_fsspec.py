@@ -7,6 +7,7 @@ import subprocess
 import sys
 import uuid
 
+import duckdb
 import fsspec
 import pandas
 import pyarrow.parquet
@@ -224,6 +225,36 @@ def test_pyarrow_reads_back_a_dataset_in_any_spelling(filesystem, alias, place):
     pyarrow.parquet.write_to_dataset(table, alias + place, ["day"], filesystem=filesystem)
     read = pyarrow.parquet.read_table(alias + place, filesystem=filesystem)
     assert read.sort_by("hours").to_pydict() == table.to_pydict()
+
+
+@pytest.mark.parametrize("slash", ["", "/"])
+def test_duckdb_replaces_what_it_has_written(filesystem, alias, slash):
+    url = f"tenfold://{alias}{slash}totals.parquet"
+    with duckdb.connect() as database:
+        database.register_filesystem(filesystem)
+        for total in (1, 2):
+            database.sql(f"COPY (SELECT {total} AS total) TO '{url}'")
+            assert database.sql(f"SELECT total FROM '{url}'").fetchall() == [(total,)]
+    assert filesystem.ls(alias, detail=False) == [f"{alias}/totals.parquet"]
+
+
+def test_an_alias_that_looks_like_duckdbs_address_is_still_itself(filesystem, alias):
+    own = filesystem.grid.aliases.create(f"tmp_{alias}")
+    filesystem.pipe(f"tmp_{alias}file", b"x")
+    assert (filesystem.cat(f"{own}/file"), filesystem.ls(alias)) == (b"x", [])
+
+
+@pytest.mark.parametrize("options", [{}, {"cache_type": "readahead"}])
+def test_a_file_that_is_open_for_reading_can_be_sent_to_a_worker(filesystem, top, options):
+    filesystem.pipe(path := f"{top}/file", DATA)
+    with filesystem.open(path, **options) as file:
+        file.read(10)
+        pickled = pickle.dumps(file)
+    worker = [sys.executable, "-c", "import pickle, sys; sys.stdout.buffer.write(pickle.load(sys.stdin.buffer).read())"]
+    assert subprocess.run(worker, input=pickled, capture_output=True, check=True).stdout == DATA[10:]
+    filesystem.pipe(path, DATA[::-1])
+    with pytest.raises(tenfold.ConflictError, match="has changed"):
+        pickle.loads(pickled)
 
 
 @pytest.mark.parametrize("cache", ["blockcache", "filecache", "simplecache"])

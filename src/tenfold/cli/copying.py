@@ -81,10 +81,18 @@ class Job(NamedTuple):
 
 
 Small = tuple[End, Item, Upload]
+Sourced = tuple[End, Item]
+
+
+async def _differ(first: Sourced, second: Sourced) -> bool:
+    (one, item), (other, its) = first, second
+    return item.identity != its.identity and (
+        item.size != its.size or await one.digest(item) != await other.digest(its)
+    )
 
 
 class Copy:
-    """Works level by level. What is wrong with one file does not stop the others."""
+    """Walks the sources level by level, and then copies the files. A fault in one file does not stop the others."""
 
     def __init__(self, progress: Progress, *, recursive: bool, salvage: bool = False) -> None:
         self._progress = progress
@@ -92,6 +100,7 @@ class Copy:
         self._of_one_file = (BadInputError, NotFoundError, OSError, *([UnavailableError] if salvage else []))
         self._done_bytes = self._total_bytes = 0
         self._large = asyncio.Semaphore(LARGE_AT_ONCE)
+        self._files: list[tuple[Job, Item]] = []
         self._symlinks: list[tuple[Job, Item]] = []
         self._levels: list[list[tuple[Job, Item]]] = []
         self._small: dict[Directory, list[Small]] = {}
@@ -112,7 +121,8 @@ class Copy:
                 jobs.append(Job(source, target.child(source.name) if inside and not merge else target, merge=merge))
         while jobs:
             self._levels.append([])
-            jobs = [job for found in await each(jobs, self._copy, FILES_AT_ONCE) for job in found]
+            jobs = [job for found in await each(jobs, self._visit, FILES_AT_ONCE) for job in found]
+        await each(await self._kept_apart(), self._copy, FILES_AT_ONCE)
         await self._upload_small_files()
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):
@@ -127,25 +137,48 @@ class Copy:
                 f"all was copied but {len(self._skipped)}: {listed}"
             )
 
-    async def _copy(self, job: Job) -> list[Job]:
+    async def _visit(self, job: Job) -> list[Job]:
         with self._skipping(job.source):
             item = await job.source.item()
             if item.kind is Kind.DIRECTORY:
                 return await self._enter(job, item)
-            if item.kind is Kind.SYMLINK:
-                self._symlinks.append((job, item))
-                return []
-            progress = self._count(item.size)
+            (self._symlinks if item.kind is Kind.SYMLINK else self._files).append((job, item))
+        return []
+
+    async def _kept_apart(self) -> list[tuple[Job, Item, Progress]]:
+        """The files to copy, such that no two contents go to one name, or to hard links of one file.
+
+        A local target is always a new file. One on the grid is changed in place, so it may be another target or source.
+        """
+        slots: dict[object, Sourced] = {}
+        contents: dict[object, Sourced] = {item.identity: (job.source, item) for job, item in self._files}
+        files = []
+        for job, item in sorted(self._files, key=lambda file: file[0].source.label):
+            with self._skipping(job.source):
+                own, target = (job.source, item), job.target
+                if (first := slots.setdefault(target.slot, own)) is not own:
+                    if await _differ(first, own):
+                        raise PathError(f"{shown(first[0].label)} is copied to the same place")
+                    continue
+                if isinstance(target, GridEnd) and target.file_identity:
+                    first = contents.setdefault(target.file_identity, own)
+                    if await _differ(first, own):
+                        target.leave_file()
+                files.append((job, item, self._count(item.size)))
+        return files
+
+    async def _copy(self, file: tuple[Job, Item, Progress]) -> None:
+        job, item, progress = file
+        with self._skipping(job.source):
             if isinstance(job.target, GridEnd) and job.target.new_in and item.size <= SMALL_BYTES:
                 upload = await job.target.upload_of(job.source, item, progress)
                 self._small.setdefault(job.target.new_in, []).append((job.source, item, upload))
-                return []
+                return
             if not await job.target.is_copy_of(job.source, item):
                 async with self._large if item.size > WINDOW_BYTES else nullcontext():
                     await job.target.make_file(job.source, item, progress)
             progress(item.size, item.size)
             self._copied += 1
-        return []
 
     async def _upload_small_files(self) -> None:
         under_way, ended = 0, asyncio.Condition()

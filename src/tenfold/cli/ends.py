@@ -53,6 +53,11 @@ class LocalEnd:
         name = os.path.basename(self.label.rstrip("/" + os.sep))
         return "" if name in (".", "..") else name
 
+    @property
+    def slot(self) -> object:
+        """Equal for two ends that are one name in one directory."""
+        return self.label
+
     async def is_directory(self) -> bool:
         return os.path.isdir(self.label)
 
@@ -68,8 +73,8 @@ class LocalEnd:
         return [LocalEnd(os.path.join(self.label, name)) for name in sorted(os.listdir(self.label))]
 
     def child(self, name: str) -> "LocalEnd":
-        self._names.take(name)
-        return LocalEnd(os.path.join(self.label, name))
+        self._names.take(self.label, name)
+        return LocalEnd(os.path.join(self.label, name), _names=self._names)
 
     @asynccontextmanager
     async def opened(self) -> AsyncIterator[IO[bytes]]:
@@ -146,8 +151,21 @@ class GridEnd:
 
     @property
     def new_in(self) -> Directory | None:
-        """The directory that was seen not to have this name."""
+        """The directory in which this name is to get a new file."""
         return None if self._entry else self._holder
+
+    @property
+    def slot(self) -> object:
+        return (self._holder.cap.index, fold(self.name)) if self._holder else self.label
+
+    @property
+    def file_identity(self) -> object:
+        """That of the file which has this name now, and would take the new content. None if there is none."""
+        return self._cap.index if self._entry and self._entry.kind is Kind.FILE else None
+
+    def leave_file(self) -> None:
+        """The name is to get a file of its own, so that other names of its present one are not changed."""
+        self._entry = None
 
     async def is_directory(self) -> bool:
         return self._entry is not None and self._entry.kind is Kind.DIRECTORY

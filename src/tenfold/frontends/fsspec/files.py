@@ -6,7 +6,7 @@ import os
 import warnings
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
-from typing import IO, Any, cast
+from typing import IO, Any, SupportsIndex
 from weakref import WeakSet
 
 from fsspec.spec import AbstractBufferedFile
@@ -14,7 +14,7 @@ from fsspec.spec import AbstractBufferedFile
 from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.local.source import Data
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, ConflictError
 from tenfold.frontends.streams import Editor, Reader, Replacement
 
 READ_BUFFER_BYTES = 4096
@@ -28,9 +28,16 @@ if hasattr(os, "register_at_fork"):
 class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
     """For callers that choose one of fsspec's caches, as `blockcache::` does."""
 
-    def __init__(self, system: Any, path: str, place: GridPath, **options: Any) -> None:
-        self._version = io.BufferedReader(reader := Reader(place.open()))
-        super().__init__(system, path, size=reader.size, **options)
+    def __init__(self, system: Any, path: str, place: GridPath, caching: dict[str, Any]) -> None:
+        self._version, self._caching = VersionReader(system, path, place), caching
+        super().__init__(system, path, size=self._version.size, **caching)
+
+    @property
+    def version(self) -> str:
+        return self._version.version
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _reopen, (self.fs, self.path, self.version, self.tell(), self._caching)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         self._version.seek(start)
@@ -42,15 +49,32 @@ class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
             super().close()
 
 
-class _SizedReader(io.BufferedReader):
-    @property
-    def size(self) -> int:
-        return cast(Reader, self.raw).size
+class VersionReader(io.BufferedReader):
+    """It can be pickled, as Dask does to send it to a worker. The copy reads the same version, from the same place."""
+
+    def __init__(self, system: Any, path: str, place: GridPath) -> None:
+        super().__init__(reader := Reader(place.open()), READ_BUFFER_BYTES)
+        self.fs, self.path, self.size, self.version = system, path, reader.size, reader.stat.version
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        return _reopen, (self.fs, self.path, self.version, self.tell(), {})
+
+
+def _reopen(system: Any, path: str, version: str, position: int, caching: dict[str, Any]) -> Any:
+    file = system.open(path, "rb", **caching)
+    if file.version != version:
+        file.close()
+        raise ConflictError("the file has changed since it was opened and pickled")
+    file.seek(position)
+    return file
 
 
 def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
-    """`save` takes a whole content, and "create" or "overwrite"."""
-    stream = _open(place, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit, save)
+    """For writing. `save` takes a whole content, and "create" or "overwrite"."""
+    return closed_at_exit(_open(place, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit, save))
+
+
+def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     _open_streams.add(stream)
     # Exit handlers run last to first, and this one needs every connection that has been made so far.
     atexit.unregister(_close_all)
@@ -59,8 +83,6 @@ def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Da
 
 
 def _open(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
-    if mode == "r":
-        return _SizedReader(Reader(place.open()), READ_BUFFER_BYTES)
     if mode in ("w", "w+", "x", "x+"):
         if mode[0] == "x" and place.find():
             raise EntryExistsError(f"{place} already exists")

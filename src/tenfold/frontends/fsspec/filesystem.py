@@ -20,6 +20,7 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
+from tenfold.client.api import blocking
 from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
@@ -29,8 +30,9 @@ from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, NotFoundError
 from tenfold.frontends.fsspec import moving, patterns
+from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.connections import shared_grid
-from tenfold.frontends.fsspec.files import CachedReader, open_stream
+from tenfold.frontends.fsspec.files import CachedReader, VersionReader, closed_at_exit, open_stream
 from tenfold.frontends.fsspec.patterns import Paths
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
@@ -91,14 +93,17 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         text = stringify_path(path).removeprefix("tenfold://").lstrip("/")
         return str(root + slash * (not root.endswith(":") or text.partition(":")[2].startswith("/")) + names)
 
-    def _at(self, path: str) -> GridPath:
-        return self.grid.twin.path(self._strip_protocol(path))
+    async def _at(self, path: str) -> GridPath:
+        return await place_of(self.grid.twin, self._strip_protocol(path))
+
+    def _blocking_at(self, path: str) -> blocking.GridPath:
+        return blocking.GridPath(self.grid.thread, self.grid.thread.run(lambda: self._at(path)))
 
     # ---- Looking ----
 
     @_operation
     async def _info(self, path: str, **_: Any) -> dict[str, Any]:
-        place = self._at(path)
+        place = await self._at(path)
         if not (entry := await place.find()):
             raise NoSuchEntryError(f"{place} does not exist")
         return await _describe(self._as_given(path), place, entry)
@@ -112,7 +117,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
-        path, place = self._as_given(path), self._at(path)
+        path, place = self._as_given(path), await self._at(path)
         trail = await place.trail()
         if (cap := trail[-1].cap) is None or not cap.directory:
             return [await _describe(path, place, trail[-1]) if detail else path]
@@ -155,7 +160,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        file = await self._at(path).open()
+        file = await (await self._at(path)).open()
         start = start or 0
         if start >= 0 and (end or 0) >= 0:
             return await file.read(start, None if end is None else max(0, end - start))
@@ -184,7 +189,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _get_file(
         self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any
     ) -> None:
-        place = self._at(rpath)
+        place = await self._at(rpath)
         if outfile := (lpath if isfilelike(lpath) else outfile):
             async with aclosing((await place.open()).stream(progress=_progress(callback))) as parts:
                 async for part in parts:
@@ -198,7 +203,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        entry = await self._at(path1).entry()
+        entry = await (await self._at(path1)).entry()
         if entry.cap is None:
             await (await self._with_parents(path2)).symlink(entry.target, replace=True)
         elif entry.cap.directory:
@@ -211,7 +216,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         if truncate or not self.exists(path):
             self.pipe_file(path, b"")
         else:
-            self.grid.path(self._strip_protocol(path)).set_attributes(mtime_ns=time.time_ns())
+            self._blocking_at(path).set_attributes(mtime_ns=time.time_ns())
 
     # ---- Many files. fsspec does the work, from lists that `patterns` has checked. ----
 
@@ -226,6 +231,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         sources, targets = await patterns.plan_copy(self, path1, self, path2, recursive, maxdepth)
         patterns.check_independent(zip(sources, targets, strict=True))
+        await self._check_apart(targets, sources)
         await super()._copy(sources, targets, recursive, on_error, **options)
 
     async def _put(
@@ -237,8 +243,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> Any:
-        plan = await patterns.plan_copy(LOCAL, lpath, self, rpath, recursive, maxdepth)
-        return await super()._put(*plan, recursive, *arguments, **options)
+        sources, targets = await patterns.plan_copy(LOCAL, lpath, self, rpath, recursive, maxdepth)
+        await self._check_apart(targets, [])
+        return await super()._put(sources, targets, recursive, *arguments, **options)
+
+    @_operation
+    async def _check_apart(self, targets: list[str], sources: list[str]) -> None:
+        await check_apart(self.grid.twin, targets, sources)
 
     async def _get(
         self,
@@ -256,24 +267,26 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 raise BadInputError("a name on the grid would lead out of the target folder; nothing was copied")
             names = LocalNames()
             for target in targets:
-                names.take(*PurePath(target).parts[len(PurePath(top).parts) :])
+                for step in (PurePath(target), *PurePath(target).parents):
+                    if len(step.parts) > len(PurePath(top).parts):
+                        names.take(str(step.parent), step.name)
         return await super()._get(sources, targets, recursive, *arguments, **options)
 
     # ---- Arranging ----
 
     @_operation
     async def _mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
-        await self._at(path).mkdir(parents=create_parents)
+        await (await self._at(path)).mkdir(parents=create_parents)
 
     @_operation
     async def _makedirs(self, path: str, exist_ok: bool = False) -> None:
         if self._strip_protocol(path):  # fsspec asks for the parent of a bare cap too.
-            await self._at(path).mkdir(parents=True, exist_ok=exist_ok)
+            await (await self._at(path)).mkdir(parents=True, exist_ok=exist_ok)
 
     @_operation
     async def _rmdir(self, path: str) -> None:
         if (await self._info(path))["type"] != "directory":
-            raise NotDirectoryError(f"{self._at(path)} is not a directory")
+            raise NotDirectoryError(f"{await self._at(path)} is not a directory")
         await self._rm_file(path)
 
     def rmdir(self, path: str) -> None:
@@ -281,7 +294,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _rm_file(self, path: str, recursive: bool = False, **_: Any) -> None:
-        await self._at(path).remove(recursive=recursive)
+        await (await self._at(path)).remove(recursive=recursive)
 
     @_operation
     async def _rm(self, path: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
@@ -289,13 +302,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _mv_file(self, path1: str, path2: str) -> None:
-        await moving.rename(self._at(path1), await self._with_parents(path2))
+        await moving.rename(await self._at(path1), await self._with_parents(path2))
 
     def mv(self, path1: Paths, path2: Paths, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         self.grid.thread.run(lambda: moving.move(self, path1, path2, recursive, maxdepth))
 
     async def _with_parents(self, path: str) -> GridPath:
-        place = self._at(path)
+        place = await self._at(path)
         if len(place.names) > 1:
             await place.parent.mkdir(parents=True, exist_ok=True)
         return place
@@ -303,11 +316,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     # ---- File objects ----
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
-        place = self.grid.path(path)
+        place = self._blocking_at(path)
         try:
             if mode == "rb" and options.get("cache_type"):
                 caching = {name: options.get(name) for name in ("block_size", "cache_type", "cache_options")}
-                return CachedReader(self, path, place, **caching)
+                return CachedReader(self, path, place, caching)
+            if mode == "rb":
+                return closed_at_exit(VersionReader(self, path, place))
             return open_stream(
                 place, mode, autocommit, lambda data, how: sync(self.loop, self._pipe_file, path, data, how)
             )

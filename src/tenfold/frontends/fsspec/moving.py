@@ -22,13 +22,14 @@ async def remove(system: AsyncFileSystem, path: Paths, recursive: bool, maxdepth
     found = await patterns.descend(system, await _own_matches(system, paths, maxdepth), False, None)
     deepest_first = sorted(patterns.outermost(found) if recursive else found, key=lambda one: -one.count("/"))
     for _depth, level in groupby(deepest_first, lambda one: one.count("/")):
-        await each(level, lambda one: system._at(one).remove(recursive=recursive))
+        await each(level, lambda one: system._rm_file(one, recursive))
 
 
 async def move(system: AsyncFileSystem, paths: Paths, to: Paths, recursive: bool, maxdepth: int | None) -> None:
     pairs = [pair for pair in await _plan(system, paths, to, recursive, maxdepth) if pair[0] != pair[1]]
     patterns.check_independent(pairs)
-    await each(pairs, lambda pair: system._at(pair[0]).entry())  # None moves if one is missing.
+    sources = await each(pairs, lambda pair: system._at(pair[0]))
+    await each(sources, GridPath.entry)  # None moves if one is missing.
     await each(pairs, lambda pair: system._mv_file(*pair))
 
 
@@ -72,7 +73,8 @@ async def _own_matches(system: AsyncFileSystem, paths: list[str], maxdepth: int 
         parents = sorted({posixpath.dirname(one) for one in found} - {""})
 
         async def is_linked(parent: str) -> bool:
-            return await leads_through_a_link(system.grid.twin, (await system._at(parent).trail())[base.count("/") :])
+            trail = await (await system._at(parent)).trail()
+            return await leads_through_a_link(system.grid.twin, trail[base.count("/") :])
 
         linked = set(compress(parents, await each(parents, is_linked)))
         return Match([one for one in found if posixpath.dirname(one) not in linked], base)
