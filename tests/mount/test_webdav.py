@@ -196,6 +196,8 @@ def test_a_broken_off_upload_changes_nothing(dav, root, name, framing):
     assert finish(connection).status >= 400
     assert [entry.name for entry in root.entries()] == ["old"]
     assert stored.read() == b"good"
+    # rclone deletes once after a failed upload. A member who means it asks again.
+    assert [dav("DELETE", name).status for _ in range(2)] == [409, 204 if name == "old" else 404]
 
 
 @pytest.mark.parametrize(
@@ -364,7 +366,7 @@ def test_a_whole_file_upload_sends_on_only_what_changed(dav, root):
     assert stored.read() == data
 
 
-def test_a_series_of_new_files_leaves_every_file_and_no_spare_key(dav, grid, root):
+def test_a_series_of_new_files_leaves_every_file_and_no_hidden_row(dav, grid, root):
     names = [f"file-{number:02}" for number in range(40)]
     with ThreadPoolExecutor(4) as pool:
         assert set(pool.map(lambda name: dav("PUT", name, name.encode()).status, names)) == {201}

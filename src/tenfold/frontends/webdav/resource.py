@@ -20,7 +20,6 @@ from tenfold.frontends.webdav.errors import translated
 from tenfold.frontends.webdav.history import History
 from tenfold.frontends.webdav.lookup import Lookup
 from tenfold.frontends.webdav.properties import Custom, Properties
-from tenfold.frontends.webdav.spares import Spares
 from tenfold.frontends.webdav.uploads import Uploads
 
 _NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
@@ -35,7 +34,6 @@ class Served(DAVProvider):  # type: ignore[misc]
         self.root = grid.path(cap)
         self.uploads = Uploads(grid.twin.folder)
         self.history = History()
-        self.spares = Spares(grid.twin)
         self.lookup = Lookup(grid.twin, cap)
         self.custom: dict[bytes, Custom] = {}
         """By storage index, so that they follow a file when it moves, and never pass to another of the same name."""

@@ -186,7 +186,7 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
     async def _create(self) -> Cap:
         holder, replace = self.trail[-2].write_cap, "HTTP_IF_NONE_MATCH" not in self.environ
         try:
-            entry = await self.provider.spares.directory(holder).create(
+            entry = await self.provider.grid.twin.directory(holder).create(
                 self.entry.name, self.environ[_CONTENT], mtime_ns=self.environ[MTIME_NS], replace=replace
             )
         except EntryExistsError as error:

@@ -5,11 +5,11 @@ minutes of silence, deletes what it takes for a partial file, and sends the file
 client, and the DELETE is refused. The second PUT is read slowly, which keeps it alive, until the first is saved. It
 then finds nothing that differs.
 
-rclone also deletes after a PUT that has failed. That would take the old content, which the failure left whole.
+rclone also deletes after a PUT that has failed. That would take the old content, which the failure left whole. So the
+first DELETE after a PUT that failed, or whose client hung up, is refused too, however late it comes.
 """
 
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http import HTTPStatus
@@ -26,8 +26,6 @@ from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import LENGTHS
 from tenfold.frontends.webdav.listener import HAS_HUNG_UP
 
-SHIELD_S = 5
-"""How long after a failed or unanswered PUT its file cannot be deleted. rclone tries after one second."""
 TRICKLE_BYTES_S = 256 * 1024
 
 Key = tuple[str, ...]
@@ -42,7 +40,8 @@ class Uploads:
         self._scratch = scratch
         self._changed = threading.Condition()
         self._saving: set[Key] = set()
-        self._shielded_until: dict[Key, float] = {}
+        self._unconfirmed: set[Key] = set()
+        """The paths whose last upload was not confirmed to its client."""
 
     @contextmanager
     def receive(self, key: Key, environ: WSGIEnvironment) -> Iterator[IO[bytes]]:
@@ -52,15 +51,18 @@ class Uploads:
                 with translated():
                     self._read(key, environ, content)
             except Exception:
-                self._shield(key)
+                self._unconfirmed.add(key)
                 raise
             with self._turn(key, environ):
                 yield content
 
     def check_deletable(self, key: Key) -> None:
         with self._changed:
-            if key in self._saving or time.monotonic() < self._shielded_until.get(key, 0):
-                raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved, or has just failed")
+            if key in self._saving:
+                raise failure(HTTPStatus.CONFLICT, "an upload to this file is being saved")
+            if key in self._unconfirmed:
+                self._unconfirmed.remove(key)
+                raise failure(HTTPStatus.CONFLICT, "an upload failed and left this file whole; ask again to delete it")
 
     def _read(self, key: Key, environ: WSGIEnvironment, content: IO[bytes]) -> None:
         while True:
@@ -85,19 +87,12 @@ class Uploads:
             self._saving.add(key)
         try:
             yield
-            if environ[HAS_HUNG_UP]():
-                self._shield(key)
+            (self._unconfirmed.add if environ[HAS_HUNG_UP]() else self._unconfirmed.discard)(key)
         except Exception as error:
             if not isinstance(error, DAVError) or error.value >= HTTPStatus.INTERNAL_SERVER_ERROR:
-                self._shield(key)
+                self._unconfirmed.add(key)
             raise
         finally:
             with self._changed:
                 self._saving.remove(key)
                 self._changed.notify_all()
-
-    def _shield(self, key: Key) -> None:
-        with self._changed:
-            now = time.monotonic()
-            self._shielded_until = {other: until for other, until in self._shielded_until.items() if until > now}
-            self._shielded_until[key] = now + SHIELD_S
