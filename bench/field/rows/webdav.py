@@ -50,7 +50,7 @@ def large(made, rng, scale):
 def upload(made, source, *options):
     here, there = made.households
     cap = made.as_member(here, "mkdir").strip()
-    with serving(made, here, cap) as settings:
+    with serving(made, here, cap) as (_, settings):
         made.slow(True)
         before, started_at = made.traffic()[here][0], time.perf_counter()
         code = made.start(here, "rclone", "copy", *options, source, ":webdav:", env=os.environ | settings).wait()
@@ -64,12 +64,13 @@ def upload(made, source, *options):
 
 @contextlib.contextmanager
 def serving(made, host, cap):
-    """Gives rclone's settings, as docs/webdav.md has them."""
+    """Gives the server and rclone's settings, as docs/webdav.md has them."""
     with made.start(host, made.tenfold, "webdav", cap, "--home", made.home(host), stdout=subprocess.PIPE) as server:
         try:
             assert server.stdout.readline(), "the server did not start"
             password = run("rclone", "obscure", (made.home(host) / "webdav-password").read_text().strip()).strip()
             settings = {"URL": "http://127.0.0.1:7381/", "VENDOR": "owncloud", "USER": "me", "PASS": password}
-            yield {f"RCLONE_WEBDAV_{name}": value for name, value in settings.items()} | {"RCLONE_CONFIG": os.devnull}
+            settings = {f"RCLONE_WEBDAV_{name}": value for name, value in settings.items()}
+            yield server, settings | {"RCLONE_CONFIG": os.devnull}
         finally:
             server.terminate()
