@@ -254,6 +254,25 @@ def test_properties_follow_their_file_and_end_with_it(dav):
     assert b"crimson" not in dav("PROPFIND", "").body
 
 
+def test_properties_outlast_the_server_and_are_not_kept_in_the_clear(dav, start_dav, shared_grid, root):
+    dav("PUT", "file", b"x")
+    set_property(dav, "file", "colour", "crimson", "urn:example")
+    assert b"crimson" in start_dav(shared_grid.home, root.cap())("PROPFIND", "file", Depth="0").body
+    assert not any(b"crimson" in path.read_bytes() for path in (shared_grid.home / "webdav-properties").iterdir())
+
+
+def test_the_holder_of_a_lock_does_not_overwrite_another_devices_save(dav, root):
+    stored = (root / "doc").create(b"old")
+    wish = b'<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>'
+    held = {"If": f"(<{dav('LOCK', 'doc', wish).headers['Lock-Token'].strip('<>')}>)"}
+    assert [dav("PUT", "doc", text, **held).status for text in (b"one", b"two")] == [204, 204]
+    stored.replace(b"theirs")
+    assert dav("LOCK", "doc", **held).status == 200
+    assert dav("PUT", "doc", b"three", **held).status == 412
+    assert dav("GET", "doc").body == b"theirs"
+    assert (dav("PUT", "doc", b"merged", **held).status, stored.read()) == (204, b"merged")
+
+
 @pytest.mark.parametrize(
     "steps",
     [

@@ -37,7 +37,7 @@ class Arrangeable(Resource):
         else:
             self.place.rename(target, replace=replace, keep_cap=True)
         if old and old.entry.owned and old.entry.kind is self.entry.kind is Kind.FILE:
-            old.keep_custom(self.provider.custom.pop(self.cap.index, {}))
+            old.keep_custom(self.custom)
         self.provider.history.note_moved(self.cap, self.path)
         self._unlock()
         return True
@@ -45,9 +45,7 @@ class Arrangeable(Resource):
     @translated()
     def handle_copy(self, destination: str, *, depth_infinity: bool) -> bool:
         def on_copied(source: Cap, made: Cap) -> None:
-            self.provider.custom.pop(made.index, None)
-            if custom := self.provider.custom.get(source.index):
-                self.provider.custom[made.index] = custom
+            self.provider.custom.set(made, self.provider.custom.get(source))
             if not old:
                 self.provider.history.note_made(made)
 
@@ -72,6 +70,7 @@ class Arrangeable(Resource):
         if old and old.entry.cap in [above.cap for above in self.trail]:
             raise failure(HTTPStatus.FORBIDDEN, "the destination is the source, or contains it")
         self.environ[CREATED] = not old
+        self.provider.locked.forget(path)
         return old, self.provider.grid.path(holder.cap) / path.rpartition("/")[2]
 
     def _delete(self) -> None:
@@ -83,7 +82,7 @@ class Arrangeable(Resource):
             if linked and not self.provider.history.was_made_here(self.cap):
                 raise failure(HTTPStatus.FORBIDDEN, "this is in a linked directory, and has its name elsewhere too")
             self.place.remove(recursive=True)
-            self.provider.custom.pop(self.cap.index, None)
+            self.keep_custom({})
         self._unlock()
 
     def _end_save(self) -> bool:
@@ -110,8 +109,9 @@ class Arrangeable(Resource):
             return False
         self.set_time(mtime_ns)
         self.place.rename(new.place)
-        self.keep_custom(self.provider.custom.pop(new.cap.index, {}))
+        self.keep_custom(new.custom)
         return True
 
     def _unlock(self) -> None:
+        self.provider.locked.forget(self.path)
         self.provider.lock_manager.remove_all_locks_from_url(self.get_ref_url(), recursive=True)

@@ -7,10 +7,9 @@ from xml.etree.ElementTree import Element
 from wsgidav.xml_tools import etree, string_to_xml
 
 from tenfold.client.api.usage import Usage
+from tenfold.frontends.webdav.custom import Custom
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.times import parse_date, parse_seconds
-
-Custom = dict[str, bytes]
 
 _QUOTA = {"{DAV:}quota-used-bytes": "used_bytes", "{DAV:}quota-available-bytes": "free_bytes"}
 _TIMES = {"{urn:schemas-microsoft-com:}Win32LastModifiedTime": parse_date, "{DAV:}lastmodified": parse_seconds}

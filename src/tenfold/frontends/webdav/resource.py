@@ -16,10 +16,12 @@ from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.path import Info
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap
+from tenfold.frontends.webdav.custom import Custom, CustomProperties
 from tenfold.frontends.webdav.errors import translated
 from tenfold.frontends.webdav.history import History
+from tenfold.frontends.webdav.locking import LockedVersions
 from tenfold.frontends.webdav.lookup import Lookup
-from tenfold.frontends.webdav.properties import Custom, Properties
+from tenfold.frontends.webdav.properties import Properties
 from tenfold.frontends.webdav.uploads import Uploads
 
 _NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
@@ -35,8 +37,9 @@ class Served(DAVProvider):  # type: ignore[misc]
         self.uploads = Uploads(grid.twin.folder)
         self.history = History()
         self.lookup = Lookup(grid.twin, cap)
-        self.custom: dict[bytes, Custom] = {}
-        """By storage index, so that they follow a file when it moves, and never pass to another of the same name."""
+        self.locked = LockedVersions()
+        assert grid.twin.folder
+        self.custom = CustomProperties(grid.twin.folder / "webdav-properties")
         self._usage: tuple[float, Usage] | None = None
 
     def usage(self) -> Usage:
@@ -63,6 +66,7 @@ class Resource(Properties):
         super().__init__(path, environ)  # type: ignore[call-arg]
         self.trail = trail
         self.entry = trail[-1]
+        self._custom: Custom | None = None
 
     @property
     def cap(self) -> Cap:
@@ -100,10 +104,13 @@ class Resource(Properties):
 
     @property
     def custom(self) -> Custom:
-        return self.provider.custom.get(self.cap.index, {})
+        if self._custom is None:
+            self._custom = self.provider.custom.get(self.cap)
+        return self._custom
 
     def keep_custom(self, custom: Custom) -> None:
-        self.provider.custom[self.cap.index] = custom
+        self.provider.custom.set(self.cap, custom)
+        self._custom = custom
 
     def usage(self) -> Usage | None:
         asked_for = split_path(self.path) == split_path(self.environ["PATH_INFO"])

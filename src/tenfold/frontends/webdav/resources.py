@@ -61,6 +61,8 @@ class Provider(Served):
                 status = "201 Created"
             if status.startswith("2") and environ[MTIME_NS] is not None:
                 headers = [*headers, ("X-OC-Mtime", "accepted")]
+            if status.startswith("2"):
+                self._note_version(environ, status, dict(headers))
             return start_response(status, headers, error)
 
         with translated():
@@ -72,6 +74,16 @@ class Provider(Served):
             with self.uploads.receive(key_of(environ["PATH_INFO"]), environ) as environ[_CONTENT]:
                 answer = list(handler(environ, respond))  # It is sent only once the next upload may begin.
             yield from answer
+
+    def _note_version(self, environ: WSGIEnvironment, status: str, headers: dict[str, str]) -> None:
+        method, path = environ["REQUEST_METHOD"], environ["PATH_INFO"]
+        if method == "UNLOCK":
+            self.locked.forget(path)
+        elif isinstance(found := environ.get(_FOUND, {}).get(split_path(path)), Document):
+            if method == "LOCK" and "Lock-Token" in headers:  # One that only renews a lock gives no token.
+                self.locked.lock(path, found.info.version)
+            elif method == "PUT" or (method == "GET" and status.startswith("200")):
+                self.locked.see(path, found.info.version)
 
 
 def resource(path: str, environ: WSGIEnvironment, trail: list[Entry]) -> "Resource | None":
@@ -174,7 +186,8 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
         data, mtime_ns = self.environ[_CONTENT], self.environ[MTIME_NS]
         if self.entry.cap:
             file = self.provider.grid.open(self.entry.cap)
-            stat = file.replace(data, if_version=self.info.version if self._names_a_version() else None)
+            expected = self.info.version if self._names_a_version() else self.provider.locked.expected_by(self.environ)
+            stat = file.replace(data, if_version=expected or None)
             if mtime_ns is not None:
                 self.set_time(mtime_ns)
         else:
