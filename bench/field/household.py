@@ -66,7 +66,7 @@ async def run(home: str, files: list[File], operations: list[Operation], start: 
         await asyncio.sleep(operation.began - time.monotonic())
         _current.set(operation)
         if operation.unconnected:
-            async with tenfold.connect(home) as fresh:
+            async with tenfold.connect(operation.device or home) as fresh:
                 await timed(fresh, operation)
         else:
             await timed(grid, operation)

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from bench.contents import Contents, Write, WrongAnswerError, check_ledger, noise
 from bench.field.household import WARMING_FILES
@@ -16,10 +17,15 @@ from bench.field.workload import File, Operation
 _STARTING_S = 12
 
 
+def on_device(made: Field, household: int, home: Path, job: str, *arguments: object) -> list:
+    """Carries out one of household.py's jobs in a process of its own."""
+    process = made.start_module(household, "bench.field.household", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    return pickle.loads(process.communicate(pickle.dumps((job, str(home), *arguments)))[0])
+
+
 def _in_households(made: Field, job: str, arguments: Callable[[int], tuple]) -> dict[int, list]:
     def one(n: int) -> list:
-        process = made.start_module(n, "bench.field.household", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        return pickle.loads(process.communicate(pickle.dumps((job, str(made.home(n)), *arguments(n))))[0])
+        return on_device(made, n, made.home(n), job, *arguments(n))
 
     with ThreadPoolExecutor(len(made.households)) as pool:
         return dict(zip(made.households, pool.map(one, made.households), strict=True))

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from bench.contents import Write
 
 CHUNK = 4096
+VISIT_GAP_S = 4
 KINDS = {"large": 0.62, "ledger": 0.16, "directory": 0.1, "document": 0.12}
 
 
@@ -56,6 +57,8 @@ class Operation:
     offset: int = 0
     length: int = 0
     unconnected: bool = False
+    device: str = ""
+    """The folder of an unconnected device, if it is not the household's usual one."""
     first: bool = False
     """It is the first save of its sitting."""
     known: bool = False
@@ -120,6 +123,28 @@ def plan_operations(
     for operation in operations:
         operation.unconnected = rng.random() < mix.unconnected
     _follow_files(files, operations)
+    return operations
+
+
+def plan_visits(
+    rng: random.Random, files: list[File], households: range, rate: float, seconds: float, new_device: Callable
+) -> list[Operation]:
+    """Devices that connect for one operation, as a command does. `new_device(household, name)` makes a folder.
+
+    Each visit adds a file. A new device saves to it, and later to the same place again. Another new device reads it.
+    """
+    operations = []
+    for at_s in arrivals(rng, lambda _: rate, 0, seconds - 2 * VISIT_GAP_S):
+        maker, writer, reader = (rng.choice(households) for _ in range(3))
+        number, offset = len(files), rng.randrange(100_000)
+        files.append(File("large", 128 << 10, [writer], maker))
+        saving, reading = str(new_device(writer, f"saves-{number}")), str(new_device(reader, f"reads-{number}"))
+        place = offset, between(rng, 100, 8000)
+        operations += [
+            Operation(at_s, writer, number, True, *place, unconnected=True, device=saving, first=True),
+            Operation(at_s + VISIT_GAP_S, writer, number, True, *place, unconnected=True, device=saving, known=True),
+            Operation(at_s + 2 * VISIT_GAP_S, reader, number, False, *place, unconnected=True, device=reading),
+        ]
     return operations
 
 

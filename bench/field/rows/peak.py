@@ -11,9 +11,9 @@ from collections import Counter
 from pathlib import Path
 
 from bench.contents import WrongAnswerError
-from bench.field import floor, load
+from bench.field import floor, load, outage
 from bench.field.site import field
-from bench.field.workload import Mix, plan_files, plan_operations
+from bench.field.workload import Mix, plan_files, plan_operations, plan_visits
 from bench.figures import summary
 
 
@@ -22,6 +22,7 @@ def add_options(parser):
     parser.add_argument("--rate", type=float, default=100, help="saves a second, and as many reads")
     parser.add_argument("--seconds", type=float, default=90, help="the middle third has twice the rate")
     parser.add_argument("--away", type=int, default=1, help="servers that hang throughout")
+    parser.add_argument("--visits", type=float, help="a second, by new devices that save, save again and read")
     parser.add_argument("--keep", type=Path, help="pickle every wait into this file, for bench.field.plot")
     for setting in dataclasses.fields(Mix):
         parser.add_argument(f"--{setting.name.replace('_', '-')}", type=setting.type, default=setting.default)
@@ -32,11 +33,17 @@ def rows(files, operations):
     connected = [o for o in operations if not o.unconnected]
     saves = [o for o in connected if o.saves and o.length <= 64 << 10]
     known = [o for o in saves if o.known and o.length <= 4096 and files[o.file].kind in ("large", "ledger")]
+    unconnected = [o for o in operations if o.unconnected and not o.device and o.length <= 64 << 10]
+    visits = [o for o in operations if o.device]
     return {
         "save": saves,
         "known place": known,
         "known place, first save": [o for o in known if o.first],
-        "unconnected save": [o for o in operations if o.saves and o.unconnected and o.length <= 64 << 10],
+        "unconnected save": [o for o in unconnected if o.saves],
+        "unconnected read": [o for o in unconnected if not o.saves],
+        "visit, save with no cache": [o for o in visits if o.first],
+        "visit, save with its cache": [o for o in visits if o.known],
+        "visit, small read with no cache": [o for o in visits if not o.saves],
         "read": [o for o in connected if not o.saves],
         "directory change": [o for o in saves if files[o.file].kind == "directory"],
         "document": [o for o in saves if files[o.file].kind == "document"],
@@ -61,22 +68,26 @@ def measure(options):
             rng, mix, files, made.households, lambda at_s: options.rate * (1 + (third < at_s < 2 * third)), 3 * third
         )
         made.found_cooperative()
+        if options.visits:
+            visiting = random.Random(options.seed), files, made.households, options.visits, options.seconds
+            planned += plan_visits(*visiting, made.new_device)
         load.fill(made, files)
         time.sleep(10)
         floor_waits = floor.measure(made, options.rate, third)
         away = [made.running[n] for n in rng.sample(made.servers, options.away)]
         for server in away:
             server.send_signal(signal.SIGSTOP)
-        disks, lines = [], []
+        disks, lines, late = [], [], []
 
-        def count_disks(start):
-            for part in range(3):
-                time.sleep(max(0, start + part * third - time.monotonic()))
+        def count(start):
+            for part in range(4):
+                outage.sleep_until(start + part * third)
+                late.append(made.late_packets())
                 disks.append(made.disk_counts())
                 sent = [sent for sent, _ in made.traffic()]
-                lines.append((made.carrier_busy_s(), sum(made.packets()), sum(sent[: options.servers]), sum(sent)))
+                lines.append((sum(made.dials()), sum(made.packets()), sum(sent[: options.servers]), sum(sent)))
 
-        operations = load.run(made, files, planned, count_disks)
+        operations = load.run(made, files, planned, count)
         for server in away:
             server.send_signal(signal.SIGCONT)
         try:
@@ -91,15 +102,17 @@ def measure(options):
         options.keep.write_bytes(pickle.dumps((floor_waits, files, operations)))
     floor_figures = summary(floor_waits)
     errors = Counter(operation.error for operation in operations if operation.error)
-    results = {"wrong answer": wrong, "errors": errors.most_common(3)}
-    for part, name in enumerate(("hard disks, ordinary", "hard disks, doubled")):
+    results = {"wrong answer": wrong, "failed": errors.total(), "errors": errors.most_common(3)}
+    for part, third_name in enumerate(("ordinary", "doubled", "afterwards")):
+        name = f"hard disks, {third_name}"
         results[name] = {
             what: round(statistics.mean(disks[part + 1][n][at] - disks[part][n][at] for n in hard) / third, 2)
             for at, what in enumerate(("reads_s", "writes_s", "flushes_s", "busy"))
         }
-        names = "carrier_busy", "packets_s", "server_bytes_s", "bytes_s"
-        results[name] |= {
+        names = "dials_s", "packets_s", "server_bytes_s", "bytes_s"
+        results[f"lines, {third_name}"] = {"late_packets": late[part + 1]} | {
             what: round((b - a) / third, 2) for what, a, b in zip(names, *lines[part : part + 2], strict=True)
         }
     results["floor"] = {name: round(floor_figures[name], 1) for name in ("p50_ms", "p90_ms", "p99_ms")}
-    return results | {name: against(floor_figures, chosen) for name, chosen in rows(files, operations).items()}
+    chosen = rows(files, operations)
+    return results | {name: against(floor_figures, chosen[name]) for name in chosen if chosen[name]}
