@@ -112,6 +112,7 @@ class Repair:
                 shared.setdefault(key, []).append(seat.group)
         shared.pop(self._connections.key, None)
         self.feed.tick(shared)
+        self.tallies.tick(self._shares.peers.host.now())
         self.reviews.tick()
         self.spares.tick()
         for group in self.patience.tick():

@@ -1,4 +1,11 @@
-"""An estimate of how many shares the files have, from the counts that come with fellow holders' feeds."""
+"""An estimate of how many shares the files have, from the counts that come with fellow holders' feeds.
+
+A holder's count is some seconds old, so it lacks the newest files however healthy that holder is. It is therefore
+compared only with the files that this server has had for longer than a count takes to come.
+"""
+
+import math
+from collections import deque
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file import danger
@@ -7,8 +14,10 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.sync_messages import Tally
 from tenfold.server.membership import Membership, Seat
-from tenfold.server.sync.feed import tally_of
+from tenfold.server.sync.feed import GAP_S, tally_of
 from tenfold.store.store import Store
+
+SETTLED_S = 2 * GAP_S
 
 
 class Tallies:
@@ -16,6 +25,14 @@ class Tallies:
         self._store = store
         self._membership = membership
         self._tallies: dict[bytes, dict[Group, Tally]] = {}
+        self._own_counts: deque[tuple[float, dict[Group, int]]] = deque([(-math.inf, {})])
+        """This server's files in each group, at every tick back to `SETTLED_S` ago. It starts with none."""
+
+    def tick(self, now: float) -> None:
+        counts = {seat.group: tally_of(self._store, seat.group).files for seat in self._membership.seats()}
+        self._own_counts.append((now, counts))
+        while len(self._own_counts) > 1 and self._own_counts[1][0] <= now - SETTLED_S:
+            self._own_counts.popleft()
 
     def take(self, sender: bytes, tallies: list[Tally]) -> None:
         shared = {seat.group for seat in self._membership.seats() if sender in seat.view.everyone}
@@ -26,9 +43,10 @@ class Tallies:
         counts = [0] * (TOTAL_SHARES + 1)
         for seat in filter(self._keeps_count, self._membership.seats()):
             own, present = tally_of(self._store, seat.group), self._membership.present(seat.holders)
-            tallies = [own, *(self._tallies.get(key, {}).get(seat.group, own) for key in present.values())]
-            lacking = [max(0, max(own.files, tally.files) - tally.current) for tally in tallies]
-            lacking += [own.files] * (TOTAL_SHARES - len(lacking))
+            settled = min([own.files, *(then.get(seat.group, 0) for _, then in self._own_counts)])
+            told = filter(None, (self._tallies.get(key, {}).get(seat.group) for key in present.values()))
+            lacking = [max(0, max(settled, tally.files) - tally.current) for tally in (own, *told)]
+            lacking += [own.files] * (TOTAL_SHARES - 1 - len(present))
             counts = [sum(pair) for pair in zip(counts, danger.estimate(own.files, lacking), strict=True)]
         return counts
 
