@@ -169,3 +169,12 @@ def test_a_table_of_members(tmp_path):
     path.write_text("name,space\nZoë,50 GB\n")
     with pytest.raises(BadInputError, match="line 1: if 'space' is the quota"):
         read_applicants(path, None)
+
+
+@pytest.mark.parametrize(
+    "name", ["Total", "TOTAL:", "Grand Total", "Subtotal", "#N/A", "#NV", "#REF!", "#NAME?", "Err:502"]
+)
+def test_what_a_spreadsheet_writes_by_itself_is_nobodys_name(tmp_path, name):
+    (path := tmp_path / "members.csv").write_text(f"name,quota\nTotal Recall Club,5 GB\n#choir,1 GB\n{name},6 GB\n")
+    with pytest.raises(BadInputError, match=r"line 4: .* is not a name"):
+        read_applicants(path, None)

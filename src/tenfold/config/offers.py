@@ -11,6 +11,10 @@ from tenfold.errors import BadInputError
 
 DEFAULT_QUOTA_BYTES = 15 * 10**9
 
+_NOT_A_NAME = re.compile(
+    r"#[\w/]+[!?]|#n/?[a-z]|#getting_data|err:\d+|(grand |sub[ -]?)?(totals?|sum) ?:?", re.IGNORECASE
+)
+"""What a spreadsheet writes by itself: a formula's error, or the label of a row that adds the others up."""
 _UNIT = re.compile(r"\b[kmgtp]i?b\b")
 
 
@@ -47,7 +51,7 @@ def parse_zone(text: str) -> str:
 
 def _new_name(cell: str, seen: set[str]) -> str:
     name = parse_name(cell)
-    if not any(map(str.isalnum, name)):
+    if not any(map(str.isalnum, name)) or _NOT_A_NAME.fullmatch(name):
         raise BadInputError(f"{name!r} is not a name; remove the row")
     if name.casefold() in seen:
         raise BadInputError(f"an earlier row is named {name!r} too; give each a name of its own")
