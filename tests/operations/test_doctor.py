@@ -60,14 +60,14 @@ def test_a_grid_that_has_lost_seven_disks_comes_up_and_every_report_says_what_to
     for report in (
         grid.command("up").text,
         grid.command("status").text,
-        grid.cli("status").text,
+        grid.cli("status", code=3).text,
         tenfold("server", "status", "--wait", "--dir", folder).text,
         problems("--home", grid.home),
         problems("--dir", folder),
     ):
         assert "1 group of files has lost too many disks" in report and "tenfold revive" in report
         assert "catching up" not in report
-    for result in (grid.command("status", "--json"), grid.cli("status", "--json")):
+    for result in (grid.command("status", "--json"), grid.cli("status", "--json", code=3)):
         assert json.loads(result.stdout)["bereft_groups"] == 1
     grid.cli("put", "-", stdin=b"new")
     wait_for(lambda: not problems("--home", grid.home))
@@ -83,7 +83,7 @@ def test_files_from_before_a_new_era_are_reported_until_their_disks_are_put_back
         folder.rename(folder.with_suffix(".unmounted"))
     grid.start(*range(7))
     new = grid.cli("put", "-", stdin=b"new").text
-    for report in grid.cli("status").text, grid.command("status").text, problems("--home", grid.home):
+    for report in grid.cli("status", code=3).text, grid.command("status").text, problems("--home", grid.home):
         assert "1 file cannot be read" in report and "All is well" not in report
 
     grid.kill(*range(7))
@@ -102,6 +102,23 @@ def test_the_servers_that_files_wait_for_are_named(make_grid):
     wait_for(lambda: "wait for some of these servers" in problems("--home", grid.home))
     (line,) = (line for line in problems("--home", grid.home).splitlines() if "wait for some" in line)
     assert [server.index for server in grid.servers if f"({server.address})" in line] == [*range(7), 13]
+
+
+def test_status_fails_when_files_cannot_be_saved(make_grid):
+    grid = make_grid()
+    grid.kill(0, 1, 2)
+    assert "3 servers down" in grid.cli("status").text
+    grid.kill(3, 4, 5, 6, 7)
+    assert "Saves need 7 servers" in grid.cli("status", code=3).text
+    assert json.loads(grid.cli("status", "--json", code=3).stdout)["servers_up"] == 2
+
+
+def test_status_fails_when_seven_servers_answer_but_some_files_have_too_few(make_grid):
+    grid = make_grid(14)
+    cap = grid.cli("put", "-").text
+    wait_for(lambda: len(grid.holders(cap)) == 10)
+    grid.kill(*list(grid.holders(cap))[:7])
+    grid.cli("status", code=3)
 
 
 def test_a_moved_server_is_unreachable_until_it_says_where_it_is(make_grid):

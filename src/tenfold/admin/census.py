@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
+from tenfold.admin.groups import Blockage, find_blockage
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
@@ -12,7 +13,7 @@ from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.wire.group_messages import News
 from tenfold.protocol.wire.messages import Message, Refused
-from tenfold.protocol.wire.status_messages import GetStatus, Status
+from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupStatuses, Status
 
 TIMEOUT_S = 3.0
 AT_ONCE = 200
@@ -38,9 +39,19 @@ class Census:
     async def statuses(self, servers: Sequence[ServerEntry]) -> list[Status | None]:
         return [reply if isinstance(reply, Status) else None for reply in await self.ask_all(servers, GetStatus())]
 
-    async def exchange_news(self, book: AddressBook, *, offer: bool = False) -> int:
-        """Brings the book up to date, and with `offer` the servers too. Returns how many of them have its roster."""
-        request = News(book.roster.serial, book.roster_raw if offer else b"")
+    async def all_statuses(self, book: AddressBook) -> dict[ServerEntry, Status | None]:
+        servers = listed_servers(book)
+        return dict(zip(servers, await self.statuses(servers), strict=True))
+
+    async def blockage(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> Blockage:
+        answering = [server for server, status in statuses.items() if status]
+        replies = zip(answering, await self.ask_all(answering, GetGroups()), strict=True)
+        answers = {server.key: reply.groups for server, reply in replies if isinstance(reply, GroupStatuses)}
+        return find_blockage(roster, answers) if answers and roster.founded else Blockage(0, [])
+
+    async def exchange_news(self, book: AddressBook) -> None:
+        """Brings the book up to date."""
+        request = News(book.roster.serial)
         servers = Host().random.sample(listed := listed_servers(book), len(listed))
         for start in range(0, len(servers), ENOUGH_FOR_NEWS):
             replies = await self.ask_all(servers[start : start + ENOUGH_FOR_NEWS], request)
@@ -50,21 +61,31 @@ class Census:
                         if item.roster:
                             book.take_roster(item.roster)
                     book.take_moves(item.moves)
-                return sum(item.serial == book.roster.serial for item in news)
+                return
         raise UnavailableError(f"none of the {len(servers)} servers answered")
 
+    async def find_rival(self, roster: Roster, statuses: Mapping[ServerEntry, Status | None]) -> bytes | None:
+        """A server's roster, if there is one that `roster` cannot replace and that cannot replace `roster`."""
+        for server, status in statuses.items():
+            if status and (status.roster, status.roster_mark) not in roster.line:
+                reply = await self.ask(server, News())
+                with _ignoring_forgeries():
+                    if isinstance(reply, News) and _are_rivals(roster, Roster.verify(reply.roster, roster.cooperative)):
+                        return reply.roster
+        return None
+
     async def fetch_roster(self, contacts: Sequence[ServerEntry], cooperative_key: bytes) -> bytes:
-        """The newest roster that any of these servers has."""
-        rosters = {}
+        """The roster that can replace those of the most servers, which is the newest unless some are rivals."""
+        rosters = []
         for item in _news(await self.ask_all(contacts, News())):
             with _ignoring_forgeries():
-                rosters[Roster.verify(item.roster, cooperative_key).serial] = item.roster
+                rosters.append((Roster.verify(item.roster, cooperative_key), item.roster))
         if not rosters:
             raise UnavailableError(
                 f"none of the servers in this code answered ({', '.join(server.address for server in contacts)}); "
                 "try again later, or get the cooperative's roster file and add --roster FILE"
             )
-        return rosters[max(rosters)]
+        return max(rosters, key=lambda one: sum(one[0].continues(other) for other, _ in rosters))[1]
 
     def close(self) -> None:
         self._links.close()
@@ -73,6 +94,10 @@ class Census:
 def listed_servers(book: AddressBook) -> list[ServerEntry]:
     """Every server that is not revoked, at its present address."""
     return [server for entry in book.roster.servers if (server := book.find(entry.key))]
+
+
+def _are_rivals(one: Roster, other: Roster) -> bool:
+    return not (one.continues(other) or other.continues(one))
 
 
 @contextlib.contextmanager

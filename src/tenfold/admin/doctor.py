@@ -1,4 +1,4 @@
-"""Finds what is wrong with a device or a server. It changes nothing."""
+"""Finds what is wrong with a device or a server. It mends nothing."""
 
 import asyncio
 import os
@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
-from tenfold.admin.groups import Losses, counted, find_blockage
+from tenfold.admin.groups import Losses, counted
 from tenfold.admin.overview import STALLED_MS
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
@@ -23,7 +23,7 @@ from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.membership.roster import ServerEntry
-from tenfold.protocol.wire.status_messages import GetGroups, GetStatus, GroupStatuses, Reach, Reached, Status
+from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Status
 
 NAMED_SERVERS = 5
 CALLERS = 3
@@ -54,11 +54,12 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
         with closing(Census(device.identity)) as census:
             book = AddressBook(device.roster, device.roster_raw)
             yield await _roster(census, book, device)
-            servers = [server for server in listed_servers(book) if not server.retired]
-            statuses = await census.statuses(servers)
+            answers = await census.all_statuses(book)
+            servers = [server for server in answers if not server.retired]
+            statuses = [answers[server] for server in servers]
             for finding in _grid(servers, statuses), *_witnesses(statuses):
                 yield finding
-            if blockage := await _blockage(census, book):
+            if blockage := await _blockage(census, book, answers):
                 yield blockage
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))
@@ -97,6 +98,11 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
         await census.exchange_news(book)
     except UnavailableError as error:
         return _problem(f"{error}; check this machine's network, or whether roster {book.roster.serial} is too old")
+    if await census.find_rival(book.roster, await census.all_statuses(book)):
+        return _problem(
+            "some servers' roster and the one here were signed from different copies of the cooperative's folder;"
+            " the cooperative must join the two, as 'tenfold publish' on the roster here explains"
+        )
     own, newest = folder.roster.serial, book.roster.serial
     if own < newest:
         return _note(f"the roster here is old: number {own}, and the grid has {newest}; it is fetched on the next use")
@@ -124,12 +130,9 @@ def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
         yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
 
 
-async def _blockage(census: Census, book: AddressBook) -> Finding | None:
-    servers = {server.key: server for server in listed_servers(book)}
-    replies = zip(servers, await census.ask_all(list(servers.values()), GetGroups()), strict=True)
-    answers = {key: reply.groups for key, reply in replies if isinstance(reply, GroupStatuses)}
-    groups, keys = find_blockage(book.roster, answers) if answers and book.roster.founded else (0, [])
-    if needed := [servers[key] for key in keys if key in servers]:
+async def _blockage(census: Census, book: AddressBook, statuses: dict[ServerEntry, Status | None]) -> Finding | None:
+    groups, keys = await census.blockage(book.roster, statuses)
+    if needed := [server for key in keys if (server := book.find(key))]:
         return _problem(
             f"files in {counted(groups, 'group')} wait for some of these servers: {_names(needed, COUNCIL_SIZE)}. "
             "Start them, or have the cooperative retire with --gone those that will not return"

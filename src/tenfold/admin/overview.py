@@ -5,7 +5,7 @@ from typing import Self
 
 import msgspec
 
-from tenfold.admin.census import Census, listed_servers
+from tenfold.admin.census import Census
 from tenfold.admin.groups import Losses
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import TOTAL_SHARES
@@ -49,6 +49,8 @@ class Overview(msgspec.Struct):
     bereft_groups: int
     old_files: int
     """These two are the `Losses`."""
+    blocked_groups: int = 0
+    """Groups whose files wait for servers that are down."""
 
     @classmethod
     def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
@@ -87,5 +89,8 @@ def state_of(status: Status | None, retired: bool = False) -> str:
 async def take_overview(census: Census, book: AddressBook) -> Overview:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
-    servers = listed_servers(book)
-    return Overview.of(book.roster.serial, list(zip(servers, await census.statuses(servers), strict=True)))
+    statuses = await census.all_statuses(book)
+    overview = Overview.of(book.roster.serial, list(statuses.items()))
+    if not all(statuses.values()):
+        overview.blocked_groups = (await census.blockage(book.roster, statuses)).groups
+    return overview

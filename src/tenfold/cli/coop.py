@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tenfold.admin.census import Census
+from tenfold.admin.census import ENOUGH_FOR_NEWS, Census
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, add_home, checked
 from tenfold.cli.table import print_table
@@ -24,9 +24,15 @@ from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import parse_address, parse_name
 from tenfold.config.units import show_size
-from tenfold.errors import BadInputError, RefusedError
+from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Refusal
+from tenfold.net.host import Host
 from tenfold.protocol.membership.addresses import AddressBook
+from tenfold.protocol.membership.roster import Roster, ServerEntry
+from tenfold.protocol.wire.group_messages import News
+from tenfold.protocol.wire.status_messages import Status
+
+SERVERS_ROSTER_FILE = "servers-roster"
 
 
 def add_coop(parser: argparse.ArgumentParser) -> None:
@@ -65,6 +71,8 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     retire = named("retire", _retire, "have a server hand its shares over")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
+    catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
+    catch_up.add_argument("roster", type=Path, metavar="ROSTER", help="the file that 'tenfold publish' names")
     code = name_or_table("code", _code, "print an invitation again")
     code.add_argument("--server", action="store_true", help="NAME is a server's, not a member's")
 
@@ -167,6 +175,34 @@ def _revoke(arguments: argparse.Namespace) -> None:
     _say_signed(cooperative)
 
 
+def _catch_up(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        own = cooperative.roster
+        grid, raw = read_roster(arguments.roster, own.cooperative)
+        rekeyed = cooperative.catch_up(grid, raw)
+    names, roster = {member.key: member.name for member in cooperative.members.values()}, cooperative.roster
+    for key, quota_bytes in own.quotas.items():
+        if roster.quotas[key] != quota_bytes:
+            print(f"The quota of {names.get(key, key.hex())} is the servers': {show_size(roster.quotas[key])}.")
+    for server in own.servers:
+        if _server_row(roster, roster.by_key[server.key]) != _server_row(own, server):
+            print(
+                f"A server is now listed as: {', '.join(filter(None, _server_row(roster, roster.by_key[server.key])))}."
+            )
+    for key in rekeyed:
+        print(f"Both copies had rekeyed {names.get(key, key.hex())}. Send them the new key: 'tenfold coop code'.")
+    print("Members who were invited from the other copy keep their keys; invite them by the same names to list them.")
+    if roster is grid:
+        print(f"This folder now has roster {roster.serial}, as the servers do.")
+    else:
+        _say_signed(cooperative)
+
+
+def _server_row(roster: Roster, server: ServerEntry) -> tuple[str, ...]:
+    state = "gone" if server.key in roster.barred else "retired" if server.retired else ""
+    return server.name, server.address, show_size(server.capacity_bytes), server.zone, state
+
+
 def _say_signed(cooperative: Cooperative) -> None:
     path = cooperative.path / ROSTER_FILE
     print(f"Signed roster {cooperative.roster.serial}. It takes effect when you copy {path}")
@@ -180,11 +216,9 @@ async def _list(arguments: argparse.Namespace) -> None:
     if arguments.usage:
         used = await ask_usage(cooperative.identity(), roster, cooperative.roster_raw, members)
     print(f"Roster {roster.serial}\n")
-    servers = [("SERVER", "ADDRESS", "DISK", "ZONE", "")]
-    for server in roster.servers:
-        state = "gone" if server.key in roster.barred else "retired" if server.retired else ""
-        servers.append((server.name, server.address, show_size(server.capacity_bytes), server.zone, state))
-    print_table(servers)
+    print_table(
+        [("SERVER", "ADDRESS", "DISK", "ZONE", ""), *(_server_row(roster, server) for server in roster.servers)]
+    )
     print()
     print_members(members, roster, used)
 
@@ -204,10 +238,26 @@ async def _publish(arguments: argparse.Namespace) -> None:
         raise BadInputError("this roster revokes this very device; publish it from another member's") from None
     book = AddressBook(roster, raw)
     with closing(Census(device.identity)) as census:
-        count = await census.exchange_news(book, offer=True)
-    if book.roster.serial > roster.serial:
-        raise RefusedError(f"this is roster {roster.serial}, and the servers already have roster {book.roster.serial}")
+        await census.exchange_news(book)
+        statuses = await census.all_statuses(book)
+        newer = book.roster_raw if book.roster is not roster else None
+        if ahead := newer or await census.find_rival(roster, statuses):
+            write_private(path := device.path / SERVERS_ROSTER_FILE, ahead)
+            serial = Roster.verify(ahead, roster.cooperative).serial
+            raise RefusedError(
+                f"nothing was changed: this roster {roster.serial} does not descend from the servers' roster {serial}."
+                f" If it is its folder's newest, take {path} there and run 'tenfold coop catch-up' on it"
+            )
+        if not (lacking := [server for server, status in statuses.items() if status and not _has(status, roster)]):
+            raise RefusedError(f"nothing was changed: every server that answers already has roster {roster.serial}")
+        chosen = Host().random.sample(lacking, min(len(lacking), ENOUGH_FOR_NEWS))
+        await census.ask_all(chosen, News(roster.serial, raw))
+        count = sum(_has(status, roster) for status in await census.statuses(chosen))
     if not count:
-        raise RefusedError("the servers did not accept this roster; was it signed from an old copy of the folder?")
+        raise OutcomeUnknownError("no server confirmed that it took this roster; publish it again")
     keep_roster(device.path, roster, raw)
-    print(f"{count} servers have roster {roster.serial}, and pass it on to any others.")
+    print(f"{count} servers have taken roster {roster.serial}, and pass it on to any others.")
+
+
+def _has(status: Status | None, roster: Roster) -> bool:
+    return status is not None and status.roster_mark == roster.mark

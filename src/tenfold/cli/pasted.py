@@ -8,7 +8,7 @@ from pathlib import Path
 
 from tenfold.config.codes import is_code
 from tenfold.config.invitations import Invitation
-from tenfold.config.text import decode_text, read_text
+from tenfold.config.text import decode_text, read_stream, read_text
 from tenfold.errors import BadInputError
 from tenfold.format.deed import Role
 
@@ -23,7 +23,7 @@ def read_invitation(words: Sequence[str], role: Role) -> Invitation:
     if text == "-":
         if sys.stdin.isatty():
             print("Paste the code, then press Enter and Ctrl-D.", file=sys.stderr)
-        text = decode_text(sys.stdin.buffer.read(), "standard input")
+        text = decode_text(read_stream(sys.stdin.buffer, "standard input"), "standard input")
     elif os.path.exists(text):
         text = read_text(Path(text))
     elif not is_code(text):

@@ -15,6 +15,7 @@ from tenfold.cli.table import print_table
 from tenfold.config.device import load_device
 from tenfold.config.text import parse_address
 from tenfold.config.units import show_size
+from tenfold.errors import UnavailableError
 from tenfold.protocol.membership.addresses import AddressBook
 
 PAGE_ADDRESS = "127.0.0.1:7380"
@@ -35,16 +36,19 @@ def add_status(parser: argparse.ArgumentParser) -> None:
     parser.set_defaults(run=_status)
 
 
-async def _status(arguments: argparse.Namespace) -> None:
+async def _status(arguments: argparse.Namespace) -> int:
     device = load_device(arguments.home)
     with closing(Census(device.identity)) as census:
         look = partial(take_overview, census, AddressBook(device.roster, device.roster_raw))
         if arguments.serve:
             await serve(arguments.serve, look, lambda: print(f"Open http://{arguments.serve}/", flush=True))
-        elif arguments.json:
-            print(msgspec.json.format(msgspec.json.encode(await look()).decode()))
-        else:
-            _print(await look())
+            return 0
+        grid = await look()
+    if arguments.json:
+        print(msgspec.json.format(msgspec.json.encode(grid).decode()))
+    else:
+        _print(grid)
+    return UnavailableError.exit_code if verdict(grid)[0] == "bad" else 0
 
 
 def _print(grid: Overview) -> None:

@@ -12,12 +12,14 @@ from msgspec.structs import replace
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
 from tenfold.config.private import locked, make_private_folder, write_private
-from tenfold.config.records import read_record, write_record
+from tenfold.config.records import damaged, read_record, write_record
+from tenfold.config.text import MAX_LIST_BYTES
 from tenfold.errors import BadInputError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
 from tenfold.format.deed import Pass, Role
 from tenfold.protocol.membership.balance import balanced
+from tenfold.protocol.membership.merging import merged, parted_at
 from tenfold.protocol.membership.placement import RINGS, free_spot
 from tenfold.protocol.membership.roster import Identity, Key, Roster, ServerEntry
 
@@ -56,7 +58,7 @@ class _Members(msgspec.Struct):
 
 
 def read_members(path: Path) -> list[Member]:
-    return read_record(path, _Members).members
+    return read_record(path, _Members, MAX_LIST_BYTES).members
 
 
 class Cooperative:
@@ -149,10 +151,11 @@ class Cooperative:
 
     def member_invitation(self, name: str) -> Invitation:
         member = self.member(name)
+        if Signer(self._seed(Role.MEMBER, name)).key != member.key:
+            raise damaged(self.path / MEMBERS_FILE, f"the key of {member.name!r} does not follow from the name")
         keys = self._keys(Role.MEMBER, name, member.quota_bytes)
-        if device_key := self.roster.device_keys.get(member.key):
-            seeds = (self._device_seed(member, serial) for serial in range(self.roster.serial, 0, -1))
-            keys = replace(keys, device_seed=next(seed for seed in seeds if Signer(seed).key == device_key))
+        if serial := self._rekeyed_at(self.roster, member.key):
+            keys = replace(keys, device_seed=self._device_seed(member.key, serial))
         return Invitation.for_member(keys, self.roster)
 
     def rekey(self, name: str) -> None:
@@ -160,7 +163,7 @@ class Cooperative:
         member = self.member(name)
         if member.key in self.roster.barred:
             raise BadInputError(f"{member.name!r} was revoked, so no new key would let them in")
-        device_key = Signer(self._device_seed(member, self.roster.serial + 1)).key
+        device_key = Signer(self._device_seed(member.key, self.roster.serial + 1)).key
         self._issue(device_keys=self.roster.device_keys | {member.key: device_key})
 
     def set_quota(self, name: str, quota_bytes: int) -> None:
@@ -170,6 +173,27 @@ class Cooperative:
     def revoke(self, name: str) -> None:
         if (key := self.member(name).key) not in self.roster.barred:
             self._issue(revoked=(*self.roster.revoked, key))
+
+    def catch_up(self, grid: Roster, raw: bytes) -> list[bytes]:
+        """Takes in a roster that was signed from another copy of the folder. Returns the members who got a new key.
+
+        Those are the ones whom both copies have rekeyed since they parted: a thief may have either key.
+        """
+        own = self.roster
+        if own.continues(grid):
+            raise BadInputError(f"this folder's roster {own.serial} already has all that is in roster {grid.serial}")
+        if grid.continues(own):
+            self._keep_roster(grid, raw)
+            return []
+        device_keys, rekeyed, parted = {}, [], parted_at(own, grid)
+        for member in own.device_keys | grid.device_keys:
+            earlier, serial = sorted(self._rekeyed_at(roster, member) for roster in (own, grid))
+            if earlier > parted:
+                serial = max(own.serial, grid.serial) + 1
+                rekeyed.append(member)
+            device_keys[member] = Signer(self._device_seed(member, serial)).key
+        self._sign(balanced(merged(own, grid, device_keys, os.urandom(KEY_BYTES))))
+        return rekeyed
 
     def _with_offers(self, offers: Sequence[Offer]) -> tuple[ServerEntry, ...]:
         servers = list(self.roster.servers)
@@ -183,19 +207,30 @@ class Cooperative:
         """Derived and not stored, so that a lost invitation can be shown again."""
         return tagged_hash("invited-seed", self._signer.seed + bytes([role]) + name.casefold().encode())
 
-    def _device_seed(self, member: Member, serial: int) -> bytes:
+    def _device_seed(self, member: bytes, serial: int) -> bytes:
         """`serial` is that of the roster which first names the key."""
-        return tagged_hash("device-seed", self._signer.seed + member.key + serial.to_bytes(8))
+        return tagged_hash("device-seed", self._signer.seed + member + serial.to_bytes(8))
+
+    def _rekeyed_at(self, roster: Roster, member: bytes) -> int:
+        """The serial of the roster which first named the member's device key, or 0 if they have none."""
+        key = roster.device_keys.get(member)
+        serials = range(roster.serial, 0, -1) if key else ()
+        return next((serial for serial in serials if Signer(self._device_seed(member, serial)).key == key), 0)
 
     def _keys(self, role: Role, name: str, quota_bytes: int = 0) -> Keys:
         seed = self._seed(role, name)
         return Keys(self._signer.key, seed, Pass.issue(self._signer, role, Signer(seed).key, quota_bytes).raw)
 
     def _issue(self, **changes: object) -> None:
-        roster = self.roster.amended(**changes)
-        self.roster = roster if roster.placement.servers == self.roster.placement.servers else balanced(roster)
-        self.roster_raw = self.roster.sign(self._signer)
-        write_private(self.path / ROSTER_FILE, self.roster_raw)
+        roster = self.roster.amended(os.urandom(KEY_BYTES), **changes)
+        self._sign(roster if roster.placement.servers == self.roster.placement.servers else balanced(roster))
+
+    def _sign(self, roster: Roster) -> None:
+        self._keep_roster(roster, roster.sign(self._signer))
+
+    def _keep_roster(self, roster: Roster, raw: bytes) -> None:
+        write_private(self.path / ROSTER_FILE, raw)
+        self.roster, self.roster_raw = roster, raw
 
     def _keep_members(self, members: dict[str, Member]) -> None:
         write_record(self.path / MEMBERS_FILE, _Members(list(members.values())))

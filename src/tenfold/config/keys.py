@@ -1,13 +1,15 @@
 """What devices and servers both keep: their keys, and the newest roster that they have seen."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from tenfold.config.private import locked, make_private_folder, write_private
-from tenfold.config.records import read_record, write_record
+from tenfold.config.records import damaged, has_checksum, read_record, write_record
+from tenfold.config.text import read_bounded
 from tenfold.errors import BadInputError
-from tenfold.format.crypto import Signer
+from tenfold.format.crypto import KEY_BYTES, Signer
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.roster import Identity, Key, Roster
@@ -64,18 +66,34 @@ def read_keys(folder: Path, role: Role) -> Keys:
     try:
         keys = read_record(folder / KEYS_FILE, Keys)
         admission = Pass.parse(keys.admission)
+        if not has_checksum(folder / KEYS_FILE):
+            _check_parts(keys, admission)
     except (FileNotFoundError, NotADirectoryError):
         raise BadInputError(f"{folder} {_HOW_TO_JOIN[role]}") from None
     except Refusal as refusal:
-        raise BadInputError(f"{folder / KEYS_FILE} is damaged: {refusal.detail}") from None
+        raise damaged(folder / KEYS_FILE, refusal.detail) from None
     if admission.role != role:
         raise BadInputError(f"{folder} {_HOW_TO_JOIN[role]}")
     return keys
 
 
+def _check_parts(keys: Keys, admission: Pass) -> None:
+    """The pass vouches for everything but the values of a member's secret and device key."""
+    admission.verify(keys.cooperative)
+    if Signer(keys.seed).key != admission.key or not {len(keys.secret), len(keys.device_seed)} <= {0, KEY_BYTES}:
+        raise Refusal(Reason.MALFORMED, "its keys do not belong together")
+
+
+def add_checksum(folder: Path) -> None:
+    """Gives a device's keys from before 0.3.0 their checksum, unless the folder is read-only."""
+    if not has_checksum(folder / KEYS_FILE):
+        with suppress(OSError), locked(folder):
+            write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
+
+
 def read_roster(path: Path, cooperative_key: bytes) -> tuple[Roster, bytes]:
     """A roster file, decoded and as it was signed."""
-    raw = path.read_bytes()
+    raw = read_bounded(path)
     try:
         return Roster.verify(raw, cooperative_key), raw
     except Refusal as refusal:
@@ -83,10 +101,11 @@ def read_roster(path: Path, cooperative_key: bytes) -> tuple[Roster, bytes]:
 
 
 def keep_roster(folder: Path, roster: Roster, raw: bytes) -> None:
-    """Stores a verified roster, unless the folder has a newer one."""
+    """Stores a verified roster, if it continues the one in the folder."""
     with locked(folder):
         try:
-            if Roster.verify((folder / ROSTER_FILE).read_bytes(), roster.cooperative).serial >= roster.serial:
+            held = Roster.verify(read_bounded(folder / ROSTER_FILE), roster.cooperative)
+            if held.serial >= roster.serial or not roster.continues(held):
                 return
         except FileNotFoundError:
             pass

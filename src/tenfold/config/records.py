@@ -1,32 +1,54 @@
-"""Small JSON files that Tenfold writes for itself, each with a format number."""
+"""Small JSON files that Tenfold writes for itself, each with a format number and a checksum.
+
+Files from before 0.3.0 have no checksum. An unknown field is therefore damage: it may be the checksum's own name.
+"""
 
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
 from tenfold.config.private import write_private
+from tenfold.config.text import MAX_FILE_BYTES, read_bounded
 from tenfold.errors import BadInputError
+from tenfold.format.crypto import tagged_hash
 
 FORMAT = 1
 
-T = TypeVar("T")
-
-
-class _Versioned(msgspec.Struct):
-    format: int
+T = TypeVar("T", bound=msgspec.Struct)
 
 
 def write_record(path: Path, record: msgspec.Struct) -> None:
     fields = {"format": FORMAT, **msgspec.to_builtins(record)}
-    write_private(path, msgspec.json.format(msgspec.json.encode(fields)) + b"\n")
+    write_private(path, msgspec.json.format(msgspec.json.encode(fields | {"checksum": _checksum(fields)})) + b"\n")
 
 
-def read_record(path: Path, kind: type[T]) -> T:
-    raw = path.read_bytes()
+def read_record(path: Path, kind: type[T], max_bytes: int = MAX_FILE_BYTES) -> T:
     try:
-        if msgspec.json.decode(raw, type=_Versioned).format != FORMAT:
+        fields = _fields(path, max_bytes)
+        if "checksum" in fields and fields.pop("checksum") != _checksum(fields):
+            raise damaged(path, "its checksum does not match")
+        if msgspec.convert(fields.pop("format", None), int) != FORMAT:
             raise BadInputError(f"{path} needs a newer release of Tenfold")
-        return msgspec.json.decode(raw, type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadInputError(f"{path} is damaged: {error}") from None
+        if fields.keys() - set(kind.__struct_fields__):
+            raise damaged(path, "it has an unknown field")
+        return msgspec.convert(fields, kind)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise damaged(path, error) from None
+
+
+def has_checksum(path: Path) -> bool:
+    """For a file that `read_record` has accepted."""
+    return "checksum" in _fields(path, MAX_FILE_BYTES)
+
+
+def damaged(path: Path, cause: object) -> BadInputError:
+    return BadInputError(f"{path} is damaged: {cause}")
+
+
+def _fields(path: Path, max_bytes: int) -> dict[str, Any]:
+    return msgspec.json.decode(read_bounded(path, max_bytes), type=dict[str, Any])
+
+
+def _checksum(fields: dict[str, Any]) -> str:
+    return tagged_hash("record", msgspec.json.encode(fields, order="sorted"))[:16].hex()

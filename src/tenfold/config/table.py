@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
-from tenfold.config.text import read_text
+from tenfold.config.text import MAX_LIST_BYTES, read_text
 from tenfold.errors import BadInputError
 
 T = TypeVar("T")
@@ -26,7 +26,7 @@ class Table:
         self._path = path
         self._required = required
         self._known = (*required, *optional)
-        self._text = read_text(path)
+        self._text = read_text(path, MAX_LIST_BYTES)
         self._separator, self._heading_line, self._heading = self._find_heading()
         self._columns = [self._column_of(cell) for cell in self._heading]
         self._rows = [(line, row) for line, row in self._read(self._separator) if line > self._heading_line]

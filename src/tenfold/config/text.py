@@ -5,16 +5,33 @@ import ipaddress
 import re
 import unicodedata
 from pathlib import Path
+from typing import BinaryIO
 
 from tenfold.errors import BadInputError
 
 MAX_NAME_LENGTH = 80
+MAX_FILE_BYTES = 8 * 10**6
+"""Of keys, settings, a code or a roster."""
+MAX_LIST_BYTES = 200 * 10**6
+"""Of a file with a row for each member."""
 
 _ADDRESS = re.compile(r"(\[[0-9a-fA-F:.]+\]|[A-Za-z0-9_][A-Za-z0-9._-]{0,252}) ?: ?([0-9]{1,5})")
 
 
-def read_text(path: Path) -> str:
-    return decode_text(path.read_bytes(), str(path))
+def read_bounded(path: Path, max_bytes: int = MAX_FILE_BYTES) -> bytes:
+    with path.open("rb") as file:
+        return read_stream(file, str(path), max_bytes)
+
+
+def read_stream(file: BinaryIO, source: str, max_bytes: int = MAX_FILE_BYTES) -> bytes:
+    """All of it. Something endless or huge, given by mistake, is refused before it fills the memory."""
+    if len(data := file.read(max_bytes + 1)) > max_bytes:
+        raise BadInputError(f"{source} has more than {max_bytes // 10**6} MB, so it is not the right file")
+    return data
+
+
+def read_text(path: Path, max_bytes: int = MAX_FILE_BYTES) -> str:
+    return decode_text(read_bounded(path, max_bytes), str(path))
 
 
 def decode_text(data: bytes, source: str) -> str:

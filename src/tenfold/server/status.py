@@ -47,6 +47,7 @@ class Reporter:
             ready=membership.ready,
             leaving=membership.leaving,
             roster=membership.roster.serial,
+            roster_mark=membership.roster.mark,
             uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,
             disk_bytes=store.used_bytes + store.free_bytes,

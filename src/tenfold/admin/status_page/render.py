@@ -48,6 +48,8 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "bad", f"{counted(lost, 'file')} cannot be read until servers return"
     if overview.servers_up < WRITE_QUORUM:
         return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached"
+    if overview.blocked_groups:
+        return "bad", f"Files in {counted(overview.blocked_groups, 'group')} wait for servers that are down"
     if weak := sum(files[:WRITE_QUORUM]):
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
     if down:

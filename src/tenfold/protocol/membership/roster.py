@@ -8,12 +8,15 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.chunks import TOTAL_SHARES
-from tenfold.format.crypto import SIGNATURE_BYTES, Signer, verify
+from tenfold.format.crypto import SIGNATURE_BYTES, Signer, tagged_hash, verify
 from tenfold.format.deed import Pass
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.placement import BUCKET_BITS, RINGS, Group, Placement, bits_for, extra_bits
 
-FORMAT = 1
+FORMAT = 3
+FIRST_FORMAT = 1
+"""The same, up to `rings`."""
+MARK_BYTES = 8
 
 Key = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 
@@ -65,6 +68,21 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     """Members who have lost a device, and the key that their others must show as well. Files and quota stay put."""
     rings: Annotated[int, msgspec.Meta(ge=1, le=RINGS)] = 1
     """It is fixed when the grid is founded."""
+    mark: bytes = b""
+    """Tells it from another roster with the same serial, signed from another copy of the cooperative's folder."""
+    ancestors: tuple[tuple[int, bytes], ...] = ()
+    """The serial and mark of every roster that it descends from, so that one who has missed some can still check."""
+    traced_from: int = 0
+    """Rosters of the first format name no ancestors, so those with a serial below this are not listed."""
+    features: tuple[str, ...] = ()
+    """The names of the features that are switched on. A release ignores those that it does not know."""
+    sections: dict[str, bytes] = {}
+    """Where later fields go, each encoded under a name. A release keeps those that it does not know."""
+
+    @cached_property
+    def line(self) -> frozenset[tuple[int, bytes]]:
+        """Its ancestors and itself."""
+        return frozenset((*self.ancestors, (self.serial, self.mark)))
 
     @cached_property
     def by_key(self) -> dict[bytes, ServerEntry]:
@@ -95,16 +113,17 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         """Whether the grid has ever had enough servers to hold a file."""
         return len(self.founding.servers) >= TOTAL_SHARES
 
-    def amended(self, **changes: Any) -> Self:
-        """The next roster, with these fields changed. Servers accept no other kind."""
+    def amended(self, salt: bytes = b"", **changes: Any) -> Self:
+        """The next roster, with these fields changed. Servers accept no other kind. `salt` goes into its mark."""
         founders = tuple(self.founding.servers) if self.founded else ()
         roster = replace(self, serial=self.serial + 1, founders=founders, least_bits=self.placement.bits, **changes)
+        roster = replace(roster, mark=_mark(salt + msgspec.msgpack.encode(roster)), ancestors=tuple(sorted(self.line)))
         dropped = [replace(server, retired=True) for server in self.servers if server.key not in roster.by_key]
         servers = (*roster.servers, *dropped)
         ended = (server.key for server in servers if server.retired or server.key in roster.barred)
         roster = replace(roster, servers=servers, ends={key: self.ends.get(key, roster.serial) for key in ended})
         if self.founded and roster.placement.servers != self.placement.servers:
-            return replace(roster, reaches=self._reaches_so_far())
+            return replace(roster, reaches=self.reaches_so_far())
         return roster
 
     def may_endorse(self, key: bytes, group: Group, generation: int) -> bool:
@@ -131,7 +150,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             or server in self.placement.council(group)
         )
 
-    def _reaches_so_far(self) -> dict[bytes, int]:
+    def reaches_so_far(self) -> dict[bytes, int]:
         reaches = dict(self.reaches)
         for group in Group(0, 0).at(self.placement.bits):
             for server in self.placement.council(group):
@@ -140,13 +159,16 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
         return reaches
 
     def continues(self, earlier: "Roster") -> bool:
-        return earlier.by_key.keys() <= self.by_key.keys() and (
-            not earlier.founded
-            or (
-                self.rings == earlier.rings
-                and self.founders == tuple(earlier.founding.servers)
-                and self.placement.bits >= earlier.placement.bits
-            )
+        """Whether it is that roster or descends from it, and so may take its place."""
+        if (earlier.serial, earlier.mark) in self.line:
+            return True
+        # One of the first format may be too old to be listed. Then only what no amendment undoes can be checked.
+        return (
+            earlier.serial == earlier.traced_from < self.traced_from
+            and earlier.by_key.keys() <= self.by_key.keys()
+            and earlier.device_keys.keys() <= self.device_keys.keys()
+            and (not earlier.founded or (self.rings, self.founders) == (earlier.rings, tuple(earlier.founding.servers)))
+            and self.placement.bits >= earlier.placement.bits
         )
 
     def sign(self, cooperative: Signer) -> bytes:
@@ -157,9 +179,10 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
     def verify(cls, raw: bytes, cooperative_key: bytes) -> Self:
         signed = raw[:-SIGNATURE_BYTES]
         verify(cooperative_key, "roster", signed, raw[-SIGNATURE_BYTES:])
-        if signed[:1] != bytes([FORMAT]):
+        if signed[:1] not in (bytes([FORMAT]), bytes([FIRST_FORMAT])):
             raise Refusal(Reason.UNKNOWN_FORMAT, "this roster needs a newer release of Tenfold")
-        return msgspec.msgpack.decode(signed[1:], type=cls)
+        roster = msgspec.msgpack.decode(signed[1:], type=cls)
+        return roster if signed[0] == FORMAT else replace(roster, mark=_mark(signed), traced_from=roster.serial)
 
     def check_admitted(self, admission: Pass, device_key: bytes) -> None:
         """Whether a pass and a device key, both already verified, still count."""
@@ -167,3 +190,7 @@ class Roster(msgspec.Struct, frozen=True, dict=True):
             raise Refusal(Reason.NOT_ADMITTED, "the cooperative has revoked this key")
         if self.device_keys.get(admission.key, device_key) != device_key:
             raise Refusal(Reason.NOT_ADMITTED, "this device lacks the member's new key")
+
+
+def _mark(data: bytes) -> bytes:
+    return tagged_hash("roster-mark", data)[:MARK_BYTES]

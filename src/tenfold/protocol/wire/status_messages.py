@@ -6,7 +6,7 @@ import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.roster import Key
+from tenfold.protocol.membership.roster import MARK_BYTES, Key
 from tenfold.protocol.membership.view import Number, Record
 from tenfold.protocol.wire.message import Message
 
@@ -65,6 +65,7 @@ class Status(Message):
     """The prefixes of its groups that have lost too many disks. Several servers name each."""
     old_files: tuple[tuple[Count, Count], ...] = ()
     """For each group whose earlier eras it cannot vouch for, the prefix and how many files it knows from those."""
+    roster_mark: Annotated[bytes, msgspec.Meta(max_length=MARK_BYTES)] = b""
 
 
 class GroupStatus(Record, frozen=True):
