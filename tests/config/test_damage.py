@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from tenfold import connect_blocking
 from tenfold.config.cooperative import Cooperative, Offer, read_members
 from tenfold.config.device import create_device, load_device
 from tenfold.config.server import create_server, load_server
@@ -68,7 +69,8 @@ def test_old_keys_are_checked_as_far_as_they_can_be_and_a_devices_get_a_checksum
     text, read = (path := folder / "home/keys.json").read_text(), READERS["home/keys.json"]
     unproved = re.finditer(r'"(?:secret|device_seed)": "(.*)"', text)
     assert misread_places(path, read) <= {at for value in unproved for at in range(*value.span(1))}
-    read(path)
+    with connect_blocking(path.parent):
+        pass
     assert not misread_places(path, read)
 
 

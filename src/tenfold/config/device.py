@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from tenfold.config.keys import ROSTER_FILE, Keys, add_checksum, create_keys, read_keys, read_roster
+from tenfold.config.keys import ROSTER_FILE, Keys, create_keys, read_keys, read_roster
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.format.deed import Role
 from tenfold.protocol.membership.roster import Identity, Roster
@@ -28,7 +28,6 @@ def load_device(home: str | os.PathLike[str] | None = None) -> Device:
     path = Path(home or default_home()).expanduser().absolute()
     keys = read_keys(path, Role.MEMBER)
     roster, raw = read_roster(path / ROSTER_FILE, keys.cooperative)
-    add_checksum(path)
     return Device(keys.identity(), roster, path, raw, keys)
 
 

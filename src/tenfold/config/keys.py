@@ -86,9 +86,10 @@ def _check_parts(keys: Keys, admission: Pass) -> None:
 
 def add_checksum(folder: Path) -> None:
     """Gives a device's keys from before 0.3.0 their checksum, unless the folder is read-only."""
-    if not has_checksum(folder / KEYS_FILE):
-        with suppress(OSError), locked(folder):
-            write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
+    with suppress(OSError, BadInputError):
+        if not has_checksum(folder / KEYS_FILE):
+            with locked(folder):
+                write_record(folder / KEYS_FILE, read_keys(folder, Role.MEMBER))
 
 
 def read_roster(path: Path, cooperative_key: bytes) -> tuple[Roster, bytes]:

@@ -24,21 +24,20 @@ def write_record(path: Path, record: msgspec.Struct) -> None:
 
 
 def read_record(path: Path, kind: type[T], max_bytes: int = MAX_FILE_BYTES) -> T:
+    fields = _fields(path, max_bytes)
+    if "checksum" in fields and fields.pop("checksum") != _checksum(fields):
+        raise damaged(path, "its checksum does not match")
     try:
-        fields = _fields(path, max_bytes)
-        if "checksum" in fields and fields.pop("checksum") != _checksum(fields):
-            raise damaged(path, "its checksum does not match")
         if msgspec.convert(fields.pop("format", None), int) != FORMAT:
             raise BadInputError(f"{path} needs a newer release of Tenfold")
         if fields.keys() - set(kind.__struct_fields__):
             raise damaged(path, "it has an unknown field")
         return msgspec.convert(fields, kind)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except msgspec.ValidationError as error:
         raise damaged(path, error) from None
 
 
 def has_checksum(path: Path) -> bool:
-    """For a file that `read_record` has accepted."""
     return "checksum" in _fields(path, MAX_FILE_BYTES)
 
 
@@ -47,7 +46,10 @@ def damaged(path: Path, cause: object) -> BadInputError:
 
 
 def _fields(path: Path, max_bytes: int) -> dict[str, Any]:
-    return msgspec.json.decode(read_bounded(path, max_bytes), type=dict[str, Any])
+    try:
+        return msgspec.json.decode(read_bounded(path, max_bytes), type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise damaged(path, error) from None
 
 
 def _checksum(fields: dict[str, Any]) -> str:

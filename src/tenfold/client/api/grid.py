@@ -23,7 +23,7 @@ from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.finder import Finder
 from tenfold.client.write.announcer import Announcer
 from tenfold.config.device import load_device
-from tenfold.config.keys import keep_roster
+from tenfold.config.keys import add_checksum, keep_roster
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 from tenfold.net.host import Host
@@ -124,5 +124,6 @@ async def connect(
     grid.peers.groups.on_roster = keep
     try:
         yield grid
+        add_checksum(device.path)
     finally:
         await grid.close()
