@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from tenfold.admin.census import Census, listed_servers
 from tenfold.admin.groups import Losses, counted
-from tenfold.admin.overview import STALLED_MS
+from tenfold.admin.overview import STALLED_MS, what_is_full
 from tenfold.base import system
 from tenfold.config.device import Device, load_device
 from tenfold.config.keys import KEYS_FILE
@@ -18,6 +18,7 @@ from tenfold.config.server import ServerFolder, load_server
 from tenfold.config.text import cannot_listen
 from tenfold.config.units import show_size
 from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.net.names import split_address
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 from tenfold.protocol.membership.addresses import AddressBook
@@ -27,7 +28,6 @@ from tenfold.protocol.wire.status_messages import GetStatus, Reach, Reached, Sta
 
 NAMED_SERVERS = 5
 CALLERS = 3
-NEARLY_FULL = 0.8
 
 
 class Finding(NamedTuple):
@@ -57,7 +57,7 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             answers = await census.all_statuses(book)
             servers = [server for server in answers if not server.retired]
             statuses = [answers[server] for server in servers]
-            for finding in _grid(servers, statuses), *_witnesses(statuses):
+            for finding in _grid(servers, statuses), *_witnesses(statuses), *_room(answers):
                 yield finding
             if blockage := await _blockage(census, book, answers):
                 yield blockage
@@ -130,6 +130,14 @@ def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
         yield _note(text) if ready.count(False) <= LIARS else _problem(f"{text}; {advice}")
 
 
+def _room(statuses: dict[ServerEntry, Status | None]) -> Iterator[Finding]:
+    causes = {server: cause for server, status in statuses.items() if status and (cause := what_is_full(status))}
+    grade = _problem if len(causes) > TOTAL_SHARES - WRITE_QUORUM else _note
+    for cause in sorted(set(causes.values())):
+        names = _names([server for server in causes if causes[server] == cause], NAMED_SERVERS)
+        yield grade(f"no new files fit in the {cause} of {names}; add {cause} or servers, or delete files")
+
+
 async def _blockage(census: Census, book: AddressBook, statuses: dict[ServerEntry, Status | None]) -> Finding | None:
     groups, keys = await census.blockage(book.roster, statuses)
     if needed := [server for key in keys if (server := book.find(key))]:
@@ -170,7 +178,12 @@ def _running(status: Status) -> Iterator[Finding]:
     if status.damage_found:
         yield _note(f"the disk was found damaged in {status.damage_found} places; if that grows, replace it")
     use = f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} are in use"
-    if status.used_bytes >= NEARLY_FULL * status.disk_bytes:
+    if what_is_full(status) == "memory":
+        yield _problem(
+            f"its list of files has reached {show_size(status.list_bytes)} of memory, so no new files fit here;"
+            " add memory, or have the cooperative add servers"
+        )
+    if what_is_full(status) == "disk":
         yield _problem(f"{use}, so files cannot grow here; free some disk or raise 'disk' in the settings")
     else:
         yield _ok(use)

@@ -14,6 +14,7 @@ from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.wire.status_messages import Status
 
 STALLED_MS = 5000
+NEARLY_FULL = 0.8
 
 
 class ServerLine(msgspec.Struct):
@@ -40,6 +41,8 @@ class Overview(msgspec.Struct):
     roster: int
     servers: list[ServerLine]
     servers_up: int
+    servers_full: int
+    """Those that are up, and refuse new files and growth."""
     used_bytes: int
     disk_bytes: int
     files_by_shares: list[int]
@@ -61,6 +64,7 @@ class Overview(msgspec.Struct):
             roster=serial,
             servers=[ServerLine.of(server, status) for server, status in answers if status or not server.retired],
             servers_up=len(statuses),
+            servers_full=sum(bool(what_is_full(status)) for status in statuses),
             used_bytes=sum(status.used_bytes for status in statuses),
             disk_bytes=sum(status.disk_bytes for status in statuses),
             files_by_shares=[sum(status.files_by_shares[n] for status in statuses) for n in range(TOTAL_SHARES + 1)],
@@ -74,6 +78,13 @@ class Overview(msgspec.Struct):
     @property
     def losses(self) -> Losses:
         return Losses(self.bereft_groups, self.old_files)
+
+
+def what_is_full(status: Status) -> str:
+    """Why a server refuses new files and growth: "disk", "memory", or nothing."""
+    if status.used_bytes >= NEARLY_FULL * status.disk_bytes:
+        return "disk"
+    return "memory" if status.list_bytes > status.list_limit_bytes else ""
 
 
 def state_of(status: Status | None, retired: bool = False) -> str:

@@ -47,7 +47,7 @@ class Server:
         self.quota = Quota(self.peers, store, lambda: self.membership.roster)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
         self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
-        self.reporter = Reporter(self.peers, store, self.membership, self.connections, self.repair.stats)
+        self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair.stats)
         self._address = address
         self._listener: Listener | None = None
         self.membership.on_roster(lambda _: self.connections.drop_revoked())

@@ -19,6 +19,7 @@ from tenfold.protocol.wire.status_messages import (
     Reached,
     Status,
 )
+from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.service import Stats
 from tenfold.server.serving.connection import Connection, Connections
@@ -30,10 +31,17 @@ REACH_S = 2.0
 
 class Reporter:
     def __init__(
-        self, peers: Peers, store: Store, membership: Membership, connections: Connections, repair: Callable[[], Stats]
+        self,
+        peers: Peers,
+        store: Store,
+        quota: Quota,
+        membership: Membership,
+        connections: Connections,
+        repair: Callable[[], Stats],
     ) -> None:
         self._peers = peers
         self._store = store
+        self._quota = quota
         self._membership = membership
         self._connections = connections
         self._repair = repair
@@ -51,6 +59,8 @@ class Reporter:
             uptime_s=int(self._peers.host.now() - self._started),
             used_bytes=store.used_bytes,
             disk_bytes=store.used_bytes + store.free_bytes,
+            list_bytes=store.row_bytes,
+            list_limit_bytes=self._quota.max_row_bytes,
             disk_stalled_ms=int(store.stalled_s * 1000),
             groups=len(membership.seats()),
             connections=len(self._connections.admitted),

@@ -50,8 +50,13 @@ def verdict(overview: Overview) -> tuple[str, str]:
         return "bad", f"Saves need {WRITE_QUORUM} servers, and {overview.servers_up} can be reached"
     if overview.blocked_groups:
         return "bad", f"Files in {counted(overview.blocked_groups, 'group')} wait for servers that are down"
+    full = overview.servers_full
+    if overview.servers_up - full < WRITE_QUORUM:
+        return "bad", f"No new files fit, with {counted(full, 'server')} full"
     if weak := sum(files[:WRITE_QUORUM]):
         return "weak", f"{counted(weak, 'file')} with fewer than {WRITE_QUORUM} shares"
+    if full:
+        return "short", f"{counted(full, 'server')} full"
     if down:
         return "short", f"{counted(down, 'server')} down"
     if short := sum(files[:TOTAL_SHARES]):

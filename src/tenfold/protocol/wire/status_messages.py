@@ -66,6 +66,9 @@ class Status(Message):
     old_files: tuple[tuple[Count, Count], ...] = ()
     """For each group whose earlier eras it cannot vouch for, the prefix and how many files it knows from those."""
     roster_mark: Annotated[bytes, msgspec.Meta(max_length=MARK_BYTES)] = b""
+    list_bytes: Count = 0
+    list_limit_bytes: Count = 0
+    """The memory that its list of files takes, and the size past which it refuses new files and growth."""
 
 
 class GroupStatus(Record, frozen=True):
