@@ -80,7 +80,8 @@ class Cooperative:
             if server.key not in lost
         }
         vacant = [slot for slot, key in enumerate(view.servers) if key in lost]
-        return {change.slot: change.server for change in succession.plan(view, council, answers, vacant) if vacant}
+        changes = succession.plan(view, council, answers, vacant, {}) if vacant else []
+        return {change.slot: change.server for change in changes}
 
 
 class Storm:

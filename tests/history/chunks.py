@@ -5,7 +5,7 @@ A chunk's content is named by the version that wrote it, so versions that have i
 
 from collections import defaultdict
 
-from tests.history.record import Violation, short
+from tests.history.record import NO_VERSION, Violation, short
 
 
 def chunks_in(spans):
@@ -48,6 +48,7 @@ def check_chunks(holdings, changes, needed):
     if any(holding.missing for holding in holdings):
         yield from _every_chunk_has_had_its_shares(holdings, contents, changes, needed)
     yield from _no_saved_chunk_is_given_up(holdings, contents, changes)
+    yield from _freeing_never_thins_a_chunk(holdings, contents, changes)
 
 
 def _every_chunk_has_had_its_shares(holdings, contents, changes, needed):
@@ -83,4 +84,44 @@ def _no_saved_chunk_is_given_up(holdings, contents, changes):
                 if lost := (contents.held(earlier, copy) & contents.of(holding.floor[1])).difference(*left):
                     where = f"{holding.server} at {holding.at_s:.4f}"
                     yield Violation("a saved chunk given up", f"{where}: chunk {min(lost)[0]} of {short(copy[0])}")
+                    return
+
+
+def breadth(places):
+    """Of these (server, share number) pairs, the most that have neither a server nor a share number in common."""
+    seated = {}
+
+    def seat(server, tried):
+        for share in (share for at, share in places if at == server and share not in tried):
+            tried.add(share)
+            if share not in seated or seat(seated[share], tried):
+                seated[share] = server
+                return True
+        return False
+
+    return sum(seat(server, set()) for server in {server for server, _ in places})
+
+
+def _freeing_never_thins_a_chunk(holdings, contents, changes):
+    """No freeing lowers the number of different servers that hold different shares of a chunk that a read may need."""
+    latest, floor = {}, NO_VERSION
+    for holding in holdings:
+        earlier, latest[holding.server] = latest.get(holding.server), holding
+        floor = max(floor, holding.floor)
+        if not earlier or (earlier.disk, earlier.run) != (holding.disk, holding.run):
+            continue
+        for copy in sorted(set(earlier.shares).difference(holding.shares)):
+            version, share = copy
+            freed = contents.held(earlier, copy)
+            if version < floor:
+                freed = freed & contents.of(floor[1] if floor[1] in changes else None)
+            freed = freed.difference(*(contents.held(holding, kept) for kept in holding.shares if kept[1] == share))
+            if not freed:
+                continue
+            left = [((at.server, kept[1]), contents.held(at, kept)) for at in latest.values() for kept in at.shares]
+            by_places = {frozenset(place for place, held in left if pair in held): pair for pair in sorted(freed)}
+            for places, (chunk, _) in by_places.items():
+                if (count := breadth(places)) < breadth(places | {(holding.server, share)}):
+                    where = f"{holding.server} at {holding.at_s:.4f} freed share {share} of {short(version)}"
+                    yield Violation("a move thinned a chunk", f"{where}, leaving {count} of chunk {chunk}")
                     return

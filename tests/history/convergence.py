@@ -47,7 +47,7 @@ async def eventually(attempt, limit_s=CALM_S):
     return complaint
 
 
-async def converge(file, look, rotten=None):
+async def converge(file, look, rotten=None, limit_s=CALM_S):
     """Violations of: reads work, ten shares return without a save, a save works, and ten servers then hold it.
 
     `await look(index)` gives the state of the file on each server that is up.
@@ -86,6 +86,6 @@ async def converge(file, look, rotten=None):
         ("reads do not return", works(file.read)),
     )
     for check, attempt in steps:
-        if complaint := await eventually(attempt):
+        if complaint := await eventually(attempt, limit_s):
             return [Violation(check, f"{file.cap.index.hex()[:6]}: {complaint}")]
     return []

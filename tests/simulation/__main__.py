@@ -11,8 +11,13 @@ import time
 import traceback
 
 from tests.history.record import EDITS, Violation
+from tests.simulation import commuting, schedule
 from tests.simulation.planted import BUGS
-from tests.simulation.schedule import run_schedule
+
+
+def run_schedule(seed):
+    """A seed that ends in 99 has volunteers who come and go. Such a schedule takes as long as about ten others."""
+    return (commuting if seed % 100 == 99 else schedule).run_schedule(seed)
 
 
 def summarise(seed):

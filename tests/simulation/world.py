@@ -32,7 +32,7 @@ from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
 from tenfold.protocol.membership.view import View
 from tenfold.store.errors import ForgottenError
 from tests.history.checker import check
-from tests.history.convergence import converge, eventually
+from tests.history.convergence import CALM_S, converge, eventually
 from tests.history.record import History, Violation
 from tests.simulation.loop import Loop, Scheduler, StuckError
 from tests.simulation.machines import SimDevice, SimServer
@@ -62,6 +62,8 @@ class World:
         self.group_bits = group_bits
         self.one_ring = True
         """The placement of the first release, in which scripts can foresee the stand-ins."""
+        self.bandwidth_bytes_s = None
+        """The limit on repair of the servers that are added from now on."""
         self.random = random.Random(seed)
         self.scheduler = Scheduler()
         self.loop = Loop(self.scheduler, "the script")
@@ -101,6 +103,7 @@ class World:
         self.servers += added
         for server in added:
             server.roster = self.roster, self.roster_raw
+            server.bandwidth_bytes_s = self.bandwidth_bytes_s
             server.start()
         if wait:
             await self.until(lambda: all(server.server and server.server.membership.ready for server in added))
@@ -177,7 +180,7 @@ class World:
         if await eventually(attempt, limit_s):
             raise StuckError(f"still not true after {limit_s} s: {inspect.getsource(condition).strip()}")
 
-    async def converge(self):
+    async def converge(self, limit_s=CALM_S):
         """Demand what `history.convergence` does of every file, and that what the servers then hold is valid."""
         judge = self.device()
         rotten = {}
@@ -192,7 +195,7 @@ class World:
             return states
 
         for cap in self.caps:
-            self.found += await converge(await judge.open(cap), look, rotten)
+            self.found += await converge(await judge.open(cap), look, rotten, limit_s)
             for server, state in (await self.states(cap.index)).items():
                 for copy in () if server.rotted else state.copies:
                     if not await server.is_intact(copy):
@@ -245,13 +248,14 @@ class _LogHandler(logging.Handler):
                 loop.call_exception_handler({"exception": record.exc_info[1]})
 
 
-def simulated(servers=10, seeds=(0,), converges=True, group_bits=1):
+def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None):
     """Turn `async def test(world, ...)` into a test that runs once for each seed."""
 
     def decorate(script):
         @functools.wraps(script)
         def test(**arguments):
             async def whole(world):
+                world.bandwidth_bytes_s = bandwidth_bytes_s
                 await world.add_servers(servers)
                 await script(world, **arguments)
                 if converges:

@@ -3,14 +3,16 @@
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
-from typing import NamedTuple, Self
+from typing import TYPE_CHECKING, NamedTuple, Self
 
 from tenfold.format import tree
 from tenfold.format.chunks import SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
-from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
+
+if TYPE_CHECKING:
+    from tenfold.peers.fetch import Fetcher
 
 _STEP = tree.height(SEGMENT_CHUNKS)
 _PARENTS_AT_ONCE = 48
@@ -25,7 +27,7 @@ class Side(NamedTuple):
     hashes: Callable[[Sequence[Node]], Awaitable[dict[Node, bytes]]]
 
     @classmethod
-    def of(cls, fetcher: Fetcher) -> Self:
+    def of(cls, fetcher: "Fetcher") -> Self:
         return cls(fetcher.header, fetcher.hashes)
 
 
@@ -90,7 +92,7 @@ async def any_hashes(side: Side | None, nodes: list[Node]) -> dict[Node, bytes]:
     return hashes
 
 
-async def unsaved_chunks(fetcher: Fetcher, saved: Fetcher | None) -> list[Span]:
+async def unsaved_chunks(fetcher: "Fetcher", saved: "Fetcher | None") -> list[Span]:
     """The chunks of a version that the saved one does not have, or all of them if that cannot be compared."""
     new, everything = Side.of(fetcher), tree.merge([(0, fetcher.header.chunks)])
     if saved:

@@ -18,14 +18,15 @@ from tenfold.format.chunks import (
 )
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
-from tenfold.format.tree import Node
+from tenfold.format.tree import Node, Span
 from tenfold.net.host import Host
+from tenfold.peers.any_version import AnyVersion
 from tenfold.peers.gathering import Gathering, PatchyError, RottenError
 from tenfold.peers.known_tree import KnownTree, root_of
 from tenfold.peers.peers import Peers
 from tenfold.peers.suppliers import Suppliers
 from tenfold.protocol.file.reading import Source, distinct_shares
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Records
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, GetHashes, Hashes, Message, Records, Refused
 
 T = TypeVar("T")
 
@@ -61,6 +62,7 @@ class Fetcher(Suppliers):
         self.nodes = root_of(header)
         """Hashes that have been proved to belong to this version."""
         self._misled = False
+        self._any_version: AnyVersion | None = None
 
     def is_small(self, count: int) -> bool:
         """Whether so many chunks are worth remembering one by one: they are few, or of a small file."""
@@ -81,8 +83,31 @@ class Fetcher(Suppliers):
         async def gather(first: int, count: int) -> list[tuple[int, bytes]]:
             return await self._ask_records(first, count).result()
 
-        pieces = await self._piecewise(gather, first, count)
+        pieces = await self._any_version.gather((first, count)) if self._any_version else None
+        try:
+            pieces = pieces or await self._piecewise(gather, first, count)
+        except RottenError:
+            versions = [Fetcher(self.peers, *version) for version in (await self.versions()).items()]
+            any_version = AnyVersion(versions, self.known)
+            if not (pieces := await any_version.gather((first, count))):
+                raise
+            self._any_version = any_version
         return pieces[0] if len(pieces) == 1 else await compute(self.peers.host, count, partial(_rejoined, pieces))
+
+    async def records_from(self, source: Source, span: Span) -> bytes | list[Span]:
+        """One source's validated records, or else the chunks that it is no use asking it for."""
+        (key, share), (first, count) = source, span
+        request = Fetch(self.header.index, self.header.id, share, first, count)
+        reply = await self.peers.ask(key, request, self.peers.timeout_s)
+        if isinstance(reply, Refused) and tree.clip(missing := tree.merge(reply.missing), *span):
+            return missing
+        try:
+            records = records_in(reply, count * RECORD_BYTES)
+            leaves = await compute(self.peers.host, count, partial(validate.leaves_of, records.records, share))
+            self.check_leaves(first, leaves, records.proof)
+        except Refusal:
+            return [(0, self.header.chunks)]
+        return records.records
 
     async def opened(self, first: int, count: int, read_key: bytes) -> bytes | None:
         """The plaintext of many chunks, by one job for a thread. None if that takes more care, as `records` does."""
@@ -90,12 +115,12 @@ class Fetcher(Suppliers):
         async def take(share: int, reply: Message) -> Records:
             return records_in(reply, count * RECORD_BYTES)
 
-        if self._misled or self._is_patchy(first, count):
+        if self._misled or self._any_version or self._is_patchy(first, count):
             return None
         request = partial(Fetch, self.header.index, self.header.id, first=first, count=count)
         try:
             replies = await Gathering(self, request, take, NEEDED_SHARES, count, (first, count)).result()
-        except PatchyError:
+        except RottenError:
             return None
         shares = tuple((share, reply.records) for share, reply in replies)
         try:

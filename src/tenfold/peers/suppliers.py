@@ -2,16 +2,18 @@
 
 import asyncio
 from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Span
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S, PIN_EVERY_S
 from tenfold.protocol.file.reading import Source, distinct_shares
-from tenfold.protocol.wire.messages import Message, Pin, Pinned
+from tenfold.protocol.wire.messages import Look, Message, Pin, Pinned, Report
 
 
 class Suppliers:
@@ -75,6 +77,16 @@ class Suppliers:
                 if not enough():
                     self._vain_searches, self._vain_at = vain + 1, self.peers.host.now()
 
+    async def versions(self) -> dict[Header, list[Source]]:
+        """Each version that the group's servers have, with its sources: this one first, and then from the newest."""
+        index, groups = self.header.index, self.peers.groups
+        listing = _Listing(self.peers, index)
+        for key in dict.fromkeys((*listing.holders.servers, *groups.stand_ins(index))):
+            listing.send(key, Look(listing.holders.stamp, index))
+        await listing.signal.until(lambda: not listing.expects_more(), LATE_S)
+        headers = [self.header, *sorted(listing.sources, key=lambda header: header.version, reverse=True)]
+        return {header: listing.sources.get(header, []) for header in headers}
+
     async def _search(self, enough: Callable[[], bool]) -> None:
         holders = self._pin(self.peers.groups.holders(self.header.index).servers)
         await holders.signal.until(lambda: enough() or not holders.expects_more(), LATE_S)
@@ -98,4 +110,16 @@ class _Pinning(Round):
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Pinned):
             self._suppliers.add_sources([(key, share) for share in reply.shares])
+        return False
+
+
+class _Listing(Round):
+    def __init__(self, peers: Peers, index: bytes) -> None:
+        super().__init__(peers, index)
+        self.sources: dict[Header, list[Source]] = {}
+
+    def agrees(self, key: bytes, reply: Message) -> bool:
+        with suppress(Refusal):
+            for raw, share in reply.copies if isinstance(reply, Report) else ():
+                self.sources.setdefault(Header.expect(self.peers.verified(raw, self.index)), []).append((key, share))
         return False

@@ -1,6 +1,10 @@
-"""Who should take which slot next. Nothing here is needed for a right answer, only for a healthy group."""
+"""Who should take which slot next. Nothing here is needed for a right answer, only for a healthy group.
 
-from collections.abc import Collection, Mapping, Sequence
+A slot is a share number, so a server that changes its slot must fetch every share anew. Each of a group's ten preferred
+servers therefore has a *home* slot. A stand-in holds it while that server is away, and the server comes back to it.
+"""
+
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from tenfold.format.chunks import TOTAL_SHARES
@@ -45,48 +49,96 @@ def first_replacer(view: View, prefix: int, answers: Mapping[bytes, Seen]) -> by
 
 
 def plan(
-    view: View, council: Sequence[ServerEntry], answers: Mapping[bytes, Seen], vacant: Collection[int]
+    view: View,
+    council: Sequence[ServerEntry],
+    answers: Mapping[bytes, Seen],
+    vacant: Collection[int],
+    remembered: Mapping[bytes, int],
 ) -> list[Change]:
-    """Fill every vacant slot at once. With none to fill, move one slot towards the servers that the roster prefers."""
+    """Fill every vacant slot at once. With none to fill, move one slot towards the servers that the roster prefers.
+
+    `remembered` has the slot that each preferred server held last.
+    """
     staying = {key for slot, key in enumerate(view.servers) if slot not in vacant}
-    willing = [
-        server
-        for server in council
-        if (server.key in staying or (server.key in answers and server.key not in view.servers))
-        and not (server.key in answers and answers[server.key].leaving)
-    ]
+    leaving = {key for key, seen in answers.items() if seen.leaving}
     cramped = {key for key, seen in answers.items() if seen.room <= 0 and seen.aim == seen.kept == NO_SLOT} - staying
-    willing = [server for server in willing if vacant or server.key not in cramped]
-    # A stand-in keeps its slot against all but the roster's first ten, since a move would copy every share.
-    preferred = [server.key for server in council[:TOTAL_SHARES]]
-    # Others go by their room, unless they are already on their way in.
-    rooms = {key: seen.room if seen.aim == NO_SLOT else AMPLE_ROOM + 1 for key, seen in answers.items()}
-    stand_ins = [server for server in willing if server.key not in preferred or server.key in cramped]
+    willing = [server for server in council if server.key not in leaving and (vacant or server.key not in cramped)]
+    free = {key: answers[key] for key in _keys(willing) if key in answers and key not in view.servers}
+    preferred = [key for key in _keys(council[:TOTAL_SHARES]) if key not in leaving | cramped]
+    returning = {slot: key for slot, key in _homes(view, preferred, free, vacant, remembered).items() if key in free}
+    stand_ins = [server for server in willing if server.key not in preferred and server.key in (*staying, *free)]
+    # Those that hold a slot go first, since a move would copy every share. Then those on their way in, then by room.
+    rooms = {key: seen.room if seen.aim == NO_SLOT else AMPLE_ROOM + 1 for key, seen in free.items()}
     stand_ins.sort(key=lambda server: (server.key not in staying, -rooms.get(server.key, 0)))
-    willing = [server for server in willing if server not in stand_ins] + stand_ins
-    wanted = [server.key for server in spread(willing, TOTAL_SHARES, ZONE_SHARES)]
-    newcomers = {key: answers[key] for key in wanted if key not in staying}
-    if urgent := _pair(view, sorted(vacant), newcomers):
-        return [Change(slot, key, urgent=True) for slot, key in urgent]
+
+    def wanted(arriving: Collection[bytes]) -> list[bytes]:
+        own = [server for server in willing if server.key in preferred and server.key in (*staying, *arriving)]
+        return _keys(spread(own + stand_ins, TOTAL_SHARES, ZONE_SHARES))
+
+    def newcomers(keys: Iterable[bytes]) -> dict[bytes, Seen]:
+        return {key: free[key] for key in keys if key in free and key not in preferred}
+
+    urgent = {slot: key for slot, key in returning.items() if slot in vacant}
+    urgent |= _pair(view, sorted({*vacant} - {*urgent}), newcomers(wanted(urgent.values())))
+    # Too few stand-ins are free, so returning servers take their own slots at once, which frees more.
+    freeing = [slot for slot in returning if slot not in vacant and view.servers[slot] in _keys(stand_ins)]
+    urgent |= {slot: returning[slot] for slot in freeing[: len(vacant) - len(urgent)]}
+    others = {key: free[key] for slot, key in returning.items() if slot not in urgent}
+    urgent |= _pair(view, sorted({*vacant} - {*urgent})[: len(vacant) - len(urgent)], others)
+    if urgent:
+        return [Change(slot, key, urgent=True) for slot, key in urgent.items()]
     if any(seen.aim != NO_SLOT for key, seen in answers.items() if key in staying):
         return []
-    unwanted = [slot for slot, key in enumerate(view.servers) if key not in wanted]
-    # A preferred server that returns takes its own slot back from a stand-in, since it has most of those shares.
-    kept = [seen.kept for key, seen in newcomers.items() if key in preferred and seen.kept != NO_SLOT]
-    unwanted += [slot for slot in kept if view.servers[slot] not in preferred]
-    return [Change(slot, key, urgent=False) for slot, key in _pair(view, unwanted, newcomers)[:1]]
+    best = wanted(returning.values())
+    unwanted = [slot for slot, key in enumerate(view.servers) if key not in best and slot not in returning]
+    moves = [*returning.items(), *_pair(view, unwanted, newcomers(best)).items()]
+    moves.sort(key=lambda move: free[move[1]].aim == NO_SLOT)
+    return [Change(slot, key, urgent=False) for slot, key in moves[:1]]
 
 
-def _pair(view: View, slots: list[int], newcomers: Mapping[bytes, Seen]) -> list[tuple[int, bytes]]:
+def homes_after(view: View, preferred: Collection[bytes], remembered: Mapping[bytes, int]) -> dict[bytes, int]:
+    """What to remember for `plan`, once these have held the slots."""
+    slots = {**remembered, **{key: slot for slot, key in enumerate(view.servers)}}
+    return {key: slot for key, slot in slots.items() if key in preferred}
+
+
+def _keys(servers: Iterable[ServerEntry]) -> list[bytes]:
+    return [server.key for server in servers]
+
+
+def _homes(
+    view: View,
+    preferred: Sequence[bytes],
+    free: Mapping[bytes, Seen],
+    vacant: Collection[int],
+    remembered: Mapping[bytes, int],
+) -> dict[int, bytes]:
+    """A slot for each preferred server, present or not. One that has never had any gets a slot that is nobody's."""
+    held = list(enumerate(view.servers))
+    wishes = [(slot, key) for slot, key in held if slot not in vacant]
+    wishes += [*enumerate(view.bidders), *held]
+    wishes += [(seen.aim, key) for key, seen in free.items()]
+    wishes += [(slot, key) for key, slot in remembered.items()]
+    wishes += [(seen.kept, key) for key, seen in free.items()]
+    wishes += [(slot, key) for key in (*free, *preferred) for slot in (*sorted(vacant), *range(TOTAL_SHARES))]
+    return _granted((slot, key) for slot, key in wishes if slot != NO_SLOT and key in preferred)
+
+
+def _pair(view: View, slots: Sequence[int], newcomers: Mapping[bytes, Seen]) -> dict[int, bytes]:
     """Each newcomer gets the slot that it is working on, or else the one whose shares it once had, or else any."""
-    pairs: dict[int, bytes] = {}
     # One that has bid is endorsed for no other slot.
     wishes = [(slot, key) for slot, key in enumerate(view.bidders) if key in newcomers]
     free = {key: seen for key, seen in newcomers.items() if key not in view.bidders}
     wishes += [(seen.aim, key) for key, seen in free.items()]
     wishes += [(seen.kept, key) for key, seen in free.items()]
     wishes += [(slot, key) for key in free for slot in slots]
+    return _granted((slot, key) for slot, key in wishes if slot in slots)
+
+
+def _granted(wishes: Iterable[tuple[int, bytes]]) -> dict[int, bytes]:
+    """The earliest wishes that share no slot and no server."""
+    pairs: dict[int, bytes] = {}
     for slot, key in wishes:
-        if slot in slots and slot not in pairs and key not in pairs.values():
+        if slot not in pairs and key not in pairs.values():
             pairs[slot] = key
-    return list(pairs.items())
+    return pairs

@@ -17,8 +17,9 @@ DEPUTY_S = 6.0
 """How long the other witnesses leave a vacancy to the first, which may be a liar or may not see it."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one. Each costs about 45 polls."""
-AGAIN_S = 3.0
-"""How soon a slot may be moved again. Witnesses that reach different servers would pass it to and fro without rest."""
+AGAIN_S = (3.0, 12.0)
+"""How soon a slot may be moved again, at first and at most. Witnesses that reach different servers would pass it to and
+fro without rest, so the wait doubles while that goes on."""
 
 
 class Replacer:
@@ -29,8 +30,8 @@ class Replacer:
         self._vacant_since: float | None = None
         self._given_up: list[bytes] = []
         """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
-        self._invited: dict[int, tuple[Tenure, float]] = {}
-        """For each slot, whom the last invitation was to displace, and when."""
+        self._invited: dict[int, tuple[Tenure, float, float]] = {}
+        """For each slot, whom the last invitation was to displace, when, and how long the next move must wait."""
 
     def is_calm(self) -> bool:
         """Whether, as far as can be told without a poll, there is nothing to do."""
@@ -57,7 +58,7 @@ class Replacer:
         hurried = now < seat.hurried_until
         vacant, rest_s = self._vacancies(answers, hurried)
         joinable = seat.may_adopt_from(answers) or (seat.loss.is_wanted and seat.has_lost_disks(answers))
-        changes = succession.plan(view, council, answers, vacant) if joinable else []
+        changes = succession.plan(view, council, answers, vacant, seat.homes) if joinable else []
         urgent = any(change.urgent for change in changes)
         self._vacant_since = (self._vacant_since or now) if urgent else None
         if not (urgent or seat.wake.is_set()):  # A request that came during the poll gets a poll of its own.
@@ -83,10 +84,13 @@ class Replacer:
 
     def _invite(self, change: succession.Change, incumbent: Tenure, room: int) -> None:
         now = self._local.host.now()
-        displaced, at = self._invited.get(change.slot, (incumbent, now))
-        if displaced.rank == incumbent.rank or now - at >= AGAIN_S:
-            self._invited[change.slot] = incumbent, now
-            self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent, room), lambda _: None)
+        displaced, at, again_s = self._invited.get(change.slot, (incumbent, now, AGAIN_S[0]))
+        if displaced.rank != incumbent.rank:
+            if now - at < again_s:
+                return
+            again_s = min(2 * again_s, AGAIN_S[1]) if now - at < again_s + MOVING_S else AGAIN_S[0]
+        self._invited[change.slot] = incumbent, now, again_s
+        self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent, room), lambda _: None)
 
     def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""

@@ -14,7 +14,7 @@ from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers, Known
 from tenfold.protocol.file.reading import READ_QUORUM
-from tenfold.protocol.membership import eras, quorum
+from tenfold.protocol.membership import eras, quorum, succession
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.membership.view import ERAS, NO_SLOT, Council, Standing, Tenure, Term, View
@@ -35,6 +35,7 @@ class _Stored(msgspec.Struct, array_like=True):
     memory: Memory = Memory.UNPROVEN
     since: int = ERAS - 1
     """It is never taken to be above the view's era."""
+    homes: dict[bytes, int] = {}
 
 
 class Invitation(NamedTuple):
@@ -78,6 +79,8 @@ class Seat(Known):
         """The last slot for which this disk caught up."""
         self.former = stored.former
         """Servers that have lost a slot and may still have shares, latest first."""
+        self.homes = stored.homes
+        """The slot that each preferred server held last."""
         self.memory = stored.memory
         self.since = min(stored.since, stored.view.era)
         """As in `Standing`."""
@@ -184,7 +187,8 @@ class Seat(Known):
             return
         replaced = [key for key in before.servers if key not in view.servers]
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
-        self._store(view=view, former=former[:MAX_FORMER])
+        preferred = self.local.book.roster.placement.councillors(self.group)[:TOTAL_SHARES]
+        self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
         if view.holders != before.holders:
             self.moved_at = self.local.host.now()
         self.restate()
@@ -262,8 +266,8 @@ class Seat(Known):
         )
 
     def _store(self, **changes: object) -> None:
-        stored = replace(_Stored(self.view, self.kept, self.former, self.memory, self.since), **changes)
+        stored = replace(_Stored(self.view, self.kept, self.former, self.memory, self.since, self.homes), **changes)
         self.local.guard.count_view()
         self.local.store.put_meta(_key(self.group), zlib.compress(msgspec.msgpack.encode(stored), 1))
         self._stores += 1
-        self.view, self.kept, self.former, self.memory, self.since = astuple(stored)
+        self.view, self.kept, self.former, self.memory, self.since, self.homes = astuple(stored)

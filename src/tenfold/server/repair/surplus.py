@@ -4,6 +4,10 @@ The slot's holder must have that version or a later saved one. It must also have
 chunk that is about to be freed here, because its copy may be incomplete, or have rotted without its knowing.
 Two random chunks are then fetched, against a holder that stores nothing. No proof could keep one from dropping the
 share afterwards, so a liar is simply one of the three that a file can do without.
+
+A server with two shares is still only one disk. So if that holder has another share as well, the same must be true of
+that one, and so on. All these holders then have their own shares and no share that is not covered among them, so the
+copy here adds nothing to the number of different servers that hold different shares.
 """
 
 import asyncio
@@ -19,7 +23,7 @@ from tenfold.protocol.file.danger import LAST_SHARE
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import Summary
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import NO_SLOT, Tenure
+from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Verify
 from tenfold.server.membership import Membership
@@ -142,7 +146,7 @@ class Surplus:
         group, share = mark
         seat = self._membership.seat_of(group)
         if not self._membership.is_absent(seat.holders[share]):
-            await self._free_all(mark, seat.view.holders[share])
+            await self._free_all(mark, seat.view)
         left = False
         async for index, _ in table.scan(self._store, group):
             state = self._store.head(index)
@@ -154,33 +158,48 @@ class Surplus:
                     self._jobs.want(index, seat.slot, LAST_SHARE)
         return left or any(job.share == share and job.running for job in self._jobs.jobs.values())
 
-    async def _free_all(self, mark: Mark, holder: Tenure) -> None:
+    async def _free_all(self, mark: Mark, view: View) -> None:
+        holder = view.servers[mark[1]]
         theirs: dict[bytes, bytes] = {}
 
         async def note(differences: list[Difference]) -> None:
-            theirs.update((one.file, one.theirs.get(holder.server, b"")) for one in differences)
+            theirs.update((one.file, one.theirs.get(holder, b"")) for one in differences)
 
-        if await self._reviews.compare(mark[0], [holder.server], note):
+        if await self._reviews.compare(mark[0], [holder], note):
             heads = [(index, theirs.get(index, own)) async for index, own in table.scan(self._store, mark[0])]
-            await together((self._free(mark, holder, index, summary) for index, summary in heads), _AT_ONCE)
+            await together((self._free(mark, view, index, summary) for index, summary in heads), _AT_ONCE)
 
-    async def _free(self, mark: Mark, holder: Tenure, index: bytes, summary: bytes) -> None:
+    async def _free(self, mark: Mark, view: View, index: bytes, summary: bytes) -> None:
         await asyncio.sleep(0)
         share, sequence = mark[1], Summary.unpack(summary).sequence
         own = [copy for copy in self._store.head(index).copies if copy.share == share]
         if not any(copy.header.sequence <= sequence or (summary and copy.missing) for copy in own):
             return
         inquiry = Inquiry(self._peers, index)
-        await inquiry.take([holder.server])
-        answer = inquiry.answers.get(holder.server)
         for copy in own:
-            replacement = recovery.replacement(copy.header, share, answer) if answer else None
-            if (
-                replacement
-                and await self._is_read_back(holder.server, copy, replacement.sequence)
-                and await proves(self._peers, holder.server, replacement, share, _SAMPLES, 0, copy.missing)
+            if await self._is_covered(inquiry, view, copy):
+                await self._drop(mark, view, copy, inquiry)
+
+    async def _is_covered(self, inquiry: Inquiry, view: View, surplus: Copy) -> bool:
+        """Whether the slot's holder has this copy, and each other share that it has is covered in the same way."""
+        copies, replacements = [surplus], []
+        for copy in copies:
+            holder = view.servers[copy.share]
+            await inquiry.take([holder])
+            answer = inquiry.answers.get(holder)
+            replacement = recovery.replacement(copy.header, copy.share, answer) if answer else None
+            if not (answer and replacement) or view.servers.count(holder) > 1:
+                return False
+            replacements.append((holder, copy, replacement))
+            others = (Copy(header, share, 0) for header, share in answer.copies if share != copy.share)
+            copies += [other for other in others if other not in copies]
+        for holder, copy, replacement in reversed(replacements):
+            if not (
+                await self._is_read_back(holder, copy, replacement.sequence)
+                and await proves(self._peers, holder, replacement, copy.share, _SAMPLES, 0, copy.missing)
             ):
-                await self._drop(mark, holder, copy, inquiry)
+                return False
+        return True
 
     async def _is_read_back(self, key: bytes, copy: Copy, sequence: int) -> bool:
         held = copy.present() or [(0, 1)]
@@ -193,12 +212,12 @@ class Surplus:
                     return False
         return True
 
-    async def _drop(self, mark: Mark, holder: Tenure, copy: Copy, inquiry: Inquiry) -> None:
+    async def _drop(self, mark: Mark, view: View, copy: Copy, inquiry: Inquiry) -> None:
         header, share = copy.header, copy.share
 
         def freed(state: FileState) -> FileState:
             # Had the slot come back here meanwhile, that holder might have freed its copy on the strength of this one.
-            unmoved = self._membership.seat(header.index).view.holders[share].rank == holder.rank
+            unmoved = self._membership.seat(header.index).view.holders == view.holders
             if not (unmoved and mark in self._marks and self._is_surplus(mark) and copy in state.copies):
                 return state
             statement = inquiry.floor_statement()
