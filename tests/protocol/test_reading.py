@@ -145,3 +145,25 @@ def test_a_floor_that_makes_room_drops_older_versions_but_settles_none(monkeypat
     floor = forced_floor(piled, V3)
     assert V1.version < floor < V2.version
     assert choose(piled[3:] * 2, more=False, floor=floor).verdict is Verdict.ASK_AGAIN
+
+
+def test_doubts_do_not_make_one_servers_three_shares_a_version():
+    told = answers("1d 1d 1d 1d 1d 1d 12")
+    told[-1].copies = [(V2, share) for share in range(3)]
+    for writing in False, True:
+        assert choose(told, more=False, overdue=True, writing=writing).verdict is Verdict.SHORT
+
+
+def test_a_version_that_was_returned_before_is_not_waited_for_again():
+    assert chosen("1 1 1 12 12 12 12", more=True) == Verdict.ASK_AGAIN
+    assert chosen("1 1 1 12 12 12 12", more=True, returned=V2.version) == V2
+
+
+def test_a_version_that_was_returned_before_can_still_be_denied_by_late_answers():
+    assert chosen("1 1 1 1 12 12 12", more=True, returned=V2.version) == Verdict.ASK_AGAIN
+    assert chosen("1 1 1 1 12 12 12 1 1 1", returned=V2.version) == V1
+
+
+def test_a_version_from_before_the_era_is_not_chosen():
+    assert chosen("1 1 1 1 1 1 1", least_sequence=2, more=True) == Verdict.WAIT
+    assert chosen("1 1 1 1 1 1 1", least_sequence=2) == Verdict.BYGONE

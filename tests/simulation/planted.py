@@ -63,9 +63,7 @@ _NO_POLL = swap("peers.groups.Groups.confirm", agree)
 
 BUGS = {
     "quorum-of-six": swap("protocol.file.witnesses.WRITE_QUORUM", 6),
-    "read-from-three": together(
-        swap("protocol.file.reading.READ_QUORUM", 3), swap("peers.survey.READ_QUORUM", 3), _NO_POLL
-    ),
+    "read-from-three": together(swap("protocol.file.reading.READ_QUORUM", 3), _NO_POLL),
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
     "prune-early": edit(

@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
-from tenfold.protocol.wire.messages import Announce, Write
+from tenfold.protocol.wire.messages import Announce, Look, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
@@ -109,3 +109,23 @@ async def test_boots_in_1970_do_not_carry_the_sequence_number_away(world):
         stat = await outcome(file.append(b"c"))
         assert not isinstance(stat, TenfoldError)
         assert stat.sequence < (world.device().host.wall_us() if boot < 5 else ERA_SEQUENCES // 2) + 10**9
+
+
+@simulated(seeds=range(3))
+async def test_an_open_file_goes_back_from_an_unsaved_version_that_it_read_while_few_were_in_reach(world):
+    """The three servers that have it answer among the first seven, so seven denials take late answers."""
+    file = await world.device().create(b"saved")
+    hand = Hand(world, file)
+    unsaved = hand.sign((await hand.look(hand.holders[0])).head, b"unsaved")
+    stopped = world.hold(Look, sources=world.servers)
+    for server in hand.holders[:3]:
+        await hand.send(unsaved, server)
+    reader = await world.device().open(file.cap)
+    world.network.partition([reader.device], hand.holders[6:])
+    assert await reader.read() == b"unsaved"
+    world.network.heal()
+    for server in hand.holders[7:]:
+        server.latency_s = 0.05
+    await asyncio.sleep(5)
+    assert await reader.read() == b"saved"
+    stopped.release()

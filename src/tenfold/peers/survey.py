@@ -13,7 +13,7 @@ from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
 from tenfold.peers.timing import LATE_S, MOMENT_S
 from tenfold.protocol.file import reading
-from tenfold.protocol.file.reading import READ_QUORUM, Answer, Choice, Source, Verdict
+from tenfold.protocol.file.reading import Answer, Choice, Source, Verdict
 from tenfold.protocol.membership import eras
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Message, Report
@@ -85,10 +85,8 @@ class Survey(Round):
     async def decide(
         self, floor: Version, *, unconfirmed: Container[bytes] = (), returned: Version = NO_VERSION
     ) -> Header | None:
-        """The version to use, or None; `choice` then says why.
-
-        One that an earlier read has `returned` is not waited for again, since it will not come to stay by waiting.
-        """
+        """The version to use, or None; `choice` then says why. The arguments are those of `reading.choose`."""
+        choose = partial(reading.choose, floor=floor, writing=self.writing, unconfirmed=unconfirmed, returned=returned)
         overdue = searched = False
         pause_s = 0.0
 
@@ -97,13 +95,7 @@ class Survey(Round):
             if self.shed >= TOO_MANY_SHED:
                 self.choice = Choice(Verdict.UNAVAILABLE)
             elif self.complete or not more:
-                choose = partial(reading.choose, self._heard(), more=more, floor=floor, writing=self.writing)
-                self.choice = choose(overdue=overdue, unconfirmed=unconfirmed)
-                if self.choice.verdict is Verdict.ASK_AGAIN and self.choice.header:
-                    self.choice = choose(overdue=True) if self.choice.header.version == returned else self.choice
-                self.choice = reading.within_era(self.choice, self.least_sequence)
-                if self.choice.verdict is Verdict.BYGONE and more:
-                    self.choice = Choice(Verdict.WAIT)  # Late answers may yet make seven that vouch for its era.
+                self.choice = choose(self._heard(), more=more, overdue=overdue, least_sequence=self.least_sequence)
             return self.choice.verdict
 
         while True:
@@ -128,7 +120,7 @@ class Survey(Round):
                     await self._search(self.choice.header)
                 case _:
                     break
-        if not (self.complete or self.shed >= TOO_MANY_SHED or await self._are_current()):
+        if reading.needs_poll(len(self.counted)) and self.shed < TOO_MANY_SHED and not await self._are_current():
             self.choice, self.unconfirmed = Choice(Verdict.UNAVAILABLE), True
         return self.choice.header if self.choice.verdict is Verdict.FOUND else None
 
@@ -229,5 +221,4 @@ class Survey(Round):
                 self._later.append(Answer(key, False, [(header, share)], {}, NO_VERSION, 0, again=True))
 
     async def _are_current(self) -> bool:
-        """Fewer than seven witnesses might all have been replaced."""
-        return len(self.counted) >= READ_QUORUM and await self.peers.groups.confirm(self.index, dict(self.counted))
+        return await self.peers.groups.confirm(self.index, dict(self.counted))

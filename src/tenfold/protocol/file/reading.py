@@ -6,7 +6,8 @@ was not saved. `choose` does three things with the answers.
 
 1. It finds the newest version that fewer than seven witnesses deny. That one may have been saved, so nothing older
    will do. However long the other holders stay silent, fewer denials never pass a version over.
-2. It checks that three servers offer three distinct shares.
+2. It checks that three distinct shares are offered. Unless the version is shown to be saved, they must be on three
+   servers: one liar can offer any share of an edit that needs no data, even if every server refused it.
 3. For a reader, it checks that the version *stays*: that every later one will descend from it. A version stays if its
    writer has signed that it is saved, or if seven witnesses acknowledge it. A writer needs no such check, because
    it saves its base along with its edit.
@@ -16,10 +17,14 @@ Later answers can show that a version stays or who has it. Only first answers gi
 was saved when the read began. That is why a read ends even while the file changes all the time.
 
 Check 3 cannot always be made. With fewer than seven witnesses in reach it is left out. If it is still open when the
-answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over.
+answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over. A
+reader that has waited that long for a version does not wait for it again.
 
-A version from before the witnesses' era is never the one: see `membership/eras.py`. `witnesses.py` says whose answers
-count, and `format/validate.py` why the version's bytes can be trusted.
+Two things can still overrule the choice. A version from before the witnesses' era is never the one, because later ones
+may have been lost without trace (`membership/eras.py`). And fewer than seven witnesses might all have been replaced, so
+their word holds only once a poll of the council shows that none was: `needs_poll`.
+
+`witnesses.py` says whose answers count, and `format/validate.py` why the version's bytes can be trusted.
 """
 
 import enum
@@ -117,7 +122,6 @@ def distinct_shares(offers: Iterable[Source]) -> int:
 
 
 def is_spread(offers: Sequence[Source]) -> bool:
-    """One liar can offer three shares of an edit that needs no data, even if every server refused it."""
     return min(len({server for server, _ in offers}), distinct_shares(offers)) >= NEEDED_SHARES
 
 
@@ -129,11 +133,34 @@ def choose(
     floor: Version = NO_VERSION,
     writing: bool = False,
     unconfirmed: Container[bytes] = (),
+    returned: Version = NO_VERSION,
+    least_sequence: int = 0,
 ) -> Choice:
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
-    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved".
+    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved". `returned` is
+    what this reader's last read gave. The witnesses' era begins at `least_sequence`.
     """
+    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, returned)
+    if choice.header and choice.header.sequence < least_sequence:
+        # Late answers may yet make seven that vouch for its era.
+        return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
+    return choice
+
+
+def needs_poll(witnesses: int) -> bool:
+    return READ_QUORUM <= witnesses < WRITE_QUORUM
+
+
+def _choose(
+    answers: Sequence[Answer],
+    more: bool,
+    overdue: bool,
+    floor: Version,
+    writing: bool,
+    unconfirmed: Container[bytes],
+    returned: Version,
+) -> Choice:
     first = [answer for answer in answers if not answer.again]
     witnesses = [answer for answer in first if answer.counts]
     if len(witnesses) < (WRITE_QUORUM if more else READ_QUORUM):
@@ -146,12 +173,12 @@ def choose(
     saved = {floor, *[answer.floor for answer in answers]}
     for version in sorted(known, reverse=True):
         settled = version >= least and (version in saved or is_acknowledged(answers, known[version]))
-        if settled and _has_shares(answers, version, trusted=True):
+        if settled and distinct_shares(sources(answers, version)) >= NEEDED_SHARES:
             return Choice(Verdict.FOUND, known[version], version)
     header = known.get(least)
-    widely_known = sum(least in witness.known for witness in witnesses) >= READ_QUORUM
-    if header and _has_shares(answers, least, trusted=widely_known):
-        if writing or len(witnesses) < WRITE_QUORUM or (overdue and widely_known):
+    if header and is_spread(sources(answers, least)):
+        widely_known = sum(least in witness.known for witness in witnesses) >= READ_QUORUM
+        if writing or len(witnesses) < WRITE_QUORUM or (widely_known and (overdue or least == returned)):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
@@ -172,19 +199,6 @@ def _least_acceptable(
         if denials < WRITE_QUORUM and not given_up:
             return version
     return floor
-
-
-def _has_shares(answers: Sequence[Answer], version: Version, *, trusted: bool) -> bool:
-    """The shares of a version that is `trusted` not to be three liars' doing may be on fewer than three servers."""
-    offers = sources(answers, version)
-    return distinct_shares(offers) >= NEEDED_SHARES if trusted else is_spread(offers)
-
-
-def within_era(choice: Choice, least_sequence: int) -> Choice:
-    """The last word on a choice, once the witnesses have shown where their era begins."""
-    if choice.header and choice.header.sequence < least_sequence:
-        return Choice(Verdict.BYGONE, choice.header)
-    return choice
 
 
 def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:

@@ -11,7 +11,7 @@ from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, recovery
-from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM, is_spread
+from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.membership import Membership
@@ -205,19 +205,21 @@ class Mender:
     async def _is_due(self, inquiry: Inquiry, header: Header) -> bool:
         """A version that was never saved must be on three different servers, and within its owner's quota.
 
-        Otherwise one liar could spread an edit that all others refused, or any amount of an accomplice's data.
-        What nobody calls saved and only two servers offer is left on four denials. Waiting loses nothing: if it was
+        Otherwise one liar could spread an edit that all others refused, or any amount of an accomplice's data. That
+        others doubt it proves nothing, since they may have heard of it from the liar. Waiting loses nothing: if it was
         saved after all, more of its shares will be within reach when the other holders are.
         """
         state = await self._store.load(header.index)
+        spread = is_spread(inquiry.sources(header))
+        if not (spread or header.version == recovery.floor_of(inquiry.heard)):
+            return any(copy.header == header for copy in state.copies)
         if header in state.headers():
             return True
-        if spread := is_spread(inquiry.sources(header)):
+        if spread:
             with suppress(Refusal):
                 self._writes.admit(state, header, header.chunks, 0)
                 return True
-        needed = WRITE_QUORUM if spread or header.version == recovery.floor_of(inquiry.heard) else READ_QUORUM
-        return not await inquiry.is_denied(header, needed, self._membership.seat(header.index).witness)
+        return not await inquiry.is_denied(header, WRITE_QUORUM, self._membership.seat(header.index).witness)
 
     async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
         proof = inquiry.floor_statement()
