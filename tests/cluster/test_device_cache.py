@@ -1,11 +1,13 @@
 """What a device keeps in its folder between runs."""
 
+import asyncio
 import contextlib
 import math
 import os
 import shutil
 import sqlite3
 import struct
+import sys
 import zlib
 
 import msgspec
@@ -14,8 +16,8 @@ import pytest
 import tenfold
 from tenfold.client.api.grid import Grid
 from tenfold.client.cache import device
-from tenfold.client.write.line import RolledBackError
 from tenfold.config.device import load_device
+from tenfold.format.caps import parse_cap
 from tenfold.format.refusal import Reason
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers
@@ -50,21 +52,62 @@ async def test_the_next_run_saves_under_the_standing_claim(home):
     assert await read(home, cap) == SECRET + b"xxx"
 
 
-@pytest.mark.parametrize("restored", ["elsewhere", "whole", "database"])
-async def test_a_copy_of_the_folder_does_not_use_the_same_standing_claim(home, tmp_path, restored):
+@pytest.mark.parametrize("other_device", [False, True])
+@pytest.mark.parametrize("data", [b"B", b"B" * (2 << 20)], ids=["small", "in parts"])
+async def test_each_copy_of_the_folder_has_its_append_applied(home, tmp_path, other_device, data):
+    """As do two runs of one container image."""
     cap = await create(home)
     copy = shutil.copytree(home, tmp_path / "copy")
     assert (await append(home, cap, b"A")).sequence == 2
-    if restored != "elsewhere":
-        for name in ["device.db"] + ["device.seal"] * (restored == "whole"):
-            shutil.copy2(copy / name, home / name)
-    with sqlite3.connect((copy if restored == "elsewhere" else home) / "device.db") as database:
+    if other_device:
+        await append(shutil.copytree(home, tmp_path / "other", ignore=shutil.ignore_patterns("device.db*")), cap, b"O")
+    with contextlib.closing(sqlite3.connect(copy / "device.db")) as database:
         assert database.execute("SELECT count(*) FROM sessions").fetchone() == (1,)
-    database.close()
-    async with tenfold.connect(copy if restored == "elsewhere" else home) as grid:
-        assert grid.cache.sessions.take(cap.index) is None
-        await (await grid.open(cap)).append(b"B")
-    assert await read(home, cap) == SECRET + b"AB"
+    await append(copy, cap, data)
+    assert await read(home, cap) == SECRET + b"A" + b"O" * other_device + data
+
+
+async def test_copies_of_the_folder_may_all_save_at_once(home, tmp_path):
+    cap = await create(home)
+    copies = {bytes([letter]): shutil.copytree(home, tmp_path / chr(letter)) for letter in b"ABCDEF"}
+    await asyncio.gather(*(append(copy, cap, letter) for letter, copy in copies.items()))
+    assert sorted((await read(home, cap)).removeprefix(SECRET)) == list(b"ABCDEF")
+
+
+FORKING = """
+import asyncio, os, sys, tenfold
+
+async def run(cache, edit):
+    async with tenfold.connect(sys.argv[1]) as grid:
+        if cache:
+            grid.cache.sessions.put_back(cap.index, cache)
+        return await edit(grid)
+
+async def create(grid):
+    file = await grid.create(bytes(3 << 20))
+    return file.cap, grid.cache.sessions.take(file.cap.index)
+
+async def write(grid, offset, data):
+    await (await grid.open(cap)).write(offset, data)
+
+for _ in range(8):  # Between two versions of one number, each has the higher id half of the time.
+    cap, session = asyncio.run(run(None, create))
+    if not (child := os.fork()):
+        asyncio.run(run(session, lambda grid: write(grid, 0, b"child")))
+        os._exit(0)
+    assert os.waitpid(child, 0)[1] == 0
+    asyncio.run(run(session, lambda grid: write(grid, 1 << 20, b"p" * (2 << 20))))
+    print(cap)
+"""
+
+
+async def test_a_save_in_parts_does_not_drop_the_edit_of_a_forked_child(home):
+    """The session is in memory at the fork, as in a snapshot of a running machine."""
+    script = await asyncio.create_subprocess_exec(sys.executable, "-c", FORKING, home, stdout=asyncio.subprocess.PIPE)
+    caps = (await script.communicate())[0].decode().split()
+    assert (script.returncode, len(caps)) == (0, 8)
+    for cap in caps:
+        assert await read(home, parse_cap(cap)) == b"child".ljust(1 << 20, b"\0") + b"p" * (2 << 20)
 
 
 async def test_only_one_of_two_runs_gets_the_standing_claim(home):
@@ -148,7 +191,7 @@ async def test_a_rolled_back_device_that_hears_no_refusal_does_not_take_the_lost
     folder = load_device(home)
     async with tenfold.connect(home) as grid:
         file = await grid.create()
-        grid.cache.sessions.take(file.cap.index)  # After a claim, two versions of one number also have one mark.
+        grid.cache.sessions.take(file.cap.index)
         await file.append(b"_")
         session = grid.cache.sessions.take(file.cap.index)
         snapshot = msgspec.structs.replace(session, saved_at=-math.inf)
@@ -156,12 +199,9 @@ async def test_a_rolled_back_device_that_hears_no_refusal_does_not_take_the_lost
         await file.append(b"A")
         restored = Grid(Peers(DeafHost(), folder.identity, folder.roster, folder.roster_raw))
         restored.cache.sessions.put_back(file.cap.index, snapshot)
-        confirmed = b""
-        with contextlib.suppress(RolledBackError):
-            await (await restored.open(file.cap)).append(b"B")
-            confirmed = b"B"
+        await (await restored.open(file.cap)).append(b"B")
         await restored.close()
-        assert await file.read() == b"_A" + confirmed
+        assert await file.read() == b"_AB"
 
 
 @pytest.mark.parametrize("saves_since", [1, 2])
@@ -178,12 +218,9 @@ async def test_a_device_that_is_rolled_back_while_running_drops_no_save(home, sa
             async with tenfold.connect(folder) as restored:
                 restored.cache.sessions.put_back(file.cap.index, snapshot)
                 again = await restored.open(file.cap)
-                confirmed = b""
-                with contextlib.suppress(RolledBackError):  # It may instead find its base gone, and claim anew.
-                    await again.append(b"B")
-                    confirmed = b"B"
+                await again.append(b"B")
                 await again.append(b"C")
-            assert await file.read() == b"_" + b"A" * saves_since + confirmed + b"C"
+            assert await file.read() == b"_" + b"A" * saves_since + b"BC"
 
 
 async def test_so_does_one_whose_schema_is_no_longer_text(home):

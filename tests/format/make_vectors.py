@@ -172,23 +172,23 @@ def changes():
 
 
 def editors():
-    def case(why, base_editors, sequence, clock_us, expected, forgotten=0, last_mark=0, base_session=b"session1"):
-        """`session2` builds on version 900. The answers are worked out from the document."""
-        base = header(900, session=base_session, editors=list(base_editors.items()))
-        writer = {"session": b"session2", "sequence": sequence, "last_mark": last_mark, "clock_us": clock_us}
+    def case(why, base_editors, sequence, clock_us, expected, forgotten=0, replaced=()):
+        """A writer builds on version 900, and draws `own`. The answers are worked out from the document."""
+        base = header(900, editors=list(base_editors.items()))
+        writer = {"tag": own, "replaced": list(replaced), "sequence": sequence, "clock_us": clock_us}
         return {"why": why, "base": base, **writer, "editors": sorted(expected.items()), "forgotten": forgotten}
 
-    one, two, late = b"session1", b"session2", 200_000_000
+    one, two, own, late = b"tag-no-1", b"tag-no-2", b"tag-no-3", 200_000_000
     crowd = {b"other-%02d" % at: at for at in range(1, 15)}
-    newest = {session: mark for session, mark in crowd.items() if mark > 3}
+    newest = {tag: mark for tag, mark in crowd.items() if mark > 2}
     return [
-        case("its number will do", {two: 800}, 901, 30_000_901, {one: 900}, last_mark=800),
-        case("the clock is far ahead of its number", {}, 901, 30_000_902, {one: 900, two: 30_000_902}),
-        case("the base lists its own session", {one: 5000}, 901, 0, {one: 5000, two: 5001}),
-        case("it follows its own marked version", {two: 5000}, 901, 0, {two: 5001}, last_mark=5000, base_session=two),
-        case("a clock past the limit", {}, 901, 2**60, {one: 900, two: 2**52}),
-        case("recent editors stay", crowd, 901, 901, crowd | {one: 900}),
-        case("old editors go, down to twelve", crowd, late, late, newest | {one: 900}, forgotten=3),
+        case("its number is the highest", {one: 900}, 901, 0, {one: 900, own: 901}),
+        case("the clock is ahead of its number", {}, 901, 1000, {own: 1000}),
+        case("a mark is ahead of both", {one: 5000}, 901, 1000, {one: 5000, own: 5001}),
+        case("it replaces its earlier tag", {one: 800, two: 5000}, 901, 0, {one: 800, own: 5001}, replaced=[two]),
+        case("a clock past the limit", {}, 901, 2**60, {own: 2**52}),
+        case("recent editors stay", crowd, 901, 901, crowd | {own: 901}),
+        case("old editors go, down to twelve", crowd, late, late, newest | {own: late}, forgotten=2),
     ]
 
 

@@ -15,7 +15,7 @@ from tenfold.format.caps import WriteCap, parse_cap
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed, verify_deed
 from tenfold.format.statements import Claim, Header, Notice, Version, parse_statement
-from tenfold.protocol.file.editors import next_editors, next_mark
+from tenfold.protocol.file.editors import next_editors
 from tests.format.make_vectors import FOLDER, files, material
 from tests.members.memory import Content
 from tests.refusals import refused
@@ -124,8 +124,8 @@ def test_changes(case):
 @pytest.mark.parametrize("case", EDITORS, ids=lambda case: case["why"])
 def test_editors(case):
     base = Header.parse(unhex(case["base"]))
-    mark = next_mark(base, case["sequence"], case["last_mark"], case["clock_us"])
-    made = next_editors(base, unhex(case["session"]), case["sequence"], mark)
+    replaced = [unhex(tag) for tag in case["replaced"]]
+    made = next_editors(base, unhex(case["tag"]), replaced, case["sequence"], case["clock_us"])
     assert made == ({unhex(session): mark for session, mark in case["editors"]}, case["forgotten"])
 
 

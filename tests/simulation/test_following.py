@@ -13,7 +13,7 @@ from tenfold.format.statements import Header
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.wire.messages import Fetch, Stored, Write
 from tests.simulation.machines import outcome
-from tests.simulation.planted import nothing, swap
+from tests.simulation.planted import swap
 from tests.simulation.world import simulated
 
 LETTERS = b"ABCD"
@@ -78,8 +78,8 @@ async def test_each_is_applied_once_however_far_they_got(world, whole, reached, 
 
 
 def test_a_retry_must_remember_which_followers_its_base_contains():
-    forgetful = swap("protocol.file.saving.Attempts.note_descendant", nothing)
-    with forgetful(), pytest.raises(AssertionError, match="_ABCDABCD"):
+    forgetful = swap("client.write.line.Line.needless_tags", lambda line, batch, tags: tags)
+    with forgetful(), pytest.raises(AssertionError, match="_ABABCD"):
         test_each_is_applied_once_however_far_they_got(whole=3, reached=6, rival=False)
 
 

@@ -10,7 +10,7 @@ from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.protocol.file import accept, reading
 from tenfold.protocol.file.state import Copy, FileState
-from tests.history.convergence import eventually, places_of_newest
+from tests.history.convergence import eventually
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
 
@@ -31,16 +31,25 @@ async def siblings(world, file, device=None):
     return hand, base, {"l": loser, "w": winner}
 
 
+def first_on(pattern, name):
+    return sum(got.startswith(name) for got in pattern)
+
+
 def newest_with(pattern, shares=NEEDED_SHARES):
-    """The sibling that has that many shares, the winner first. A server that has the winner refuses the loser."""
-    counts = {"w": sum("w" in got for got in pattern), "l": sum(got.startswith("l") for got in pattern)}
-    return next((name for name, count in counts.items() if count >= shares), None)
+    """The sibling that seven have acknowledged, or else the one that has that many shares, the winner first.
+
+    A server that has the winner refuses the loser.
+    """
+    counts = {"w": sum("w" in got for got in pattern), "l": first_on(pattern, "l")}
+    return "l" if counts["l"] >= 7 else next((name for name, count in counts.items() if count >= shares), None)
 
 
 def readable(pattern):
-    """A sibling on exactly three servers is passed over if the other seven answer first."""
+    """Seven answers may all deny a sibling that is on three servers, or fit a save of a loser that is on four."""
+    if first_on(pattern, "l") >= 7:
+        return {"l"}
     names = {newest_with(pattern), newest_with(pattern, 4)}
-    if None in names and sum(got.startswith("l") for got in pattern) == NEEDED_SHARES:
+    if first_on(pattern, "l") >= (NEEDED_SHARES if None in names else 4) and first_on(pattern, "w") < 7:
         names.add("l")
     return names
 
@@ -63,16 +72,21 @@ async def test_every_mixture_stays_readable_and_converges(world, part):
                 await hand.send(versions[name][1], server)
         contents = [versions[name][0] if name else b"saved" for name in readable(pattern)]
         assert await (await reader.open(file.cap)).read() in contents, pattern
-        wanted.append(versions[name][1].header if (name := newest_with(pattern)) else base)
+        names = {newest_with(pattern), *(["l"] if first_on(pattern, "l") >= 4 > first_on(pattern, "w") else [])}
+        wanted.append([versions[name][1].header if name else base for name in names])
     world.network.heal()
-    for file, header, pattern in zip(files, wanted, patterns, strict=True):
+    for file, headers, pattern in zip(files, wanted, patterns, strict=True):
 
-        async def behind(header=header):
-            version, places = places_of_newest(await world.states(header.index))
-            return (version, len({share for _, share in places})) != (header.version, 10)
+        async def behind(file=file, headers=headers, pattern=pattern):
+            """If all ten have the winner, none can take another share of a loser that seven have acknowledged."""
+            stuck = first_on(pattern, "l") >= 7 and all("w" in got for got in pattern)
+            shares = first_on(pattern, "l") if stuck else 10
+            copies = [copy for state in (await world.states(file.cap.index)).values() for copy in state.copies]
+            whole = [h for h in headers if len({c.share for c in copies if c.header == h and not c.missing}) == shares]
+            return not whole or (await (await reader.open(file.cap)).stat()).version not in [h.id.hex() for h in whole]
 
-        assert not await eventually(behind), pattern
-        assert (await (await reader.open(file.cap)).stat()).version == header.id.hex(), pattern
+        assert not await eventually(behind), "/".join(pattern)
+        await (await writer.open(file.cap)).truncate(0)
 
 
 @simulated(converges=False)

@@ -14,7 +14,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.errors import OutcomeUnknownError, TenfoldError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.wire.messages import Fetch, Propose, Stored, Write
-from tests.simulation.planted import nothing, swap
+from tests.simulation.planted import swap
 from tests.simulation.world import simulated
 
 TRIP_S = 0.04
@@ -109,7 +109,7 @@ def first_cached(contents, known, number, chunk=Contents.chunk):
 @pytest.mark.parametrize(
     "bug",
     [
-        swap("protocol.file.saving.Attempts.note_descendant", nothing),
+        swap("client.write.line.Line.needless_tags", lambda line, batch, tags: tags),
         swap("protocol.file.saving.Attempts.exposed", []),
         swap("client.cache.contents.Contents.chunk", first_cached),
     ],

@@ -108,7 +108,7 @@ def test_changes(change, share):
 @pytest.mark.parametrize("case", EDITORS, ids=lambda case: case["why"])
 def test_editors(case):
     v.check_statement(base := unhex(case["base"]), INDEX, COOPERATIVE)
-    made = v.next_editors(base, unhex(case["session"]), case["sequence"], case["last_mark"], case["clock_us"])
+    made = v.next_editors(base, unhex(case["tag"]), map(unhex, case["replaced"]), case["sequence"], case["clock_us"])
     assert made == ({unhex(session): mark for session, mark in case["editors"]}, case["forgotten"])
 
 

@@ -238,16 +238,14 @@ def check_statement(raw, index, cooperative_key):
     return statement_id
 
 
-def next_editors(base, session, sequence, last_mark, clock_us):
+def next_editors(base, tag, replaced, sequence, clock_us):
     """The editors and `forgotten` of a version that is built on the header `base`."""
     listed = sections_of(base).get(1, b"")
     editors = {listed[at : at + 8]: number(listed[at + 8 : at + 16]) for at in range(0, len(listed), 16)}
-    mark = max(sequence, 1 + max([last_mark, *editors.values()]))
-    if min(clock_us, 2**52) > mark + 30_000_000:
-        mark = min(clock_us, 2**52)
-    editors.setdefault(base[342:350], number(base[34:42]))
-    editors.pop(session, None)
-    own, forgotten = ({} if mark == sequence else {session: mark}), number(base[334:342])
+    mark = max(sequence, min(clock_us, 2**52), 1 + max([0, *editors.values()]))
+    for earlier in replaced:
+        editors.pop(earlier, None)
+    own, forgotten = {tag: mark}, number(base[334:342])
     while len(editors | own) > 256 or (len(editors) > 12 and min(editors.values()) <= mark - 120_000_000):
         forgotten = max(forgotten, editors.pop(min(editors, key=editors.get)))
     return editors | own, forgotten

@@ -24,7 +24,7 @@ class DeviceCache:
     def __init__(self, folder: Path | None) -> None:
         self.database = Database(folder)
         self.floors = Floors(self.database, folder / "floors" if folder else None)
-        self.sessions = Sessions(self.database, folder)
+        self.sessions = Sessions(self.database)
         self.views = Views(self.database)
         self._files: OrderedDict[bytes, tuple[Contents, int]] = OrderedDict()
         """Each with the bytes that it is counted for, the least recently used first."""

@@ -1,7 +1,7 @@
 """Idle sessions, which keep their standing claims, so that a device's next edit of a file needs no new claim.
 
 A session is taken out of here for as long as it saves, so that two open files or processes do not race under one
-claim. That only saves time. A copy of the device may use the claim too, and `protocol/file/twins.py` makes that harmless.
+claim. That only saves time. A copy of the device may use it too, which is harmless: see `protocol/file/twins.py`.
 """
 
 import contextlib

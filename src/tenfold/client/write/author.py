@@ -1,16 +1,12 @@
 """What one session puts into the headers that it signs."""
 
-from collections import deque
-
 from tenfold.client.write.draft import Draft
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import make_deed, owner_of
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header, Version
 from tenfold.format.tree import EMPTY
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file.accept import PROMISED
-from tenfold.protocol.file.editors import next_editors, next_mark
-from tenfold.protocol.file.saving import Session
+from tenfold.protocol.file.editors import next_editors
 
 
 class Author:
@@ -18,21 +14,30 @@ class Author:
         self.signer = signer
         self._peers = peers
         self._index = index
-        self.signed: deque[bytes] = deque(maxlen=2 * PROMISED)
-        """The ids of the latest versions."""
 
-    def sign(self, draft: Draft, session: Session, sequence: int, root: bytes, saved: Version, *, anew: bool) -> Header:
+    def sign(
+        self,
+        draft: Draft,
+        session: bytes,
+        sequence: int,
+        root: bytes,
+        saved: Version,
+        replaced: list[bytes],
+        *,
+        anew: bool,
+    ) -> Header:
         """A version that begins the file `anew` says nothing of who wrote before it."""
-        base = draft.snapshot.header if draft.snapshot else None
-        session.last_mark = next_mark(base, sequence, session.last_mark, self._peers.host.wall_us())
-        editors, forgotten = next_editors(base, session.id, sequence, session.last_mark)
+        base, host = draft.snapshot.header if draft.snapshot else None, self._peers.host
+        editors, forgotten = next_editors(
+            base, host.random.randbytes(SESSION_BYTES), replaced, sequence, host.wall_us()
+        )
         header = Header.sign(
             self.signer,
             sequence=sequence,
             size=draft.size,
             root=root,
             deed=self._deed(base),
-            session=session.id,
+            session=session,
             parent=base.id if base else NO_ID,
             saved=saved,
             editors=editors,
@@ -41,7 +46,6 @@ class Author:
             deleted=draft.deleted or bool(base and base.deleted),
         )
         self._peers.trust(header)
-        self.signed.append(header.id)
         return header
 
     def sign_deletion(self, sequence: int) -> Header:

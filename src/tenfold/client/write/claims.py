@@ -114,7 +114,7 @@ class Claims:
         if base := await self._ask(proposal, edit.hint):
             return base
         # That a read could not fetch a version is no reason to give it up. Only this session's own attempts may go.
-        hidden = any(other.session != session for other in proposal.passed_over)
+        hidden = any(other.id not in self.unconfirmed for other in proposal.passed_over)
         if edit.anew and not hidden and proposal.shed < TOO_MANY_SHED:
             if proposal.choice.header:
                 check_exists(proposal.choice.header)

@@ -18,22 +18,13 @@ from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.edits import SMALL_BYTES, Edit, Results
 from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
-from tenfold.format.statements import Header
-from tenfold.protocol.file.editors import last_by
 from tenfold.protocol.file.saving import Attempts, Sent
 
 MAX_IN_FLIGHT = 4
-"""Unconfirmed versions of one session. It must not pass `accept.PROMISED`."""
+"""Unconfirmed versions of one session. It must stay below `twins.SPAN`."""
 _MAX_BATCH = 256
 _MAX_FETCHING = 64
 _FETCHED_CHUNKS = 3
-
-
-class RolledBackError(OutcomeUnknownError):
-    """The session has saved versions that it does not remember, so headers cannot show what became of its edits."""
-
-    def __init__(self) -> None:
-        super().__init__("this device has gone back in time, as after a snapshot; the edit was probably not applied")
 
 
 class Batch(Struct, eq=False):
@@ -115,15 +106,15 @@ class Line:
     async def until_first(self, batch: Batch, *, unless_stranded: bool = False) -> None:
         await batch.moved.until(lambda: self.is_first(batch) or (unless_stranded and batch.stranded), None)
 
-    def note_sent(self, batch: Batch, base: Header | None, header: Header, sent: Sent, results: Results) -> None:
-        """The new version contains this batch, and every other in the line that its base does."""
-        mark = last_by(header, header.session)
-        for other in self.batches:
-            if base and other is not batch:
-                other.attempts.note_descendant(mark, base, header.session)
+    def needless_tags(self, batch: Batch, tags: list[bytes]) -> list[bytes]:
+        """Those that this batch's next attempt need not list: its own, and those of batches that have ended."""
+        others = [other.attempts.results for other in self.batches if other is not batch]
+        return [tag for tag in tags if not any(tag in needed for needed in others)] if others else tags
+
+    def note_sent(self, batch: Batch, tag: bytes, mark: int, sent: Sent, results: Results) -> None:
         ahead = self.batches[: self.batches.index(batch)]
         batch.chain = *(other.chain[-1] for other in ahead if other.chain), sent
-        batch.attempts.note(mark, results, batch.chain)
+        batch.attempts.note(tag, mark, results, batch.chain)
 
     def may_lead(self, batch: Batch, changed_bytes: int) -> bool:
         return changed_bytes <= SMALL_BYTES and self.batches[-1] is batch
@@ -146,7 +137,7 @@ class Line:
             follower.moved.check()
 
     def fail(self, batch: Batch, error: Exception) -> None:
-        outage = isinstance(error, UnavailableError | RolledBackError)
+        outage = isinstance(error, UnavailableError)
         if isinstance(error, OSError):
             error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
         failure = error

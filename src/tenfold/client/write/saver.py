@@ -13,7 +13,7 @@ from tenfold.client.write.author import Author
 from tenfold.client.write.claims import Claims, Overtaken, Proposal
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
-from tenfold.client.write.line import Batch, Line, RolledBackError
+from tenfold.client.write.line import Batch, Line
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_connected
@@ -24,6 +24,7 @@ from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.peers import timing
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
+from tenfold.protocol.file import twins
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step
 from tenfold.protocol.membership.eras import least_sequence
@@ -90,6 +91,8 @@ class Saver:
         self._line = Line(finder, self._save_batch)
         self._session: Session | None = None
         """Taken from the device's idle ones while the line is not empty."""
+        self._name = b""
+        """Servers keep turns and uploads under it. It is drawn anew while none is held, so copies differ."""
         self._sent: Snapshot | None = None
         self.has_rival = False
         """Another session may well save before this one's next edit, if that comes within seconds."""
@@ -118,7 +121,7 @@ class Saver:
             session = self._take_session()
             try:
                 with contextlib.suppress(TenfoldError, Overtaken):
-                    base, sequence = await self._claims.claim_ahead(session.id)
+                    base, sequence = await self._claims.claim_ahead(self._name)
                     if base:
                         session.claim = StandingClaim(base.header, sequence, self._host.wall_us())
             finally:
@@ -134,7 +137,12 @@ class Saver:
         """
         if not self._highest_failed:
             return
-        header = self._author.sign_deletion(self._highest_failed + 1)
+        survey = self._finder.survey()
+        survey.look()
+        await survey.signal.until(lambda: not survey.expects_more(), timing.CLOSING_S / 2)
+        if not survey.answers or any(answer.floor.sequence for answer in survey.answers.values()):
+            return  # A copy of this process, made during the call, may have created the file.
+        header = self._author.sign_deletion(self._highest_failed + twins.SPAN)
         delivery = Delivery(self._peers, header)
         for share, key in enumerate(delivery.holders.servers):
             delivery.send(key, Write(delivery.holders.stamp, header.raw, None, share, [], [], b""))
@@ -142,8 +150,9 @@ class Saver:
         await delivery.signal.until(lambda: not delivery.expects_more(), timing.CLOSING_S / 2)
 
     def _take_session(self) -> Session:
-        idle = self._session or self._finder.cache.sessions.take(self._finder.index)
-        self._session = idle or Session(self._host.random.randbytes(SESSION_BYTES))
+        if len(self._line.batches) <= 1 and not self._claims.has_turn:
+            self._name = self._host.random.randbytes(SESSION_BYTES)
+        self._session = self._session or self._finder.cache.sessions.take(self._finder.index) or Session()
         return self._session
 
     def _put_session_back(self) -> None:
@@ -225,10 +234,8 @@ class Saver:
 
     async def _claim(self, save: _Save) -> Event:
         edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
-        proposal = proposal or self._claims.prepare(save.session.id, edit.hint, save.losses, save.work_s)
+        proposal = proposal or self._claims.prepare(self._name, edit.hint, save.losses, save.work_s)
         base = await self._claims.claim(proposal, edit)
-        if base and save.delivery and base.header.session == save.session.id:
-            self._check_remembered(save, [base.header] if base.header.sequence >= save.delivery.header.sequence else [])
         save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
         if base:
             save.session.note_base(base.header, self._host.now())
@@ -240,7 +247,7 @@ class Saver:
         base, draft = attempt.base, Draft(attempt.base, save.spool)
         save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
         try:
-            earlier = batch.attempts.results_in(attempt.base_header, save.session.id)
+            earlier = batch.attempts.results_in(attempt.base_header)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
             attempt.results = earlier or refused or await apply_all(batch.edits, draft)
             if all(failure for _, failure in attempt.results) and self._may_end_unsaved(save):
@@ -284,10 +291,15 @@ class Saver:
                 return Event.OVERTAKEN
             save.patience.excuse(self._host.now() - sealed_at)
             draft = upload.draft
-            header = self._author.sign(draft, save.session, attempt.sequence, upload.root, floor, anew=first.anew)
+            replaced = self._line.needless_tags(batch, save.session.tags)
+            header = self._author.sign(
+                draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew
+            )
+            tag, mark = header.editors.popitem()
+            save.session.note_tag(tag)
             self._announcer.stop(save.delivery)
             delivery = save.delivery = Delivery(self._peers, header)
-            self._line.note_sent(batch, attempt.base_header, header, delivery, attempt.results)
+            self._line.note_sent(batch, tag, mark, delivery, attempt.results)
             self._claims.numbers.used(header.sequence)
             more = not draft.slots and self._claims.keeps_turn(first.queued_at)
             fallback = self._add_fallback(save, delivery) if isinstance(upload, SmallUpload) else None
@@ -319,7 +331,7 @@ class Saver:
             return None
         if self._host.now() < save.session.saved_at + timing.rival_s(self._finder.links()):
             return None
-        proposal = delivery.fallback = self._claims.prepare(save.session.id, hint, 0, 0)
+        proposal = delivery.fallback = self._claims.prepare(self._name, hint, 0, 0)
         self._claims.numbers.used(proposal.claim.sequence)
         delivery.fallbacks = proposal.as_fallback(hint)
         return proposal
@@ -342,9 +354,8 @@ class Saver:
         attempt, attempts = save.attempt, save.batch.attempts
         if save.batch.stranded:
             return Event.OVERTAKEN
-        self._check_remembered(save, delivery.siblings)
-        if attempt.standing and not attempt.base and not delivery.highest:
-            # The key is still new, and servers ration claims on unknown files.
+        if attempt.standing and not attempt.base and not delivery.highest and len(save.session.tags) < twins.SPAN:
+            # The key is still new, and servers ration claims on unknown files. Past the span they would miss a twin.
             save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)
         if delivery.highest:
             self._claims.note(delivery.highest)
@@ -360,12 +371,6 @@ class Saver:
             save.patience.renew()  # Time spent on a first, long upload was not spent on an outage.
             save.patience.allow(timing.outage_s(invested_s))
         raise UnavailableError(f"only {len(delivery.counted)} of the {WRITE_QUORUM} servers needed confirmed it")
-
-    def _check_remembered(self, save: _Save, siblings: list[Header]) -> None:
-        """These are of the session, and no older than its last attempt."""
-        if any(sibling.id not in self._author.signed for sibling in siblings):
-            save.session.id = self._host.random.randbytes(SESSION_BYTES)
-            raise RolledBackError
 
     async def _yield(self, save: _Save) -> Event:
         save.losses += 1

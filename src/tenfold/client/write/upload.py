@@ -24,6 +24,7 @@ from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.twins import tag_of
 from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Write
 
 _AWAITED = WRITE_QUORUM + 1
@@ -58,8 +59,6 @@ class Delivery(Round):
     def __init__(self, peers: Peers, header: Header) -> None:
         super().__init__(peers, header.index)
         self.header = header
-        self.siblings: list[Header] = []
-        """Versions of the same session, with this number or a higher one, that servers have named."""
         self.highest = 0
         """The highest signed number among the rivals that overtook this version, or 0."""
         self.contended = False
@@ -91,9 +90,8 @@ class Delivery(Round):
             # A claim of the same number is no obstacle, and may be this session's own. Nor are its later versions.
             if rival.sequence < self.header.sequence + isinstance(rival, Claim):
                 return False
-            if isinstance(rival, Header) and rival.session == self.header.session:
-                self.siblings.append(rival)
-            else:
+            own = isinstance(rival, Header) and rival.session == self.header.session
+            if not (isinstance(rival, Header) and own and tag_of(self.header) in rival.editors):
                 self.highest = max(self.highest, rival.sequence)
         return False
 

@@ -24,7 +24,7 @@ from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
 from tenfold.frontends.mount.pinning import pinned_through_sleep
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
-from tenfold.protocol.file.editors import last_by
+from tenfold.protocol.file.editors import is_only_save
 
 NOTHING = Stat(0, 0, "")
 _BROUGHT_ALONG_BYTES = 64 << 10
@@ -68,15 +68,7 @@ async def commit(file: File, change: Callable[[Draft], Awaitable[None]], near: t
     if not (newer and newer.stat == stat):
         return Saved(stat, None)
     direct = bases[-1] and bases[-1].id == newer.header.parent
-    return Saved(stat, newer if direct or _only_own_saves(bases[0], newer.header) else None)
-
-
-def _only_own_saves(base: Header | None, newer: Header) -> bool:
-    """Whether no other session has saved between the two."""
-    others = [(session, mark) for session, mark in newer.editors.items() if session != newer.session]
-    if not base:
-        return not others
-    return newer.forgotten == base.forgotten and all(last_by(base, session) == mark for session, mark in others)
+    return Saved(stat, newer if direct or is_only_save(bases[0], newer.header) else None)
 
 
 class View:
@@ -211,7 +203,7 @@ class View:
             return None
         content = self._changes.whole_content()
         if await self._make(content or b"") and (content or not self.size) and (made := self.file.latest):
-            return Saved(made.stat, made if _only_own_saves(None, made.header) else None)
+            return Saved(made.stat, made if is_only_save(None, made.header) else None)
         return None
 
     async def _send(self) -> Saved:

@@ -7,7 +7,7 @@ the next state and leaves the old one alone. Whether the owner has room is for `
 2. An older version is dropped only once its writer has signed that a newer one is saved, and this server's copy of
    that one has every chunk that the older copy has.
 3. A claim is granted only above every number already promised. A claim or version n promises the next few too.
-4. A version is acknowledged only while nothing higher is known or promised.
+4. A version is acknowledged only while nothing higher is known or promised, and no twin of it: see `twins.py`.
 5. A copy may start without chunks that it has in common with a saved version, and without no others.
 
 Rule 5 is what lets a server acknowledge a change before it has the rest of the file. Seven acknowledgements then
@@ -24,6 +24,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_ID, Claim, Header, Notice, Statement, Version
 from tenfold.format.tree import Span
 from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.file.twins import has_twin
 from tenfold.protocol.membership.view import Standing
 
 PROMISED = 16
@@ -43,11 +44,10 @@ def check_newer(state: FileState, header: Header) -> None:
         raise Refusal(Reason.STALE, "this server has held a newer version")
 
 
-def check_unused(state: FileState, header: Header) -> None:
-    """For a writer that asks not to displace a version of the same number, as it may have signed that and forgotten."""
-    newest = state.newest()
-    if newest and newest.sequence == header.sequence and newest.id != header.id:
-        raise Refusal(Reason.STALE, "this server has another version of that number")
+def is_superseded(state: FileState, header: Header) -> bool:
+    """For a writer's version. The twin of a saved one can never be read, even if it is the higher."""
+    floor = state.floor()
+    return is_stale(state, header) or has_twin(header, (h for h in state.headers() if h.version == floor), floor)
 
 
 def check_room(state: FileState, header: Header) -> None:
@@ -184,9 +184,11 @@ def pruned(state: FileState) -> FileState:
     return FileState(copies, doubts, claim, notice, state.high, state.receipt if claim else None)
 
 
-def highest(state: FileState) -> Statement | None:
+def highest(state: FileState, besides: Header | None = None) -> Statement | None:
     """The signed statement with the highest number, which tells a rival what to beat."""
-    known = [statement for statement in (state.claim, state.newest(), state.notice) if statement]
+    known = [
+        statement for statement in (state.claim, *state.headers(), state.notice) if statement and statement != besides
+    ]
     return max(known, key=lambda statement: statement.sequence, default=None)
 
 
@@ -221,4 +223,5 @@ def acknowledges(state: FileState, header: Header, share: int) -> bool:
         and state.find(header.id, share) is not None
         and header.version >= max(state.high, state.floor())
         and not (state.claim and state.claim.sequence > header.sequence)
+        and not has_twin(header, state.headers(), state.floor())
     )

@@ -10,6 +10,7 @@ from collections.abc import Collection
 
 from tenfold.format.statements import MAX_EDITORS, Header
 from tenfold.protocol.file.numbers import clock_number
+from tenfold.protocol.file.twins import tag_of
 
 ALWAYS_KEPT = 12
 RECENT_US = 120_000_000
@@ -34,12 +35,6 @@ def next_editors(
             del editors[other]
             forgotten = max(forgotten, number)
     return editors | {tag: mark}, forgotten
-
-
-def tag_of(header: Header) -> bytes | None:
-    """A version's own tag. One of release 0.2.0 or earlier may have none."""
-    editors = header.editors
-    return max(editors, key=editors.__getitem__, default=None)
 
 
 def can_mark_freshly(base: Header, idle_us: int, wall_us: int) -> bool:

@@ -20,6 +20,7 @@ Check 3 cannot always be made. With fewer than seven witnesses in reach it is le
 answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over. A
 reader that has waited that long for a version does not wait for it again.
 
+A version is also passed over if a lower one under the same claim may have been saved in its place: see `twins.py`.
 Two things can still overrule the choice. A version from before the witnesses' era is never the one, because later ones
 may have been lost without trace (`membership/eras.py`). And fewer than seven witnesses might all have been replaced, so
 their word holds only once a poll of the council shows that none was: `needs_poll`.
@@ -29,7 +30,8 @@ their word holds only once a poll of the council shows that none was: `needs_pol
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
+from functools import partial
 
 import msgspec
 
@@ -37,6 +39,7 @@ from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Statement, Version
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Receipt
+from tenfold.protocol.file.twins import are_twins, has_twin
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.messages import Report
 
@@ -166,16 +169,21 @@ def _choose(
     if len(witnesses) < (WRITE_QUORUM if more else READ_QUORUM):
         return Choice(Verdict.WAIT if more else Verdict.UNAVAILABLE)
     floor = max(floor, *[answer.floor for answer in first])
-    least = _least_acceptable(first, witnesses, floor, unconfirmed)
+    known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
+    saved = {floor, *[answer.floor for answer in answers]}
+    stands = partial(
+        stands_against_twins, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed
+    )
+    least = _least_acceptable(first, witnesses, floor, unconfirmed, stands)
     if least == NO_VERSION:
         return Choice(Verdict.ABSENT)
-    known = {version: header for answer in answers for version, header in answer.known.items()}
-    saved = {floor, *[answer.floor for answer in answers]}
     for version in sorted(known, reverse=True):
         settled = version >= least and (version in saved or is_acknowledged(answers, known[version]))
         if settled and distinct_shares(sources(answers, version)) >= NEEDED_SHARES:
             return Choice(Verdict.FOUND, known[version], version)
     header = known.get(least)
+    if least > floor and stands(least) is None:
+        return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
         widely_known = sum(least in witness.known for witness in witnesses) >= READ_QUORUM
         if writing or len(witnesses) < WRITE_QUORUM or (widely_known and (overdue or least == returned)):
@@ -187,7 +195,11 @@ def _choose(
 
 
 def _least_acceptable(
-    answers: Sequence[Answer], witnesses: Sequence[Answer], floor: Version, unconfirmed: Container[bytes]
+    answers: Sequence[Answer],
+    witnesses: Sequence[Answer],
+    floor: Version,
+    unconfirmed: Container[bytes],
+    stands: Callable[[Version], bool | None],
 ) -> Version:
     """The newest version that may have been saved."""
     for version in sorted({version for answer in answers for version in answer.known}, reverse=True):
@@ -196,9 +208,40 @@ def _least_acceptable(
         denials = sum(version not in witness.known for witness in witnesses)
         # Otherwise a write that two servers took and five refused would block its own writer while three are away.
         given_up = version.id in unconfirmed and denials >= READ_QUORUM and not is_spread(sources(answers, version))
-        if denials < WRITE_QUORUM and not given_up:
+        if denials < WRITE_QUORUM and not given_up and stands(version) is not False:
             return version
     return floor
+
+
+def stands_against_twins(
+    version: Version,
+    *,
+    known: Mapping[Version, Header],
+    witnesses: Sequence[Answer],
+    saved: Collection[Version],
+    overdue: bool,
+    own: Container[bytes] = (),
+) -> bool | None:
+    """False if a twin puts this version out of the running. None if the answers do not show that yet."""
+    if any(has_twin(known[version], (), floor) for floor in saved):
+        return False
+    stands: bool | None = True
+    twins = [other for other, header in known.items() if are_twins(header, known[version])]
+    lacking = sum(version not in witness.known for witness in witnesses)
+    if twins and lacking >= READ_QUORUM and not is_spread(sources(witnesses, version)):
+        if overdue:  # Many copies may each have reached one or two holders, and would block each other.
+            return False
+        stands = None
+    for twin in (twin for twin in twins if twin < version):
+        denials = sum(twin not in witness.known for witness in witnesses)
+        holders = len({server for server, _ in sources(witnesses, twin)})
+        if twin in saved or holders >= WRITE_QUORUM or (holders >= READ_QUORUM and version.id in own):
+            return False
+        if denials < (READ_QUORUM if overdue or twin.id in own else WRITE_QUORUM):
+            if holders >= READ_QUORUM and overdue:
+                return False
+            stands = None
+    return stands
 
 
 def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
@@ -209,7 +252,11 @@ def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
     """
     now, by_stamp = set(), defaultdict[int, set[bytes]](set)
     for answer in filter(lambda answer: answer.counts, answers):
-        if answer.highest() == header.sequence and answer.own_copies()[-1:] == [header]:
+        if (
+            answer.highest() == header.sequence
+            and answer.own_copies()[-1:] == [header]
+            and not has_twin(header, answer.known.values(), answer.floor)
+        ):
             now.add(answer.server)
             by_stamp[answer.stamp].add(answer.server)
         elif answer.receipt and answer.receipt[0] == header.id:

@@ -1,12 +1,13 @@
 """Which version repair restores, and how healthy it is. Data proves itself, so no rule here counts witnesses."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.format.tree import Span
-from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources
+from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources, stands_against_twins
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -17,7 +18,8 @@ def candidates(answers: Sequence[Answer]) -> list[Header]:
     """The versions that a read could still return, newest first."""
     floor = floor_of(answers)
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
-    return [known[version] for version in sorted(known, reverse=True)]
+    stands = partial(stands_against_twins, known=known, witnesses=answers, saved=[floor], overdue=True)
+    return [known[version] for version in sorted(known, reverse=True) if stands(version) is not False]
 
 
 def saved_header(answers: Sequence[Answer]) -> Header | None:

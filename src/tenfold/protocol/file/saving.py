@@ -19,13 +19,13 @@ import enum
 import math
 from typing import Generic, Protocol, Self, TypeVar
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tenfold.errors import OutcomeUnknownError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import Header, Version
-from tenfold.protocol.file import editors
+from tenfold.protocol.file import editors, twins
 
 R = TypeVar("R")
 
@@ -69,7 +69,7 @@ NEXT: dict[Step, dict[Event, Step]] = {
 
 
 class StandingClaim(Struct, frozen=True):
-    """A number that seven holders have promised to a session, and the base that it must build on. It is used once.
+    """A number that seven holders have promised to a session, and the base that it must build on.
 
     With a base, the next few numbers are promised too, so other versions may follow before this one is confirmed.
     """
@@ -94,17 +94,20 @@ class StandingClaim(Struct, frozen=True):
 
 
 class Session(Struct):
-    """The name under which versions are signed. Only one open file in one process has it at a time."""
+    """What a device keeps between its saves of a file. Only one open file in one process has it at a time."""
 
-    id: bytes
     claim: StandingClaim | None = None
-    last_mark: int = 0
+    tags: list[bytes] = field(default_factory=list)
+    """Those of its latest attempts."""
     saved_at: float = -math.inf
     rival_at: float = -math.inf
     """When it last found that another session had saved since it did."""
 
+    def note_tag(self, tag: bytes) -> None:
+        self.tags = [*self.tags[1 - twins.SPAN :], tag]
+
     def note_base(self, base: Header, now_s: float) -> None:
-        if base.session != self.id and self.saved_at > -math.inf:
+        if twins.tag_of(base) not in self.tags and self.saved_at > -math.inf:
             self.rival_at = now_s
 
     def expects_rival(self, now_s: float, round_trip_s: float) -> bool:
@@ -121,36 +124,32 @@ class Sent(Protocol):
 
 
 class Attempts(Generic[R]):
-    """The versions that a session has sent with one batch of edits in them, and what the edits returned in each."""
+    """The versions that have been sent with one batch of edits in them, and what the edits returned in each."""
 
     def __init__(self) -> None:
-        self._results: dict[int, R] = {}
-        """By mark. Servers that lie may have kept a version that they refused, so none is left out."""
-        self._own: dict[int, tuple[Sent, ...]] = {}
-        """The batch's own attempts, each with the unconfirmed versions that it follows."""
+        self.results: dict[bytes, R] = {}
+        """By tag. Servers that lie may have kept a version that they refused, so none is left out."""
+        self._chains: list[tuple[int, tuple[Sent, ...]]] = []
+        """Each attempt's mark, and the attempt after the unconfirmed versions that it follows."""
 
     def __len__(self) -> int:
-        return len(self._own)
+        return len(self.results)
 
-    def note(self, mark: int, results: R, chain: tuple[Sent, ...]) -> None:
-        self._results[mark] = results
-        self._own[mark] = chain
-
-    def note_descendant(self, mark: int, base: Header, session: bytes) -> None:
-        """Another batch of the session has been sent on this base, and so contains this batch if the base does."""
-        if (last := editors.last_by(base, session)) in self._results:
-            self._results[mark] = self._results[last]
+    def note(self, tag: bytes, mark: int, results: R, chain: tuple[Sent, ...]) -> None:
+        self.results[tag] = results
+        self._chains.append((mark, chain))
 
     @property
     def exposed(self) -> list[int]:
-        """The attempts that may take effect: three servers may hold them, and all that they follow."""
-        return [n for n, chain in self._own.items() if all(sent.may_be_stored >= NEEDED_SHARES for sent in chain)]
+        """The marks of the attempts that may take effect: three servers may hold them, and all that they follow."""
+        return [mark for mark, chain in self._chains if all(sent.may_be_stored >= NEEDED_SHARES for sent in chain)]
 
-    def results_in(self, base: Header | None, session: bytes) -> R | None:
+    def results_in(self, base: Header | None) -> R | None:
         """What the edits returned, if the base already contains them."""
-        if not (base and self._results):
+        if not (base and self.results):
             return None
-        last = editors.last_by(base, session)
-        if not last and any(base.forgotten >= mark for mark in self.exposed):
+        if listed := [tag for tag in self.results if tag in base.editors]:
+            return self.results[listed[-1]]
+        if any(base.forgotten >= mark for mark in self.exposed):
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
-        return self._results.get(last)
+        return None

@@ -9,20 +9,26 @@ descends from, even if it is the lower.
 2. A holder never takes a version below one that it has. So each that has the lower twin did not acknowledge the
    higher, and each that lacks the lower has not acknowledged that.
 3. A higher twin is passed over if the lower is known to be saved, or seven hold it. It stands if seven deny the lower.
-4. Otherwise four witnesses decide in the same way. Three of those could be liars, so this waits until the confirmed
-   twin's notice is overdue. A writer does not wait to give up its own attempt, which it knows to be unconfirmed.
+4. Otherwise four witnesses decide in the same way, and four denials also pass over a twin that has too few shares.
+   Three of the four could be liars, so this waits until the confirmed twin's notice is overdue. A writer does not wait
+   to give up its own attempt, which it knows to be unconfirmed.
 
-No rule can do without 4, since among liars the same answers fit a save of either twin. `model/twins.py` checks all this.
+No rule can do without 4, since among liars the same answers fit a save of either twin. `accept.py` has 1 and 2,
+`reading.py` has 3 and 4, and `model/twins.py` checks them.
 """
 
-import enum
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 
 from tenfold.format.statements import NO_ID, Header, Version
-from tenfold.protocol.file.editors import tag_of
 
 SPAN = 8
 """Unconfirmed versions under one claim are fewer numbers apart than this. Those under different claims are more."""
+
+
+def tag_of(header: Header) -> bytes | None:
+    """What a version's descendants list it by: see `editors.py`. One from before release 0.3.0 may have none."""
+    editors = header.editors
+    return max(editors, key=editors.__getitem__, default=None)
 
 
 def are_twins(one: Header, other: Header) -> bool:

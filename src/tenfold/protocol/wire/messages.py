@@ -100,8 +100,7 @@ class Write(Message):
     base_header: bytes = b""
     """For a server that may lack the base. If that is saved, the server takes the change and fetches the rest later."""
     fallback: Propose | None = None
-    """If another session has come first, the server takes this too, and its reply has the `report`.
-    A write with one comes after a pause, and never displaces a version of its own number."""
+    """If another session has come first, the server takes this too, and its reply has the `report`."""
 
 
 class Part(Message):

@@ -111,7 +111,7 @@ class Writes:
         upload = self.uploads.find(sender, header, request.share)
         # An upload that has begun goes on even if it is overtaken, because its next attempt reuses the parts.
         if not upload or upload.header.id != header.id:
-            if accept.is_stale(state, header):
+            if accept.is_superseded(state, header):
                 return self._stale(state)
             self._shares.check_header(state, header)
         inherited = [] if upload else self.uploads.take_over(peer, header, request.share)
@@ -143,7 +143,7 @@ class Writes:
 
         async def answer(_: FileState, state: FileState) -> Stored:
             reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
-            if not reply.acknowledged and (rival := accept.highest(state)):
+            if not reply.acknowledged and (rival := accept.highest(state, header)):
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
             self._bases.note_written(index)
@@ -178,7 +178,8 @@ class Writes:
 
     def _base_for(self, request: Write | Commit, header: Header, state: FileState) -> Copy | None:
         """The copy to build on. Raises a refusal unless the version could be kept."""
-        accept.check_newer(state, header)
+        if accept.is_superseded(state, header):
+            raise Refusal(Reason.STALE, "this server has held a newer version")
         base = state.copy(request.base, request.share) if request.base else None
         if request.base and not base:
             raise Refusal(Reason.UNKNOWN_BASE, "this server does not hold the base")
@@ -192,8 +193,6 @@ class Writes:
         held = state.find(header.id, share)
         if held and request.base and not state.find(request.base, share):
             return state
-        if request.fallback:
-            accept.check_unused(state, header)
         base = self._base_for(request, header, state)
         runs, spans, added = [], [], 0
         written: dict[Node, bytes] = {}
