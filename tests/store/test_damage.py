@@ -5,6 +5,7 @@ import contextlib
 import errno
 import itertools
 import os
+import struct
 
 import pytest
 from msgspec.structs import replace
@@ -37,11 +38,24 @@ def flip(machine, places):
         machine.drive.files[name].data[offset] ^= 0x10
 
 
+def map_sectors(machine):
+    packs = [(name, bytes(file.data)) for name, file in machine.drive.files.items() if name.startswith("pack")]
+    return [(name, at * SECTOR_BYTES) for name, data in packs for at, cell in enumerate(cells.scan(data)) if cell]
+
+
 def signature_of(machine, prefix, header):
     """Where a piece of a header is stored that no cell's edge cuts in two."""
     pieces = header.raw[-64:-32], header.raw[-32:]
     everything = b"".join(bytes(file.data) for name, file in machine.drive.files.items() if name.startswith(prefix))
     return find_all(machine, prefix, max(pieces, key=everything.count))
+
+
+def spares_after(data, place):
+    """Where the spare cells lie of the text that has this place in it."""
+    heads = [struct.unpack_from("<4xQII", data, at) for at in range(0, len(data), SECTOR_BYTES)]
+    tag, _, length = heads[place // SECTOR_BYTES]
+    spares = [at for at, head in enumerate(heads) if head[0] == tag and head[1] * cells.PAYLOAD_BYTES >= length]
+    return [at * SECTOR_BYTES for at in spares]
 
 
 def damage(machine):
@@ -205,7 +219,7 @@ def test_a_sector_that_belongs_elsewhere_costs_no_state_and_no_map(seed):
     simulate(scenario, seed)
 
 
-@pytest.mark.parametrize("rate", [0.003, 0.01, 0.03])
+@pytest.mark.parametrize("rate", [0.003, 0.01, 0.03, 0.06])
 def test_zeroed_sectors_cost_little_more_than_the_records_in_them(rate):
     async def scenario(machine):
         file = await large_file(machine)
@@ -219,22 +233,36 @@ def test_zeroed_sectors_cost_little_more_than_the_records_in_them(rate):
         return len(rotten), len(unsound)
 
     rotten, unsound = map(sum, zip(*(simulate(scenario, seed) for seed in range(3)), strict=True))
-    assert unsound < 2 * rotten
+    assert unsound < 1.2 * rotten
 
 
-@pytest.mark.parametrize("also", [None, 70, 95])
-def test_rotten_leaves_are_made_again_from_their_records(also):
+def test_no_one_block_of_a_large_file_costs_more_than_the_records_in_it():
+    async def scenario(machine):
+        file = await large_file(machine, 96)
+        snapshot = machine.drive.snapshot()
+        for name in [name for name in snapshot if name.startswith("pack")]:
+            for at in range(0, len(snapshot[name]), cells.BLOCK_BYTES):
+                machine.drive.restore(snapshot)
+                machine.drive.files[name].unreadable.add(at)
+                assert len(await machine.run(unsound_chunks(await machine.start(), file))) <= 4
+                machine.kill()
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize(("mirrors", "also"), [(2, None), (2, 70), (2, 95), (1, 72), (1, 75)])
+def test_rotten_leaves_are_made_again_from_their_records_or_their_mirror(mirrors, also):
     async def scenario(machine):
         file = await large_file(machine, 128)
-        ((name, at),) = find_all(machine, "pack", file.head.chunks[72][1])
-        machine.drive.files[name].data[at : at + SECTOR_BYTES] = bytes(SECTOR_BYTES)
+        for name, at in find_all(machine, "pack", file.head.chunks[72][1])[-mirrors:]:
+            machine.drive.files[name].data[at : at + SECTOR_BYTES] = bytes(SECTOR_BYTES)
         flip(machine, find_all(machine, "pack", file.head.chunks[also][0]) if also else ())
         assert await machine.run(unsound_chunks(await machine.start(), file)) == {also} - {None}
 
     simulate(scenario)
 
 
-def test_a_map_is_pieced_together_from_its_mirrors_and_can_be_filled_in_once_both_are_gone():
+def test_a_map_outlives_half_of_its_sectors_and_can_be_filled_in_once_it_is_gone():
     async def refill(store, file):
         with pytest.raises(DamagedError) as caught:
             await store.read(file.index, file.head.header.id, SHARE, 64, 1)
@@ -246,15 +274,14 @@ def test_a_map_is_pieced_together_from_its_mirrors_and_can_be_filled_in_once_bot
 
     async def scenario(machine):
         file = await large_file(machine)
-        hashes = file.head.hashes()
-        one, other = (find_all(machine, "pack", hashes[5, segment]) for segment in (1, 30))
-        flip(machine, [one[0], other[1]])
+        places = map_sectors(machine)
+        flip(machine, places[: len(places) // 2])
         assert not await machine.run(unsound_chunks(await machine.start(), file))
         await machine.run(machine.store.close())
-        flip(machine, [one[1]])
+        flip(machine, places[len(places) // 2 :])
         assert not await machine.run(unsound_chunks(await machine.start(), file)), "it has been written again"
         machine.kill()
-        flip(machine, find_all(machine, "pack", hashes[5, 1]))
+        flip(machine, map_sectors(machine))
         await machine.run(refill(await machine.start(), file))
 
     simulate(scenario)
@@ -279,7 +306,14 @@ def test_a_state_that_has_rotted_in_both_mirrors_is_known_to_be_lost(where):
         files = await saved_files(machine, count=5)
         await machine.run(machine.store.close() if where == "catalog" else machine.store.sync())
         machine.kill()
-        flip(machine, signature_of(machine, where, files[2].head.header))
+        places = signature_of(machine, where, files[2].head.header)
+        flip(machine, places)
+        if where == "catalog":
+            snapshot = machine.drive.snapshot()
+            assert not (await machine.start()).lost, "a spare cell makes up for one that is lost in both mirrors"
+            machine.kill()
+            machine.drive.restore(snapshot)
+            flip(machine, [(name, at) for name, place in places for at in spares_after(snapshot[name], place)])
         for _ in range(2):
             store = await machine.start()
             assert not store.fresh and store.get_meta(b"joined") and files[2].index in store.lost
@@ -460,12 +494,10 @@ def test_a_newer_format_is_refused_and_left_alone():
     simulate(scenario)
 
 
-def test_a_large_map_outlives_the_same_sector_in_two_mirrors():
+def test_a_large_map_outlives_the_loss_of_a_piece_wherever_that_is_stored():
     async def scenario(machine):
         file = await large_file(machine, 4096)
-        places = find_all(machine, "pack", file.head.hashes()[5, 1])
-        assert len(places) == 3
-        flip(machine, places[:2])
+        flip(machine, find_all(machine, "pack", file.head.hashes()[5, 1]))
         assert not await machine.run(unsound_chunks(await machine.start(), file))
 
     simulate(scenario)

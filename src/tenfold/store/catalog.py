@@ -13,6 +13,8 @@ from tenfold.store.frames import Frame, Label
 from tenfold.store.volume import READ_BYTES, Volume
 
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
+SPARES = 1
+"""A row may fill many cells, and costs its whole file. With a spare, no one cell can lose it, even in both mirrors."""
 
 
 def _names(generation: int) -> tuple[str, str]:
@@ -115,7 +117,7 @@ class Catalog:
     ) -> None:
         volume, generation = self._volume, max(self._sizes)
         offset, oldest = self._sizes[generation], generation if self.copied is None else self._oldest or generation
-        label = Label(offset, change, meta, (log_start, oldest))
+        label = Label(offset, change, meta, (log_start, oldest), spares=SPARES)
         data = frames.encode(self.number + 1, label, rows, _sector(generation, offset))
         for name in _names(generation):
             await volume.put(name, offset, data)

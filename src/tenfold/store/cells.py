@@ -1,7 +1,7 @@
 """Bytes cut into cells that each fill one disk sector and carry their own checksum.
 
-A checksum over a whole structure only says that something in it is wrong. With cells, two damaged copies still give
-the whole, unless both have lost the same cell.
+A checksum over a whole structure only says that something in it is wrong. With cells it is known which parts are
+lost, so they can be taken from a mirror, or worked out from spare cells (`parity.py`).
 
 A disk may also put a sector in the wrong place. That does no harm to a reader that goes by a cell's tag and position.
 One that goes by where it lies gives the `sector` at which its cells start, and that is then part of their checksums.
@@ -11,6 +11,8 @@ import itertools
 import struct
 import zlib
 from collections.abc import Iterator
+
+from tenfold.store import parity
 
 CELL_BYTES = 512
 BLOCK_BYTES = 4096
@@ -29,19 +31,23 @@ def round_up(size: int, unit: int) -> int:
     return size + -size % unit
 
 
-def encoded_bytes(length: int) -> int:
-    return max(1, -(-length // PAYLOAD_BYTES)) * CELL_BYTES
+def encoded_bytes(length: int, spares: int = 0) -> int:
+    count = -(-length // PAYLOAD_BYTES)
+    return ((count or 1) + spares * parity.stripes(count)) * CELL_BYTES
 
 
 def _seeds(sector: int | None) -> Iterator[int]:
     return itertools.repeat(0) if sector is None else (number & 0xFFFFFFFF for number in itertools.count(sector))
 
 
-def encode(tag: int, data: bytes, sector: int | None = None) -> bytes:
+def encode(tag: int, data: bytes, sector: int | None = None, spares: int = 0) -> bytes:
+    """A text's cells, and then `spares` more for each of its stripes."""
     pieces: list[bytes] = []
-    seeds = _seeds(sector)
+    seeds, length = _seeds(sector), len(data)
+    if spares:
+        data += bytes(-length % PAYLOAD_BYTES) + parity.spares_of(data, PAYLOAD_BYTES, spares)
     for position, at in enumerate(range(0, len(data) or 1, PAYLOAD_BYTES)):
-        cell = _FIELDS.pack(tag, position, len(data)) + data[at : at + PAYLOAD_BYTES].ljust(PAYLOAD_BYTES, b"\0")
+        cell = _FIELDS.pack(tag, position, length) + data[at : at + PAYLOAD_BYTES].ljust(PAYLOAD_BYTES, b"\0")
         pieces += zlib.crc32(cell, next(seeds)).to_bytes(_CHECKSUM_BYTES, "little"), cell
     return b"".join(pieces)
 
@@ -62,14 +68,22 @@ class Text:
         self.length = length
         self.cells: dict[int, bytes] = {}
 
+    def take(self, sectors: bytes, tag: int) -> int:
+        """Returns how many of those sectors had cells of this text."""
+        found = [(cell[1], cell[3]) for cell in scan(sectors) if cell and cell[0] == tag]
+        self.cells.update(found)
+        return len(found)
+
     def has(self, start: int, stop: int) -> bool:
         return all(position in self.cells for position in range(start // PAYLOAD_BYTES, -(-stop // PAYLOAD_BYTES)))
 
-    @property
-    def whole(self) -> bool:
-        return len(self.cells) * CELL_BYTES == encoded_bytes(self.length)
+    def mend(self) -> bool:
+        """Work out as many missing cells as the spares allow. Returns whether the text is then whole."""
+        parity.mend(self.cells, -(-self.length // PAYLOAD_BYTES))
+        return bool(self.cells) and self.has(0, self.length)
 
-    def data(self) -> bytes:
+    def data(self, start: int = 0, stop: int | None = None) -> bytes:
         """With zeros for the missing cells."""
-        gap = bytes(PAYLOAD_BYTES)
-        return b"".join([self.cells.get(at, gap) for at in range(-(-self.length // PAYLOAD_BYTES))])[: self.length]
+        first, stop, gap = start // PAYLOAD_BYTES, self.length if stop is None else stop, bytes(PAYLOAD_BYTES)
+        joined = b"".join([self.cells.get(at, gap) for at in range(first, -(-stop // PAYLOAD_BYTES))])
+        return joined[start - first * PAYLOAD_BYTES : stop - first * PAYLOAD_BYTES]

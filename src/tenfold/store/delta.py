@@ -35,20 +35,20 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
             raise ValueError("a run must have one leaf for each whole record, and lie inside the file")
 
     def lay_out(self, packs: Packs, pack: Pack) -> dict[Node, Block]:
-        """Append each segment's records and then its leaves, so that one read gives a chunk and its proof."""
+        """Append each segment's records between two mirrors of its leaves. One read gives a chunk and its proof."""
         blocks = {}
         first, stop = self.first, self.first + self.count
         while first < stop:
             start, count = first - self.first, min(stop - first, SEGMENT_CHUNKS - first % SEGMENT_CHUNKS)
             own_leaves = self.leaves[start * HASH_BYTES : (start + count) * HASH_BYTES]
             covering = tree.cover_hashes(first, own_leaves)
-            records = leaves = 0
+            whole = Block(EMPTY)
             if any(own_leaves):
+                mirror = packs.append(pack, own_leaves) if len(covering) < count else 0
                 records = packs.append(pack, self.records[start * RECORD_BYTES : (start + count) * RECORD_BYTES])
-                leaves = packs.append(pack, own_leaves) if len(covering) < count else 0
+                whole = Block(EMPTY, records, mirror and packs.append(pack, own_leaves), mirror)
             for (level, index), hashed in covering.items():
-                at = (index << level) - first
-                blocks[level, index] = Block(hashed, records + at * RECORD_BYTES, level and leaves + at * HASH_BYTES)
+                blocks[level, index] = whole.part(hashed, level, (index << level) - first)
             first += count
         return blocks
 

@@ -26,6 +26,8 @@ class Label(msgspec.Struct, array_like=True, gc=False):
     """Numbers that the log or the catalog has a use for."""
     indexes: list[bytes] = []
     sizes: list[int] = []
+    spares: int = 0
+    """How many spare cells the items have for each stripe."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -38,7 +40,7 @@ def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: 
     head, mirror = _encode(label), b""
     for part, text in (_LABEL, head), (_ITEMS, b"".join([item for _, item in items])), (_LABEL, head):
         start = None if sector is None else sector + len(mirror) // cells.CELL_BYTES
-        mirror += cells.encode(number << _PART_BITS | part, text, start)
+        mirror += cells.encode(number << _PART_BITS | part, text, start, label.spares if part == _ITEMS else 0)
     return mirror
 
 
@@ -71,19 +73,19 @@ class Frame:
 
     def label(self) -> Label | None:
         text = self._texts.get(_LABEL)
-        return _decode(text.data()) if text and text.whole else None
+        return _decode(text.data()) if text and text.mend() else None
 
     @property
     def whole(self) -> bool:
-        return all(part in self._texts and self._texts[part].whole for part in (_LABEL, _ITEMS))
+        return all(part in self._texts and self._texts[part].mend() for part in (_LABEL, _ITEMS))
 
     def mirror_bytes(self, label: Label) -> int:
-        return 2 * cells.encoded_bytes(self._texts[_LABEL].length) + cells.encoded_bytes(sum(label.sizes))
+        return 2 * cells.encoded_bytes(self._texts[_LABEL].length) + cells.encoded_bytes(sum(label.sizes), label.spares)
 
     def items(self, label: Label) -> Iterator[tuple[bytes, bytes | None]]:
         """By storage index. None for an item that is lost."""
         text = self._texts.get(_ITEMS) or Text(sum(label.sizes))
-        data, whole, at = text.data(), text.whole, 0
+        whole, data, at = text.mend(), text.data(), 0
         for index, size in zip(label.indexes, label.sizes, strict=True):
             yield index, data[at : at + size] if whole or text.has(at, at + size) else None
             at += size

@@ -1,4 +1,4 @@
-"""Parts of trees that are kept on disk, each in two or three mirrors, and a cache of those used lately."""
+"""Parts of trees that are kept on disk, each with as many spare cells as it has cells, and a cache of those used lately."""
 
 from collections import OrderedDict
 
@@ -8,8 +8,8 @@ from tenfold.store.packs import Packs
 from tenfold.store.trees import Map, Mapped, Rooted, Tree
 
 CACHED_NODES = 200_000
-SMALL_MAP_CELLS = 8
-"""One cell that is lost in every mirror loses the whole map. So a larger one has a third, which is read only then."""
+SPARES = 8
+"""A map leads to up to 32 MiB of records. With these it outlasts the loss of half of its sectors."""
 
 Loaded = dict[int, list[Rooted]]
 """Maps' trees by place. A map that is lost has none."""
@@ -24,12 +24,12 @@ def beneath(tip: Mapped, level: int, index: int, loaded: Loaded) -> Tree:
     return trees.with_hash(trees.descend(tree, top, level, index % (1 << top - level)), tip.hash)
 
 
-def _stride(length: int) -> int:
-    return max(cells.encoded_bytes(length), BLOCK_BYTES)
-
-
-def _mirrors(length: int) -> int:
-    return 2 if cells.encoded_bytes(length) <= SMALL_MAP_CELLS * CELL_BYTES else 3
+def _stored_bytes(map_: Map) -> int:
+    size = cells.encoded_bytes(map_.length, map_.spares)
+    if map_.spares:
+        return size
+    # Format 2 kept two mirrors a block or more apart, and a third of a map that is longer than a block.
+    return BLOCK_BYTES + size if size <= BLOCK_BYTES else 3 * size
 
 
 class Maps:
@@ -38,7 +38,7 @@ class Maps:
         self._cache: OrderedDict[int, tuple[list[Rooted], int]] = OrderedDict()
         self._cached_nodes = 0
         self.worn: set[int] = set()
-        """The places of maps in which a cell has been found rotten, though not in every mirror."""
+        """The places of maps that should be written again: they have lost cells, or have no spares."""
 
     def cached(self, map_: Map) -> list[Rooted] | None:
         if found := self._cache.get(map_.place):
@@ -48,20 +48,11 @@ class Maps:
     async def load(self, map_: Map) -> list[Rooted]:
         if cached := self.cached(map_):
             return cached
-        text, size, stride = Text(map_.length), cells.encoded_bytes(map_.length), _stride(map_.length)
-        both = await self._packs.read(map_.place, stride + size)
-        first, second = both[:size], both[stride:]
-
-        def take(mirrors: bytes) -> None:
-            text.cells |= {cell[1]: cell[3] for cell in cells.scan(mirrors) if cell and cell[0] == map_.place}
-
-        take(first if first == second else first + second)
-        worn = first != second or not text.whole
-        if not text.whole and _mirrors(map_.length) > 2:
-            take(await self._packs.read(map_.place + 2 * stride, size))
-        if not text.whole:
+        text, size = Text(map_.length), _stored_bytes(map_)
+        sound = text.take(await self._packs.read(map_.place, size), map_.place)
+        if not text.mend():
             return []
-        if worn:
+        if sound * CELL_BYTES < size or not map_.spares:
             self.worn.add(map_.place)
         return self.cached(map_) or self._remember(map_, trees.decode(text.data()))
 
@@ -71,12 +62,10 @@ class Maps:
         pack = packs.current()
         padding = -pack.size % CELL_BYTES
         place = pack.end + padding
-        mirror = cells.encode(place, data)
-        earlier = mirror.ljust(_stride(len(data)), b"\0") * (_mirrors(len(data)) - 1)
-        mirrors = b"".join([bytes(padding), earlier, mirror])
-        packs.append(pack, mirrors)
-        used[pack.number] += len(mirrors)
-        map_ = Map(place, len(data), nodes, chunks, dict(used))
+        encoded = bytes(padding) + cells.encode(place, data, spares=SPARES)
+        packs.append(pack, encoded)
+        used[pack.number] += len(encoded)
+        map_ = Map(place, len(data), nodes, chunks, dict(used), SPARES)
         self._remember(map_, found)
         return map_
 

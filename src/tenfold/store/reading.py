@@ -10,8 +10,8 @@ from tenfold.store.maps import Loaded, Maps, beneath
 from tenfold.store.packs import Packs, Range
 from tenfold.store.trees import Block, Fork, Map, Mapped, Tree
 
-MAX_GUESSES = 8
-"""Of the stretches in which a block's leaves and records disagree, how many are tried both ways."""
+MAX_GUESSES = 256
+"""How many mixtures of a block's leaves are tried, where its mirrors and its records disagree."""
 
 
 class _UnreadError(Exception):
@@ -23,15 +23,21 @@ def _top(leaves: bytes) -> bytes:
     return next(iter(cover_hashes(0, leaves).values()))
 
 
-def mended_leaves(stored: bytes, computed: bytes, top: bytes) -> bytes | None:
-    """Leaves that lead to `top`. Where stored ones differ from those of the records, either side may have rotted."""
-    pairs = [(stored[at : at + HASH_BYTES], computed[at : at + HASH_BYTES]) for at in range(0, len(stored), HASH_BYTES)]
-    choices = [dict.fromkeys(pair) for pair in pairs]
-    if sum(len(choice) > 1 for choice in choices) > MAX_GUESSES:
-        stretches = [list(run) for _, run in itertools.groupby(pairs, lambda pair: pair[0] == pair[1])]
-        choices = [dict.fromkeys(map(b"".join, zip(*stretch, strict=True))) for stretch in stretches]
-    guesses = itertools.islice(itertools.product(*choices), 1 << MAX_GUESSES)
-    return next((leaves for leaves in itertools.chain([computed], map(b"".join, guesses)) if _top(leaves) == top), None)
+def mended_leaves(sources: list[bytes], top: bytes) -> bytes | None:
+    """Leaves that lead to `top`, out of sources that may each have rotted in places."""
+    choices: list[list[bytes]] = []
+    alike = []
+    for at in range(0, len(sources[0]), HASH_BYTES):
+        leaves = [source[at : at + HASH_BYTES] for source in sources]
+        # Two sources do not rot into the same leaf, unless it is zeros.
+        agreed = [leaf for leaf in leaves if leaves.count(leaf) > 1 and leaf != EMPTY]
+        alike.append(agreed[:1] or leaves)
+    # A bad sector spoils a stretch of leaves, which is then best taken from one source.
+    for _, stretch in itertools.groupby(alike, len):
+        choices.append(list(dict.fromkeys(map(b"".join, zip(*stretch, strict=True)))))
+    guesses = (itertools.islice(itertools.product(*ways), MAX_GUESSES) for ways in (choices, map(dict.fromkeys, alike)))
+    candidates = itertools.chain(sources, map(b"".join, itertools.chain(*guesses)))
+    return next((leaves for leaves in candidates if _top(leaves) == top), None)
 
 
 class Reading:
@@ -100,7 +106,7 @@ class Reading:
             if tree.map.place not in self._loaded:
                 self._loaded[tree.map.place] = self._maps.cached(tree.map) or self._unread(tree.map)
             if not self._loaded[tree.map.place]:
-                raise DamagedError("every mirror of a map has rotted", span_of((level, index)))
+                raise DamagedError("a map has rotted", span_of((level, index)))
             found = self._found[level, index] = beneath(tree, level, index, self._loaded), level
         return found
 
@@ -122,7 +128,7 @@ class Reading:
         """A block's leaves, which lead to its hash."""
         if _top(stored) == block.hash:
             return stored
-        records = await self._packs.read(block.records, RECORD_BYTES << node[0])
-        if leaves := mended_leaves(stored, chunks.leaves(records, self._share), block.hash):
+        records, *mirrors = map(bytes, await self._packs.read_all(block.ranges(node[0])))
+        if leaves := mended_leaves([chunks.leaves(records, self._share), *mirrors], block.hash):
             return leaves
         raise DamagedError("those chunks have rotted along with their leaves, or are older ones", span_of(node))

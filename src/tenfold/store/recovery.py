@@ -35,9 +35,11 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     manifests = await read_manifests(volume)
     formats = [version for version, _ in manifests]
     old_names = [name for name in volume.disk.names() if name in format1.NAMES]
-    if formats and FORMAT not in formats:
+    if set(formats) == {1}:
         parts = await _migrate(volume, capacity_bytes, [body for _, body in manifests])
     else:
+        if 2 in formats:  # It can be read as it is. Its release must not open it once anything has been added.
+            await write_manifests(volume)
         parts = await _open(volume, capacity_bytes, new=not formats)
     if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
         await write_manifests(volume)

@@ -8,8 +8,6 @@ import bisect
 import itertools
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from tenfold.store import trees
 from tenfold.store.files import File, Files, Version
 from tenfold.store.maps import Loaded, Maps, beneath
@@ -161,10 +159,8 @@ class Regions:
             return moved[at] + place - starts[at] if at >= 0 and place < sum(spans[at]) else place
 
         def shift(tip: Block | Mapped, level: int, index: int) -> Tree:
-            if isinstance(tip, Block) and not victims.isdisjoint(
-                (tip.records >> OFFSET_BITS, tip.leaves >> OFFSET_BITS)
-            ):
-                return replace(tip, records=new_place(tip.records), leaves=new_place(tip.leaves))
+            if isinstance(tip, Block) and any(place >> OFFSET_BITS in victims for place, _ in tip.ranges(level)):
+                return Block(tip.hash, *map(new_place, (tip.records, tip.leaves, tip.mirror)))
             return tip
 
         if spans:

@@ -165,7 +165,7 @@ class Store:
         run.check(MAX_CHUNKS)
         if len(records) > MAX_STAGED_BYTES:
             raise ValueError("too much to stage at once")
-        parts.require_room(len(records) + 2 * len(leaves))
+        parts.require_room(len(records) + 3 * len(leaves))
         pack = parts.packs.current()
         extent = Extent(first, run.count, run.lay_out(parts.packs, pack), pack.number)
         parts.staged[extent] = None

@@ -31,10 +31,17 @@ class Block(msgspec.Struct, frozen=True, eq=False, gc=False):
     records: int = 0
     leaves: int = 0
     """None for one chunk, whose hash is its leaf."""
+    mirror: int = 0
+    """The leaves again, on the other side of the records. Every chunk's proof needs all the other leaves."""
 
     def ranges(self, level: int) -> list[Range]:
-        both = (self.records, RECORD_BYTES << level), (self.leaves, HASH_BYTES << level)
-        return [(place, length) for place, length in both if place]
+        leaves = [(place, HASH_BYTES << level) for place in (self.leaves, self.mirror) if place]
+        return [(self.records, RECORD_BYTES << level), *leaves] if self.records else []
+
+    def part(self, hashed: bytes, level: int, first: int) -> "Block":
+        """The block for a node that starts this many chunks into it."""
+        leaves, mirror = (level and place and place + first * HASH_BYTES for place in (self.leaves, self.mirror))
+        return Block(hashed, self.records + first * RECORD_BYTES, leaves, mirror)
 
 
 class Map(msgspec.Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -47,6 +54,7 @@ class Map(msgspec.Struct, frozen=True, eq=False, array_like=True, gc=False):
     """How many its trees had between them. Once far fewer are pointed to, it holds on to dead records."""
     used: dict[int, int]
     """By pack, the bytes of the map itself and of its blocks."""
+    spares: int = 0
 
 
 class Mapped(msgspec.Struct, frozen=True, eq=False, gc=False):
@@ -76,9 +84,7 @@ def halves(tree: Tree, level: int) -> tuple[Tree, Tree]:
         return half, half
     if tree is None or not tree.records:
         return None, None
-    count, leaves = 1 << level - 1, tree.leaves if level > 1 else 0
-    right = Block(_UNKNOWN, tree.records + count * RECORD_BYTES, leaves and leaves + count * HASH_BYTES)
-    return Block(_UNKNOWN, tree.records, leaves), right
+    return tree.part(_UNKNOWN, level - 1, 0), tree.part(_UNKNOWN, level - 1, 1 << level - 1)
 
 
 def with_hash(tree: Tree, hashed: bytes) -> Tree:
@@ -193,9 +199,10 @@ def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
         if isinstance(tree, Fork):
             nodes.append((add(tree.left, level - 1), add(tree.right, level - 1), tree.hash))
         elif isinstance(tree, Block):
-            nodes.append((tree.hash, tree.records, tree.leaves))
+            nodes.append((tree.hash, tree.records, tree.leaves, tree.mirror)[: 4 if tree.mirror else 3])
             used[tree.records >> OFFSET_BITS] += RECORD_BYTES << level
             used[tree.leaves >> OFFSET_BITS] += HASH_BYTES << level
+            used[tree.mirror >> OFFSET_BITS] += HASH_BYTES << level
         elif tree:
             nodes.append((tree.hash, maps.setdefault(tree.map, len(maps)), ~tree.tree))
         numbers[tree] = len(nodes)
@@ -211,9 +218,10 @@ def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
 def decode(data: bytes | memoryview | msgspec.Raw) -> list[Rooted]:
     flat = _decode(data)
     trees: list[Tree] = [None]
-    for first, second, third in flat.nodes:
+    for node in flat.nodes:
+        first, second, third = node[:3]
         if isinstance(first, int):
             trees.append(Fork(third, trees[first], trees[second]))
         else:
-            trees.append(Block(first, second, third) if third >= 0 else Mapped(first, flat.maps[second], ~third))
+            trees.append(Block(*node) if third >= 0 else Mapped(first, flat.maps[second], ~third))
     return [(trees[number], top) for number, top in flat.tops]
