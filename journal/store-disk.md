@@ -148,6 +148,59 @@ served 200, 209, 187 and 217 reads a second when offered 200, 250, 300 and 600.
 - Rotten leaves are made again at each read, and not written back.
 - Converting a full disk of format 1 reads every segment's page, which takes hours.
 
+## Spares in place of mirrors
+
+A mirrored text is lost with any one cell that every mirror has lost, so a third mirror only moved the point at which
+large maps fail. Maps now have Reed-Solomon spares, eight for every eight cells, in the space of two mirrors.
+
+Decoding a map in part was the other way, and was worked out on paper. A lost cell takes hashes that its neighbours'
+proofs need, so each hash would have to be stored in two places, and a lost cell would still cost hundreds of chunks.
+Rebuilding a map from the packs is not possible, since records have no framing. Serving records without their proof
+would break the first promise. So something must lead to the records, and the choice is only how unlikely its loss is.
+
+Counting showed a second amplifier, which nobody had reported. A chunk that loses its record and its leaf costs its
+whole segment, and one 4 KiB block held both. Leaves now have a mirror on the other side of their records, for 2% of
+the disk. One store with a file of 16 MiB and 300 scattered edits, twelve runs each. The figures are the part of its chunks that it
+could not prove, as mean and worst:
+
+| Sector | Zeroed | Records hit | Three mirrors | Spares |
+|---|---|---|---|---|
+| 512 B | 2% | 0.075 | 0.080, 0.094 | 0.076, 0.081 |
+| 512 B | 6% | 0.213 | 0.253, 0.291 | 0.216, 0.232 |
+| 512 B | 10% | 0.335 | 0.549, 1.000 | 0.342, 0.360 |
+| 4 KiB | 2% | 0.027 | 0.030, 0.051 | 0.027, 0.037 |
+| 4 KiB | 6% | 0.081 | 0.095, 0.133 | 0.080, 0.102 |
+| 4 KiB | 10% | 0.133 | 0.301, 1.000 | 0.140, 0.156 |
+
+What remains: a run of bad sectors over more than half of a map, and the same 4 KiB of a short frame in both catalogs.
+
+## Graves
+
+Deleted files' rows counted towards the limit on memory, and nothing could lower that count. All on paper but the last:
+
+| Option | Why not |
+|---|---|
+| Forget a deletion once all ten have it, or after some months | Anyone who kept three old shares could store the file again, at its owner's expense |
+| Shorter rows, or a fingerprint for each file | It puts the day off. A fingerprint also proves nothing to a new holder |
+| Sorted runs, merged by size | Each new file would read every run, or a filter would grow with the graves |
+| **One file for each range of indexes, written again to add to it** | Chosen. One read finds a grave, and listing a range is one read too |
+
+The price is in the rewriting. About 5,000 rows wait in memory, and a sweep finds twice the average in each plot. By
+arithmetic a deletion costs 90 kB of writes at a million graves, and a whole plot, 1.2 MB, from ten million on. Comparisons
+and joins still take time in proportion to the graves. Leaving graves out of them needs a rule of its own in membership.
+
+## Overwrites on a full disk
+
+With 64 MiB disks filled until growth was refused, the fifth that was left went within 60 overwrites of 128 KiB: 9 MB to
+the log, and the rest to dead records that waited for a timer. Each server then refused at a slightly different save, so
+edits ended as unknown. A save now waits for the cleaner instead. That alone was not enough, and the rest was found by trying:
+
+- The reserve was smaller than the copy of one pack, so the cleaner could not start.
+- The log and the ballast grew after the last file had been admitted, and under a volunteer's limit were counted twice.
+- Two versions that shared a block counted it twice, so packs looked more than full and were never chosen.
+- The cleaner wrote into the pack that held an upload's parts, and such a pack cannot be emptied.
+- Holders that fell behind pinned each version that they fetched, for 30 s.
+
 ## Two late findings
 
 - **Two mirrors are too few for a large map.** One cell lost in both drops the whole map, and after refills a map had about 550 cells. At 2% of

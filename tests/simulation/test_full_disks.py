@@ -1,14 +1,32 @@
-"""A disk whose reserve has gone too refuses even a view or a roster. The server must go on, and catch up later."""
+"""Full disks still take overwrites. One whose reserve has gone too refuses even a view or a roster, and must go on."""
 
 import asyncio
 from unittest import mock
 
+from tenfold.errors import RefusedError
 from tenfold.store.errors import DiskFullError
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 
 def without_reserve(server):
     return mock.patch.object(server.server.store, "put_meta", side_effect=DiskFullError("the disk is full"))
+
+
+@simulated(converges=False)
+async def test_disks_that_refuse_growth_take_overwrites_at_once(world):
+    for server in world.servers:
+        server.kill()
+        server.drive.capacity_bytes = 16 << 20
+        server.start()
+    await asyncio.sleep(20)
+    rng, device, files, size = world.random, world.device(), [], 1 << 20
+    while not isinstance(file := await outcome(device.run(device.grid.create(bytes([1]) * size))), RefusedError):
+        files.append(file)
+    for step in range(1, 121):
+        data, started_at = rng.randbytes(size // 8 if step % 20 else size), world.clock()
+        await device.run(rng.choice(files).write(rng.randrange(size - len(data) + 1), data))
+        assert world.clock() - started_at < 1
 
 
 @simulated()

@@ -8,7 +8,7 @@ from tenfold.format import chunks as coding
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role, make_deed
-from tenfold.format.statements import NO_VERSION, Header
+from tenfold.format.statements import NO_VERSION, Header, Notice
 from tenfold.format.tree import EMPTY, around, height, merge, subtract
 from tenfold.format.validate import Change
 from tenfold.protocol.file import accept
@@ -71,10 +71,10 @@ class ModelFile:
         self.head = None
         self.index = self._sign(0, NO_VERSION).index
 
-    def _sign(self, chunks, saved, root=EMPTY):
+    def _sign(self, chunks, saved, root=EMPTY, deleted=False):
         self.sequence += 1
         fields = {"size": chunks * CHUNK_BYTES, "root": root, "deed": DEED, "session": bytes(8), "saved": saved}
-        return Header.sign(self.signer, sequence=self.sequence, **fields)
+        return Header.sign(self.signer, sequence=self.sequence, deleted=deleted, **fields)
 
     async def edit(self, store, chunks, *, runs=(), staged=(), holes=(), base=..., saved=True):
         """Save a version with random data in these spans. `saved` lets the store drop those before its base."""
@@ -125,6 +125,14 @@ class ModelFile:
     async def delete(self, store):
         await self.edit(store, 0, base=None)
         return await self.edit(store, 0)
+
+    async def mark_deleted(self, store):
+        """As a member does it: a last header, and a notice of that."""
+        header = self._sign(0, NO_VERSION, deleted=True)
+        state = accept.with_copy(await store.load(self.index), Copy(header, SHARE, 0))
+        state = accept.with_notice(state, Notice.sign(self.signer, header.version))
+        store.save(self.index, state, Delta(header.id, SHARE, 0, None))
+        return state
 
     def _fill(self, content, first, count):
         for at in range(first, first + count):

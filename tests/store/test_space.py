@@ -6,7 +6,9 @@ from contextlib import suppress
 import pytest
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.store.store import DiskFullError
+from tenfold.format.statements import Notice
+from tenfold.protocol.file import accept
+from tenfold.store.store import CrampedError, DiskFullError
 from tests.store.machine import Workload, check_live_bytes, simulate
 from tests.store.model import SHARE, ModelFile
 
@@ -83,6 +85,38 @@ def test_a_busy_store_does_not_refuse_early(limit, staged, limit_bytes):
     async def scenario(machine):
         machine.drive.capacity_bytes = limit_bytes if limit == "disk" else 1 << 30
         await machine.run(work(await machine.start(limit_bytes if limit == "capacity" else None)))
+
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("limit", ["disk", "capacity"])
+@pytest.mark.parametrize("chunks", [100, 1500])
+def test_a_store_that_is_four_fifths_full_takes_overwrites_without_end(limit, chunks):
+    async def overwrite(store, file, **change):
+        while True:
+            try:
+                state = await file.edit(store, chunks, **change)
+                store.save(file.index, accept.with_notice(state, Notice.sign(file.signer, state.head.version)))
+                return await store.durable(file.index)
+            except CrampedError as error:
+                await store.make_room(error)
+
+    async def work(store, rng, now):
+        files = []
+        while store.free_bytes - chunks * RECORD_BYTES > (store.used_bytes + store.free_bytes) / 5:
+            files.append(ModelFile(len(files)))
+            await overwrite(store, files[-1], staged=[(0, chunks)])
+        for step in range(300):
+            started_at, change = now(), {"runs": [(rng.randrange(chunks - 40), rng.choice((1, 40)))]}
+            await overwrite(store, rng.choice(files), **(change if step % 30 else {"staged": [(0, chunks)]}))
+            assert now() - started_at < 1
+        for file in files[::7]:
+            await file.check(store, file.head.header.id)
+
+    async def scenario(machine):
+        machine.drive.capacity_bytes = 32 << 20 if limit == "disk" else 1 << 30
+        store = await machine.start(32 << 20 if limit == "capacity" else None)
+        await machine.run(work(store, machine.random, lambda: machine.scheduler.now))
 
     simulate(scenario)
 

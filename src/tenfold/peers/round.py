@@ -17,7 +17,7 @@ from tenfold.protocol.wire.messages import Message, Refused
 
 _LASTING_REFUSALS = {
     Reason.OVER_QUOTA: "the file's owner is over quota",
-    Reason.DISK_FULL: "the servers' disks are full",
+    Reason.DISK_FULL: "the servers' disks are full, or their memory is; 'tenfold doctor' says which",
     Reason.NOT_ADMITTED: "the cooperative has not admitted this device, or has revoked it; see 'tenfold rekey'",
     Reason.BAD_DEED: "the file's owner is not an admitted member",
     Reason.UNKNOWN_FORMAT: "the servers run a release of Tenfold that does not understand this one",

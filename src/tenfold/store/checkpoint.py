@@ -28,6 +28,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     files, packs, catalog, log = parts.files, parts.packs, parts.catalog, parts.log
     number, log_start = files.next_checkpoint, log.cut()
     files.next_checkpoint += 1
+    rows = _bury(parts)
     dirty, files.dirty = files.dirty, {}
     meta, parts.changed_meta = parts.changed_meta, {}
     if renew:
@@ -35,7 +36,6 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
         meta |= parts.meta
     parts.writing_bytes, parts.dirty_bytes, parts.dirty_since = parts.dirty_bytes, 0, None
     sizes = {pack: pack.size for pack in packs.all.values() if pack.size != pack.counted}
-    rows = {}
     for index, file in dirty.items():
         loose_nodes = 0
         for region in regions_of(file):
@@ -58,6 +58,18 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     for file in dirty.values():
         files.settle(file)
     await catalog.remove_old()
+
+
+def _bury(parts: Parts) -> dict[bytes, bytes]:
+    """Put new plots to use, and remove the rows that they hold. One frame of the catalog must record both."""
+    burials, parts.graves.burials, removed = parts.graves.burials, [], {}
+    for burial in burials:
+        for key, value in parts.graves.use(burial).items():
+            parts.apply_meta(key, value)
+        for index, raw in burial.rows.items():
+            if parts.heads.rows.get(index) == raw and index not in parts.files.busy:
+                removed[index] = parts.heads.put_row(index, None)
+    return removed
 
 
 def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:

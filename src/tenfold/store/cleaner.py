@@ -1,7 +1,12 @@
-"""Giving back space and memory: emptying packs that are largely dead, and folding loose nodes into maps."""
+"""Giving back space and memory: emptying largely dead packs, folding nodes into maps, and burying dead rows."""
 
 import itertools
+import math
+from functools import partial
 
+from tenfold.store.checkpoint import LAST_INDEX
+from tenfold.store.files import SHORT_PIN_S
+from tenfold.store.graves import Burial
 from tenfold.store.packs import MIN_PACK_BYTES, Pack
 from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
@@ -9,31 +14,36 @@ from tenfold.store.regions import regions_of
 MIN_DEAD_BYTES = 128 << 10
 BUSY_SLACK_BYTES = 32 << 20
 BATCH_BYTES = 32 << 20
+PACKS_FOR_ROOM = 2
 MAX_LOOSE_NODES = 600_000
 """In all rows together. Each takes about 45 bytes."""
 FOLDED_AT_ONCE = 256
 ROWS_PER_STEP = 64
+DEAD_ROW_BYTES = 4 << 20
+"""What the rows of deleted files may take in memory. The more of them wait, the more share each write of a plot."""
+BURIED_AT_ONCE = 8192
+PLOTS_AT_ONCE = 32
 
 
 def dead_bytes(parts: Parts) -> int:
     return sum(max(0, pack.dead) for pack in parts.packs.all.values())
 
 
-def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
+def choose(parts: Parts, *, idle: bool = False, busy: bool = False, cramped: bool = False) -> list[Pack]:
     """Packs worth emptying, deadest first. Waiting makes that cheaper, so a busy store is the least eager."""
     packs = parts.packs
     dead = dead_bytes(parts)
     tight = parts.free_bytes < dead
     if busy and not tight and dead < BUSY_SLACK_BYTES + packs.size // 4:
         return []
-    fraction = 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
+    fraction = 1 / 32 if cramped else 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
     staging = {extent.pack for extent in parts.staged}
     chosen = [
         pack
         for pack in packs.all.values()
-        if pack.dead > max(MIN_DEAD_BYTES, pack.size * fraction)
+        if pack.dead > max(0 if cramped else MIN_DEAD_BYTES, pack.size * fraction)
         and pack.number not in staging
-        and (pack is packs.filling or pack.live)
+        and (pack.live or pack in packs.filling.values())
     ]
     return sorted(chosen, key=lambda pack: pack.live / pack.size)
 
@@ -41,20 +51,37 @@ def choose(parts: Parts, *, idle: bool, busy: bool) -> list[Pack]:
 async def clean(parts: Parts, chosen: list[Pack], *, idle: bool) -> bool:
     """False if some had to be left for lack of room. What only idleness made worthwhile ends with the next save."""
     all_fitted, saves = True, parts.saves
-    if parts.packs.filling in chosen:
-        parts.packs.filling = None
+    parts.packs.filling = {moved: pack for moved, pack in parts.packs.filling.items() if pack not in chosen}
     while chosen and not (idle and parts.saves != saves):
         # Moving a record also rewrites its map and its row.
         volume = parts.volume
         room = (volume.disk.free_bytes() + volume.ballast_bytes - parts.packs.buffered_bytes - parts.dirty_bytes) // 2
         batch = [chosen.pop(0)]
-        while chosen and sum(pack.live for pack in batch) + chosen[0].live < min(room, BATCH_BYTES):
+        while chosen and sum(pack.live for pack in batch) + chosen[0].live < min(room, BATCH_BYTES, parts.free_bytes):
             batch.append(chosen.pop(0))
         all_fitted &= all(pack.live < room for pack in batch)
         if batch := [pack for pack in batch if 0 < pack.live < room]:
             await _empty(parts, batch)
             await _checkpoint(parts)
     return all_fitted
+
+
+async def make_room(parts: Parts) -> bool:
+    """For saves that are waiting: free the dead bytes that cost least to free. False if none could be."""
+    parts.files.expire(math.inf)
+    size = parts.packs.size - parts.accepted_bytes
+    await _checkpoint(parts)
+    if parts.free_bytes < parts.wanted_bytes:
+        await clean(parts, choose(parts, cramped=True)[:PACKS_FOR_ROOM], idle=False)
+    if parts.packs.size - parts.accepted_bytes < size or parts.free_bytes >= parts.wanted_bytes:
+        return True
+    if parts.files.expire_pins(parts.volume.now() + SHORT_PIN_S):
+        return True
+    # The records that a map leads to all count as live, until it is written again without those that edits replaced.
+    loose = len(parts.heads.loose)
+    if loose:
+        await fold_oldest(parts)
+    return len(parts.heads.loose) < loose
 
 
 async def _empty(parts: Parts, batch: list[Pack]) -> None:
@@ -97,7 +124,40 @@ async def fold_oldest(parts: Parts) -> None:
     await _checkpoint(parts)
 
 
+def has_rows_to_bury(parts: Parts) -> bool:
+    return parts.heads.dead_bytes > DEAD_ROW_BYTES or bool(parts.graves.worn)
+
+
+async def bury(parts: Parts, start: bytes) -> bytes | None:
+    """Move dead rows into some plots, from an index on. Returns where to go on, or None if it can do no more."""
+    heads, graves, burials, room = parts.heads, parts.graves, list[Burial](), BURIED_AT_ONCE
+    began = start
+    while room and start != LAST_INDEX and len(burials) < PLOTS_AT_ONCE:
+        at = graves.position(start)
+        plot, following = [*graves.plots[at : at + 2], None, None][:2]
+        stop = following.first if following else LAST_INDEX
+        dead = (index for index in heads.between(start, stop) if index in heads.dead and index not in parts.files.busy)
+        rows = {index: heads.rows[index] for index in itertools.islice(dead, room)}
+        if rows or plot in graves.worn:
+            if parts.free_bytes < 3 * sum(map(len, rows.values())) + (plot.size if plot else 0):
+                break
+            burials.append(await graves.prepare(plot, rows))
+        room -= len(rows)
+        start = stop if room else max(rows) + b"\0"
+        await parts.volume.breathe()
+    if burials:
+        await parts.volume.write(partial(parts.volume.sync, None))
+        graves.burials = burials
+        await _checkpoint(parts)
+        for burial in burials:
+            if burial.old:
+                await graves.remove(burial.old)
+    if start == LAST_INDEX:
+        return b"" if burials or began else None
+    return start if burials else None
+
+
 async def _checkpoint(parts: Parts) -> None:
     number = parts.wanted_checkpoint = parts.files.next_checkpoint
     parts.wake()
-    await parts.checkpoints.reach(number)
+    await parts.freed.reach(number)

@@ -24,5 +24,13 @@ class DiskFullError(RefusedError):
     """The disk, or the part of it that the volunteer gave, is full. Nothing was changed."""
 
 
+class CrampedError(DiskFullError):
+    """There is no room for this much now. `Store.make_room` may find some."""
+
+    def __init__(self, size: int) -> None:
+        super().__init__("the server's disk is full")
+        self.size = size
+
+
 class NoDescriptorsError(DiskFullError):
     """The process may open no more files. It passes as a full disk does, but has another cure."""

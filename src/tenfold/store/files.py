@@ -22,6 +22,8 @@ FILE_BYTES = 1024
 GRACE_S = 5.0
 MAX_SUPERSEDED = 4096
 MAX_PINS = 4096
+SHORT_PIN_S = 60.0
+"""A longer pin is worth writing its file's row for. A shorter one gives way to saves that have no room."""
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
@@ -55,11 +57,21 @@ class Version(msgspec.Struct, eq=False, gc=False):
 
 
 class File:
-    __slots__ = "changed_in", "charges", "frame", "index", "needs", "pins", "size", "state", "used", "versions"
+    __slots__ = "changed_in", "charges", "frame", "index", "known", "needs", "pins", "size", "state", "used", "versions"
 
     def __init__(self, index: bytes, raw: bytes) -> None:
-        row = decode_row(raw) if raw else None
         self.index = index
+        self.known = bool(raw)
+        """Otherwise it may have a grave, for which nobody has looked yet."""
+        self.frame = 0
+        """The log frame that makes the state durable, together with the checkpoint `needs`."""
+        self.needs = 0
+        self.changed_in = 0
+        """The checkpoint that writes its newest change."""
+        self.take_row(raw)
+
+    def take_row(self, raw: bytes) -> None:
+        row = decode_row(raw) if raw else None
         self.state = state_of(row)
         self.charges = row.charges if row else {}
         self.used, self.size = row.used if row else {}, len(raw) + FILE_BYTES
@@ -72,11 +84,6 @@ class File:
             packs = frozenset(row.used)
             for at, (copy, (tree, _)) in enumerate(zip(copies, trees.decode(row.trees), strict=True)):
                 self.versions[key_of(copy)] = Version(copy, tree, packs, None if at < len(self.state.copies) else 0.0)
-        self.frame = 0
-        """The log frame that makes the state durable, together with the checkpoint `needs`."""
-        self.needs = 0
-        self.changed_in = 0
-        """The checkpoint that writes its newest change."""
 
     def is_pinned(self, version_id: bytes) -> bool:
         return any(pinned == version_id for pinned, _ in self.pins)
@@ -153,6 +160,16 @@ class Files:
             self._rest(file)
         return file
 
+    def exhume(self, index: bytes, grave: bytes) -> File:
+        """As `get`, given what the graves have of the file at this instant."""
+        file = self.get(index)
+        if grave and not file.known:
+            self._hold(file)
+            file.take_row(grave)
+            self.settle(file)
+        file.known = True
+        return file
+
     def _rest(self, file: File) -> None:
         while self._idle and self._idle_bytes + file.size > CACHED_BYTES:
             self._idle_bytes -= self._idle.popitem(last=False)[1].size
@@ -197,7 +214,7 @@ class Files:
         if charges != file.charges:
             self._heads.charge(charges, 1)
             self._heads.charge(file.charges, -1)
-        file.state, file.charges = state, charges
+        file.state, file.charges, file.known = state, charges, True
         self._heads.change(file.index, number, state)
         self.touch(file)
 

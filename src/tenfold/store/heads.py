@@ -49,6 +49,11 @@ def decode_row(raw: bytes) -> Row:
     return _decode(memoryview(raw)[_HEAD.size :])
 
 
+def summary_in(raw: bytes) -> bytes:
+    summary: bytes = _HEAD.unpack_from(raw)[1]
+    return summary
+
+
 class Totals(NamedTuple):
     files: int
     """Files with a known version, unless the newest is a deletion."""
@@ -80,6 +85,9 @@ class Heads:
         """The file that had each of those change numbers, unless it has changed again."""
         self.usage: Counter[bytes] = Counter()
         self.row_bytes = 0
+        self.dead: dict[bytes, int] = {}
+        """The rows that could go into graves, with their sizes: those of files that are deleted, or only claimed."""
+        self.dead_bytes = 0
         self.loose: dict[bytes, int] = {}
         """Files with loose nodes, the longest unchanged first."""
         self.loose_nodes = 0
@@ -102,7 +110,7 @@ class Heads:
         if index not in self.rows:
             return b""
         raw = _HEAD.pack(*self.head(index)) + _encode(row) if row else b""
-        self.count(index, len(raw) - len(self.rows[index]), row.loose_nodes if row else 0)
+        self.count(index, len(self.rows[index]), raw, row)
         if row:
             self.rows[index] = raw
         else:
@@ -112,8 +120,13 @@ class Heads:
         self._newer.pop(index, None)
         return raw
 
-    def count(self, index: bytes, more_bytes: int, loose_nodes: int) -> None:
-        self.row_bytes += more_bytes
+    def count(self, index: bytes, old_bytes: int, raw: bytes, row: Row | None) -> None:
+        self.row_bytes += len(raw) - old_bytes
+        self.dead_bytes -= self.dead.pop(index, 0)
+        if row and not (row.used or row.charges or row.pins or exists(summary_in(raw))):
+            self.dead[index] = len(raw)
+            self.dead_bytes += len(raw)
+        loose_nodes = row.loose_nodes if row else 0
         self.loose_nodes += loose_nodes - self.loose.pop(index, 0)
         if loose_nodes:
             self.loose[index] = loose_nodes

@@ -50,8 +50,10 @@ def layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int, int]:
 
 
 class Log:
-    def __init__(self, volume: Volume) -> None:
+    def __init__(self, volume: Volume, limit_bytes: int) -> None:
         self._volume = volume
+        self.limit_bytes = limit_bytes
+        """Of each file."""
         self.sizes = [volume.size(name) for name in LOG_NAMES]
         self.synced = volume.watermark(0)
         self.synced_change = volume.watermark(0)
@@ -218,7 +220,7 @@ class Log:
         if end > self.sizes[frame.file]:
             # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
             growth = min(end, MAX_GROWTH_BYTES) * (256 + frame.number % 256) // 512
-            self._grow(frame.file, round_up(end + growth, BLOCK_BYTES))
+            self._grow(frame.file, round_up(max(end, min(end + growth, self.limit_bytes)), BLOCK_BYTES))
         self._write_frame(frame)
         self._mark_end(frame.file, frame.end, frame.number + 1)
 
@@ -245,9 +247,8 @@ class Log:
         return self._oldest_file != self._file or self._offset + BLOCK_BYTES > size
 
     def trim(self, size: int) -> None:
-        if max(self.sizes) > size:
-            self._trim_bytes = size
-            self.request(0)
+        self._trim_bytes = size
+        self.request(0)
 
     def _shrink(self, size: int) -> None:
         for file, name in enumerate(LOG_NAMES):

@@ -1,4 +1,4 @@
-"""Parts of trees that are kept on disk, each with as many spare cells as it has cells, and a cache of those used lately."""
+"""Parts of trees that are kept on disk, each with spare cells, and a cache of those used lately."""
 
 from collections import OrderedDict
 

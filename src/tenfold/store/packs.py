@@ -15,6 +15,8 @@ from tenfold.store.volume import JOB_BYTES, Volume
 OFFSET_BITS = 28
 MIN_PACK_BYTES = 2 << 20
 MAX_PACK_BYTES = 128 << 20
+PACKS = 32
+"""Between those limits, a pack takes this part of the store."""
 BUFFER_BYTES = 8 << 20
 SYNC_BYTES = 16 << 20
 NEARBY_BYTES = 64 << 10
@@ -83,19 +85,25 @@ class Packs:
         self._cached = volume.disk.read_cached
         numbers = [int(match[1], 16) for name in names if (match := PACK_NAME.fullmatch(name))]
         self.all = {number: Pack(number, volume.size(name_of(number))) for number in numbers}
-        self.filling: Pack | None = None
+        self.filling: dict[bool, Pack] = {}
+        """The packs that are being appended to. What the cleaner moves has its own, since uploads hold on to theirs."""
         self._last_number = max(self.all, default=0)
         self.size = sum(pack.size for pack in self.all.values())
+        self.least_bytes = MIN_PACK_BYTES
         self.removals = 0
         self.buffered_bytes = 0
         self.unsynced: dict[Pack, None] = {}
 
-    def current(self) -> Pack:
+    @property
+    def full_bytes(self) -> int:
         """Small packs let a small store free space with little copying; large ones keep a large store's list short."""
-        pack = self.filling
-        if pack is None or pack.size >= MAX_PACK_BYTES or (pack.size >= self.size >> 4 and pack.size >= MIN_PACK_BYTES):
+        return min(max(self.least_bytes, self.size // PACKS), MAX_PACK_BYTES)
+
+    def current(self, *, moved: bool = False) -> Pack:
+        pack = self.filling.get(moved)
+        if pack is None or pack.size >= self.full_bytes:
             self._last_number += 1
-            pack = self.filling = self.all[self._last_number] = Pack(self._last_number, 0)
+            pack = self.filling[moved] = self.all[self._last_number] = Pack(self._last_number, 0)
         return pack
 
     def append(self, pack: Pack, data: bytes) -> int:

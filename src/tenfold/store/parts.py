@@ -10,7 +10,9 @@ from tenfold.format.tree import Node
 from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
+from tenfold.store.errors import CrampedError
 from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version
+from tenfold.store.graves import Graves
 from tenfold.store.heads import Heads
 from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
 from tenfold.store.maps import Maps
@@ -18,9 +20,12 @@ from tenfold.store.packs import Packs
 from tenfold.store.reading import Reading
 from tenfold.store.regions import Regions
 from tenfold.store.trees import Block
-from tenfold.store.volume import MAX_BALLAST_BYTES, Volume
+from tenfold.store.volume import Volume, ballast_for
 
 MAX_LOG_BYTES = 64 << 20
+PARTS = 64
+MIN_PART_BYTES = 256 << 10
+"""On a small disk, a log file or a new pack takes only that part of it. Several fit in what growth leaves free."""
 RESERVE_BYTES = 2 << 20
 UNCHECKED_BYTES = 32 << 10
 """How much is accepted before asking the disk again how full it is."""
@@ -53,18 +58,25 @@ class Parts:
         names = volume.disk.names()
         self.volume = volume
         self.capacity_bytes = capacity_bytes
-        self.log_limit_bytes = MAX_LOG_BYTES if capacity_bytes is None else min(MAX_LOG_BYTES, capacity_bytes // 16)
-        self.log = Log(volume)
         self.catalog = Catalog(volume, names)
         self.packs = Packs(volume, names)
+        disk_bytes = self.packs.size + volume.disk.free_bytes()
+        part_bytes = max(MIN_PART_BYTES, min(capacity_bytes or disk_bytes, disk_bytes) // PARTS)
+        self.packs.least_bytes = min(self.packs.least_bytes, part_bytes)
+        self.log = Log(volume, min(MAX_LOG_BYTES, part_bytes))
         self.maps = Maps(self.packs)
         self.heads = Heads()
+        self.graves = Graves(volume, names)
         self.files = Files(self.heads)
         self.regions = Regions(self.files, self.packs, self.maps)
         self.meta: dict[bytes, bytes] = {}
         self.changed_meta: dict[bytes, bytes | None] = {}
         """Since the last checkpoint began."""
         self.checkpoints = volume.watermark(0)
+        self.freed = volume.watermark(0)
+        """The last checkpoint after which dead packs have been removed."""
+        self.wanted_bytes = 0
+        """The most room that a save is waiting for."""
         self.wanted_checkpoint = 0
         self.needed_checkpoint = 0
         """The last checkpoint that a change needs because it is not in the log."""
@@ -75,7 +87,7 @@ class Parts:
         self.saves = 0
         self.freed_bytes = 0
         """About how much files have shrunk by, since that last made a difference to the free space."""
-        self._allowance_bytes = 0
+        self.accepted_bytes = self._allowance_bytes = 0
         self.wake: Callable[[], None] = lambda: None
         """Tells the background jobs that there is work."""
 
@@ -84,7 +96,7 @@ class Parts:
     @property
     def used_bytes(self) -> int:
         catalog_bytes = 2 * self.catalog.size + self.dirty_bytes + self.writing_bytes
-        return self.packs.size + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
+        return self.packs.size + self.graves.size + catalog_bytes + sum(self.log.sizes) + self.volume.ballast_bytes
 
     @property
     def free_bytes(self) -> int:
@@ -92,21 +104,24 @@ class Parts:
             return 0
         promised = 2 * (self.dirty_bytes + self.writing_bytes) + self.packs.buffered_bytes
         # The cleaner copies before it frees, and so does a new generation of the catalog.
-        reserve = RESERVE_BYTES + min(self.packs.size >> 6, 64 * RESERVE_BYTES) + 3 * self.heads.row_bytes
+        ballast_bytes = ballast_for(self.packs.size)
+        reserve = RESERVE_BYTES + max(0, 2 * self.packs.full_bytes - ballast_bytes) + 3 * self.heads.row_bytes
         free = self.volume.disk.free_bytes() - promised - reserve
         if self.capacity_bytes is not None:
-            # The ballast and the log grow after the data that made them grow has been accepted.
-            slack = min(self.capacity_bytes // 16, 2 * MAX_BALLAST_BYTES)
-            free = min(free, self.capacity_bytes - slack - self.used_bytes)
-        return max(0, free)
+            free = min(free, self.capacity_bytes - self.used_bytes)
+        # The log and the ballast grow after the data that made them grow has been accepted.
+        log_due = max(0, 2 * self.log.limit_bytes - sum(self.log.sizes))
+        return max(0, free - log_due - max(0, ballast_bytes - self.volume.ballast_bytes))
 
     def require_room(self, size: int) -> None:
         if size > self._allowance_bytes:
             free = self.free_bytes
             if size > free:
-                raise self.volume.refusal()
+                self.volume.check_not_full()
+                raise CrampedError(size)
             self._allowance_bytes = min(free, max(size, self.volume.ballast_bytes // 16, UNCHECKED_BYTES))
         self._allowance_bytes -= size
+        self.accepted_bytes += size
 
     # ---- Changes ----
 
@@ -115,9 +130,9 @@ class Parts:
         log = self.log
         if loggable and not log.fits(size):
             growth = size + 2 * MAX_GROWTH_BYTES
-            loggable = log.end_after(size) <= self.log_limit_bytes and self.volume.disk.free_bytes() > growth
-        if not loggable and self.volume.full:
-            raise self.volume.refusal()
+            loggable = log.end_after(size) <= log.limit_bytes and self.volume.disk.free_bytes() > growth
+        if not loggable:
+            self.volume.check_not_full()
         return loggable
 
     def _changed(self, size: int) -> None:

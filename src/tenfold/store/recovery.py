@@ -19,6 +19,7 @@ from tenfold.store import format1
 from tenfold.store.catalog import CATALOG_NAME
 from tenfold.store.checkpoint import checkpoint
 from tenfold.store.delta import Delta, Run
+from tenfold.store.graves import PLOT
 from tenfold.store.heads import decode_row
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, read_log
@@ -46,7 +47,7 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     for name in old_names:
         await volume.write(partial(volume.remove, name))
     for pack in [pack for pack in parts.packs.all.values() if not (pack.live or pack in parts.packs.unsynced)]:
-        if pack is not parts.packs.filling and not parts.files.uses(pack.number):
+        if pack not in parts.packs.filling.values() and not parts.files.uses(pack.number):
             await parts.packs.remove(pack)
     if not formats:
         await volume.fill_ballast(0)
@@ -71,9 +72,9 @@ async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[b
 async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Parts:
     parts, lost = Parts(volume, capacity_bytes), set[bytes]()
     await _load_catalog(parts, lost)
-    catalog, log = parts.catalog, parts.log
+    catalog, log, missing_plots = parts.catalog, parts.log, await parts.graves.open(parts.meta)
     frames, log_whole = await read_log(volume, log, catalog.log_start) if catalog.number else ([], False)
-    whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number, bool(lost)
+    whole, mend = log_whole and catalog.whole and log.checkpoint <= catalog.number and not missing_plots, bool(lost)
     finished = catalog.number
     catalog.number = log.checkpoint = max(catalog.number, log.checkpoint)
     parts.files.written, parts.files.next_checkpoint = catalog.number, catalog.number + 1
@@ -87,7 +88,7 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
         if catalog.number or not new:
             part = "catalog" if log_whole or not finished else "log"
             logger.error("the store's %s is damaged; keeping what is left, and catching up as an empty one would", part)
-        for key in list(parts.meta):
+        for key in [key for key in parts.meta if not key.startswith(PLOT)] + [plot.key for plot in missing_plots]:
             parts.apply_meta(key, None)
         await _begin(parts)
     elif lost:
@@ -127,7 +128,7 @@ async def _load_catalog(parts: Parts, lost: set[bytes]) -> None:
                     del rows[index]
     for index, raw in rows.items():
         row = decode_row(raw)
-        heads.count(index, len(raw), row.loose_nodes)
+        heads.count(index, 0, raw, row)
         heads.charge(row.charges, 1)
         parts.packs.count(row.used, 1)
         if row.pins:

@@ -20,7 +20,7 @@ ROW_NODES = 24
 """A region with no more nodes than this stays in the row, so that a small file is read in one seek."""
 WORTH_A_READ_NODES = 512
 MAX_LOOSE_NODES = 2048
-WASTED_CHUNKS = 64
+WASTED_CHUNKS = 8
 
 
 def regions_of(file: File) -> list[int]:
@@ -125,10 +125,11 @@ class Regions:
         return nodes > WORTH_A_READ_NODES or all(map(self._maps.cached, maps))
 
     async def fold(self, index: bytes, number: int, *, only_if_due: bool) -> int:
-        """Returns how many loose nodes are left. The caller sees to it that the file's row is written."""
+        """Returns about how many loose nodes are left. The caller sees to it that the file's row is written."""
         nodes, maps = Region(self._files.get(index), number).survey()
-        if not (self._is_due(nodes, maps) or (nodes > ROW_NODES and not only_if_due)):
-            return nodes if nodes > ROW_NODES else 0
+        is_loose = nodes > ROW_NODES or any(used < map_.chunks for map_, used in maps.items())
+        if not (self._is_due(nodes, maps) or (is_loose and not only_if_due)):
+            return nodes + 1 if is_loose else 0
         region = await self._unfolded(index, number, lambda map_: True, list(maps))
         self._maps.worn -= {map_.place for map_ in maps}
         if any(itertools.islice(trees.tips(region.trees), ROW_NODES // 2, None)):
@@ -150,7 +151,7 @@ class Regions:
         for place, length in spans:
             data = await packs.read(place, length)
             starts.append(place)
-            moved.append(packs.append(packs.current(), data))
+            moved.append(packs.append(packs.current(moved=True), data))
             self.filled.add(moved[-1] >> OFFSET_BITS)
             await packs.pace()
 

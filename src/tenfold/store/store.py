@@ -14,19 +14,28 @@ from tenfold.store.arm import Urgency, urgency, working_for
 from tenfold.store.checkpoint import LAST_INDEX
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
-from tenfold.store.errors import DamagedError, DiskFullError, StoreError
-from tenfold.store.files import EMPTY_STATE, state_of
+from tenfold.store.errors import CrampedError, DamagedError, DiskFullError, StoreError
+from tenfold.store.files import EMPTY_STATE, SHORT_PIN_S, state_of
 from tenfold.store.heads import Totals
 from tenfold.store.parts import LOST, Parts
 from tenfold.store.recovery import recover
 from tenfold.store.upkeep import Upkeep
 from tenfold.store.volume import Volume
 
-__all__ = ["DamagedError", "Delta", "DiskFullError", "Extent", "Run", "Store", "StoreError", "Totals", "Urgency"]
+__all__ = [
+    "CrampedError",
+    "DamagedError",
+    "Delta",
+    "DiskFullError",
+    "Extent",
+    "Run",
+    "Store",
+    "StoreError",
+    "Totals",
+    "Urgency",
+]
 
 MAX_STAGED_BYTES = 64 << 20
-SHORT_PIN_S = 60.0
-"""A longer pin is worth writing its file's row for."""
 
 
 def _bucket_key(bucket: int) -> bytes:
@@ -45,7 +54,7 @@ class Store:
         self._stopped = parts.volume.watermark(0)
         self.lost = {key.removeprefix(LOST) for key in parts.meta if key.startswith(LOST)}
         """Files whose last state was destroyed. What the store says of them may be older than what it once said."""
-        self.fresh = len(parts.meta) == len(self.lost)
+        self.fresh = len(parts.meta) == len(self.lost) + len(parts.graves.plots)
         """No meta value was found at the start: the folder is new, or has lost something. It may still hold files."""
 
     @classmethod
@@ -63,15 +72,18 @@ class Store:
             asyncio.get_running_loop().call_soon(parts.wake)
         return store
 
-    # ---- States. None of these waits for the disk. ----
+    # ---- States. Only `load` and `list_all` see files that are in graves, and only they read the disk. ----
 
     async def load(self, index: bytes) -> FileState:
-        """For a file that is about to be used. Never suspends."""
+        """For a file that is about to be used. Suspends only for one that has no row in memory."""
         self._volume.check()
-        return self._files.get(index).state
+        file = self._files.get(index)
+        if not file.known:
+            file = self._files.exhume(index, await self._parts.graves.find(index))
+        return file.state
 
     def head(self, index: bytes) -> FileState:
-        """The same, for a passing look."""
+        """For a passing look."""
         file = self._files.cached(index)
         return file.state if file else state_of(self._heads.row(index))
 
@@ -79,6 +91,13 @@ class Store:
         """Storage indexes from `lo` up to `hi`, in order, with their summaries."""
         found = ((index, self._heads.head(index)[1]) for index in self._heads.between(lo, hi))
         return list(itertools.islice((entry for entry in found if entry[1]), limit))
+
+    async def list_all(self, lo: bytes, hi: bytes, limit: int) -> list[tuple[bytes, bytes]]:
+        """As `heads`, with the graves."""
+        with working_for(Urgency.BULK):
+            graves = await self._parts.graves.heads(lo, hi, limit)
+        heads = self.heads(lo, hi, limit)
+        return sorted((dict(graves) | dict(heads)).items())[:limit] if graves else heads
 
     async def scan(self, lo: int, hi: int, after: bytes = b"", limit: int = 1024) -> list[tuple[bytes, FileState]]:
         """Files in those buckets with an index above `after`, in order. Fewer than `limit` means no more."""
@@ -130,6 +149,8 @@ class Store:
         if len(index) != HASH_BYTES or (lazy and delta):
             raise ValueError("that is not a storage index, or not a change that may be lost")
         file = self._files.get(index)
+        if not file.known and self._parts.graves.plots:
+            raise ValueError("a file must be loaded just before it is saved")
         if delta:
             delta.check()
             if delta.extents and not all((extent.whole or extent) in self._parts.staged for extent in delta.extents):
@@ -137,6 +158,11 @@ class Store:
         elif state == file.state:
             return
         self._parts.save(file, state, delta, lazy=lazy)
+
+    async def make_room(self, error: CrampedError) -> None:
+        """Wait until what was refused would fit. Raises that error if live data leaves no room for it."""
+        if not await self._upkeep.make_room(error.size):
+            raise error
 
     async def durable(self, index: bytes) -> None:
         """Wait until everything saved so far for this file would survive a power cut."""
@@ -165,7 +191,12 @@ class Store:
         run.check(MAX_CHUNKS)
         if len(records) > MAX_STAGED_BYTES:
             raise ValueError("too much to stage at once")
-        parts.require_room(len(records) + 3 * len(leaves))
+        while True:
+            try:
+                parts.require_room(len(records) + 3 * len(leaves))
+                break
+            except CrampedError as error:
+                await self.make_room(error)
         pack = parts.packs.current()
         extent = Extent(first, run.count, run.lay_out(parts.packs, pack), pack.number)
         parts.staged[extent] = None
@@ -262,8 +293,8 @@ class Store:
 
     @property
     def row_bytes(self) -> int:
-        """The size of all files' rows, which stay in memory. It is as of the last checkpoint."""
-        return self._parts.heads.row_bytes
+        """The size of the rows that must stay in memory, which deleted files' need not. As of the last checkpoint."""
+        return self._parts.heads.row_bytes - self._parts.heads.dead_bytes
 
     def get_meta(self, key: bytes) -> bytes | None:
         return self._parts.meta.get(key)

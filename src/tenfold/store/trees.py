@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
 from tenfold.format.tree import EMPTY, Node
-from tenfold.store.packs import OFFSET_BITS, Range
+from tenfold.store.packs import OFFSET_BITS, Range, joined
 
 _UNKNOWN = b""
 
@@ -191,7 +191,7 @@ def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
     numbers: dict[Tree, int] = {None: 0}
     nodes: list[Any] = []
     maps: dict[Map, int] = {}
-    used: Counter[int] = Counter()
+    ranges: list[Range] = []
 
     def add(tree: Tree, level: int) -> int:
         if tree in numbers:
@@ -200,18 +200,19 @@ def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
             nodes.append((add(tree.left, level - 1), add(tree.right, level - 1), tree.hash))
         elif isinstance(tree, Block):
             nodes.append((tree.hash, tree.records, tree.leaves, tree.mirror)[: 4 if tree.mirror else 3])
-            used[tree.records >> OFFSET_BITS] += RECORD_BYTES << level
-            used[tree.leaves >> OFFSET_BITS] += HASH_BYTES << level
-            used[tree.mirror >> OFFSET_BITS] += HASH_BYTES << level
+            ranges.extend(tree.ranges(level))
         elif tree:
             nodes.append((tree.hash, maps.setdefault(tree.map, len(maps)), ~tree.tree))
         numbers[tree] = len(nodes)
         return len(nodes)
 
     tops = [(add(tree, top), top) for tree, top in trees]
+    used: Counter[int] = Counter()
+    # One version may have a block whole, and another a part of it.
+    for place, length in joined(ranges, 0, 0) if len(trees) > 1 else ranges:
+        used[place >> OFFSET_BITS] += length
     for map_ in maps:
         used.update(map_.used)
-    del used[0]
     return _encode(_Flat(tops, nodes, list(maps))), len(nodes), used
 
 

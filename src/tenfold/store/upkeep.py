@@ -34,7 +34,7 @@ class Upkeep:
         spread = 0.75 + parts.volume.disk.random(1)[0] / 512
         self._checkpoint_s = CHECKPOINT_S * spread
         self._tick_s = TICK_S * (1.5 - spread / 2) - TICK_S / 8
-        self._pressing_bytes = parts.log_limit_bytes * spread * 0.6
+        self._pressing_bytes = parts.log.limit_bytes * spread * 0.6
         self._saves = -1
         """How many saves there had been at the last tick."""
         self._last_save = 0.0
@@ -48,6 +48,10 @@ class Upkeep:
         """The cleaner lacked room, and should try again once some is freed."""
         self._freeing_until = 0.0
         """Deletions have freed much, which a store that is never idle should not keep until its usual checkpoint."""
+        self._stuck_at = -1
+        """The checkpoint after which no room could be made. It is not tried again before the next."""
+        self._buried_to = b""
+        """Burying sweeps round the storage indexes, so that each plot has collected as many rows as it can."""
         parts.wake = self.wake
 
     def _pressing(self) -> bool:
@@ -71,6 +75,7 @@ class Upkeep:
         parts = self._parts
         late = parts.log.end_after(0) > self._pressing_bytes or parts.packs.buffered_bytes > 3 * BUFFER_BYTES // 2
         waited_for = late or parts.needed_checkpoint > parts.checkpoints.value or parts.volume.closing
+        waited_for |= bool(parts.wanted_bytes)
         parts.volume.arm.hurry(Urgency.CHECKPOINT, waited_for, parts.volume.loop)
 
     async def _run(self) -> None:
@@ -107,7 +112,7 @@ class Upkeep:
         now, free_bytes = parts.volume.now(), parts.free_bytes
         if parts.freed_bytes > free_bytes // 16:
             parts.freed_bytes, self._freeing_until = 0, now + 3 * GRACE_S
-        short_of_room = parts.files.dirty and (free_bytes < parts.log_limit_bytes or now < self._freeing_until)
+        short_of_room = parts.files.dirty and (free_bytes < parts.log.limit_bytes or now < self._freeing_until)
         return now - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
@@ -119,7 +124,8 @@ class Upkeep:
         parts, catalog = self._parts, self._parts.catalog
         meta_bytes = sum(len(key) + len(value) for key, value in parts.meta.items())
         live = parts.heads.row_bytes + 2 * (LABEL_ENTRY_BYTES * len(parts.heads.rows) + meta_bytes)
-        slack = live // 4 + IDLE_CATALOG_SLACK_BYTES if self._is_idle() else live * 3 // 4 + CATALOG_SLACK_BYTES
+        thrifty = self._is_idle() or parts.wanted_bytes
+        slack = live // 4 + IDLE_CATALOG_SLACK_BYTES if thrifty else live * 3 // 4 + CATALOG_SLACK_BYTES
         wanted = catalog.worn or catalog.size > live + slack
         return wanted and catalog.copied is None and parts.volume.disk.free_bytes() > 3 * live + CATALOG_SLACK_BYTES
 
@@ -128,14 +134,15 @@ class Upkeep:
         self._parts.catalog.check_sizes()
         await checkpoint(self._parts, renew=self._should_renew())
         self._hurry()
-        if self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:  # The next checkpoint needs room too.
-            self._parts.files.expire(math.inf)
+        if self._parts.wanted_bytes or self._parts.volume.disk.free_bytes() < RESERVE_BYTES // 2:
+            self._parts.files.expire(math.inf)  # Saves, and the next checkpoint, come before readers that are behind.
         await self._remove_dead_packs()
+        self._parts.freed.advance(self._parts.files.written)
 
     async def _remove_dead_packs(self) -> None:
         """Only between checkpoints, when the live counts are those of the catalog on disk."""
         packs = self._parts.packs
-        for pack in [pack for pack in packs.all.values() if not pack.live and pack is not packs.filling]:
+        for pack in [pack for pack in packs.all.values() if not pack.live and pack not in packs.filling.values()]:
             if not self._is_needed(pack):
                 await packs.remove(pack)
                 if self._cramped:
@@ -163,26 +170,52 @@ class Upkeep:
         idle = self._is_idle() and not parts.files.dirty
         if self._cleaner:
             parts.volume.arm.hurry(Urgency.CLEANING, parts.free_bytes < cleaner.dead_bytes(parts), parts.volume.loop)
-        log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
         due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
-            self._tidy, self._cleaned_at = idle, parts.files.written
-            if idle and (self._should_renew() or parts.log.needs_checkpoint_to_trim(log_bytes)):
+            self._tidy, self._cleaned_at = idle and not parts.files.superseded_count, parts.files.written
+            if idle and self._should_renew():
                 parts.wanted_checkpoint = parts.files.next_checkpoint
             chosen = cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s)
-            if chosen or cleaner.has_too_many_nodes(parts):
+            if chosen or cleaner.has_too_many_nodes(parts) or cleaner.has_rows_to_bury(parts):
                 self._cleaner = parts.volume.spawn(self._clean(chosen, idle))
             await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
-        if idle:
-            parts.log.trim(log_bytes)
         await self._remove_dead_packs()
+        log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
+        if idle and max(parts.log.sizes) > log_bytes:
+            if parts.log.needs_checkpoint_to_trim(log_bytes):
+                parts.wanted_checkpoint = parts.files.next_checkpoint
+            else:
+                parts.log.trim(log_bytes)
 
     async def _clean(self, chosen: list[Pack], idle: bool) -> None:
         urgency.set(Urgency.CLEANING)
         self._cramped = not await cleaner.clean(self._parts, chosen, idle=idle)
         while cleaner.has_too_many_nodes(self._parts) and self._parts.free_bytes:
             await cleaner.fold_oldest(self._parts)
-        self._cleaner = None
+        while cleaner.has_rows_to_bury(self._parts) and not self._parts.wanted_bytes:
+            if (reached := await cleaner.bury(self._parts, self._buried_to)) is None:
+                break
+            self._buried_to = reached
+        self._parts.wanted_bytes, self._cleaner = 0, None
+
+    async def make_room(self, size: int) -> bool:
+        """Wait while the cleaner frees this much. False if it cannot."""
+        parts = self._parts
+        while parts.free_bytes < size:
+            if self._stuck_at == parts.files.written or parts.volume.closing:
+                return False
+            parts.wanted_bytes = max(parts.wanted_bytes, size)
+            parts.volume.arm.hurry(Urgency.CLEANING, True, parts.volume.loop)
+            self._cleaner = self._cleaner or parts.volume.spawn(self._make_room())
+            await asyncio.wait([self._cleaner])
+            parts.volume.check()
+        return True
+
+    async def _make_room(self) -> None:
+        urgency.set(Urgency.CLEANING)
+        if not await cleaner.make_room(self._parts):
+            self._stuck_at = self._parts.files.written
+        self._parts.wanted_bytes, self._cleaner = 0, None
 
     async def close(self) -> None:
         """Leave everything in a checkpoint, so that the next start has no log to replay."""

@@ -38,6 +38,10 @@ _NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
 _BAD_SECTOR = (errno.EIO, errno.EBADMSG)
 
 
+def ballast_for(live_bytes: int) -> int:
+    return min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
+
+
 class Volume:
     def __init__(self, disk: Disk) -> None:
         self.disk = disk
@@ -264,8 +268,9 @@ class Volume:
         """While some write is waiting for room, why."""
         return self._full if self._full and self.loop.time() < self._full_at + 2 * RETRY_S else None
 
-    def refusal(self) -> DiskFullError:
-        return type(self.full)(*self.full.args) if self.full else DiskFullError("the server's disk is full")
+    def check_not_full(self) -> None:
+        if full := self.full:
+            raise type(full)(*full.args)
 
     def _write_ballast(self, offset: int, stop: int) -> None:
         self.disk.write(BALLAST, offset, bytes(min(JOB_BYTES, stop - offset)))
@@ -276,8 +281,7 @@ class Volume:
 
     async def fill_ballast(self, live_bytes: int) -> None:
         """Hold room for recording deletions after some other program has filled the disk."""
-        wanted = min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
-        held = self.ballast_bytes
+        wanted, held = ballast_for(live_bytes), self.ballast_bytes
         if held * 2 <= wanted and max(held * 2, MIN_BALLAST_BYTES) <= (room := self.disk.free_bytes() // 4):
             self.ballast_bytes = wanted = min(wanted, room)
             with suppress(DiskFullError):

@@ -8,10 +8,10 @@
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
    their fair part of a server is therefore also held to what other servers report (see `audit.py`).
 6. Unfinished uploads are charged to nobody, so one sender's may take at most twice the owner's quota.
-7. A deleted file leaves a header behind for ever, which is charged to nobody. So a member who deletes files faster
+7. A deleted file leaves a header on the disk for ever, which is charged to nobody. So a member who deletes files faster
    than any honest program, for long enough, has to wait before making more.
-8. Every file's headers stay in memory, and a quota has room for millions. So new files and growth stop once they take
-   a quarter of the machine's. A server that ran out could not even start again.
+8. The headers of files that exist stay in memory, and a quota has room for millions. So new files and growth stop once
+   they take a quarter of the machine's. A server that ran out could not even start again.
 """
 
 import os

@@ -303,7 +303,7 @@ class Membership:
                 self._heartbeat.hear(server, request)
                 return reply
             case compared.GetDigests() | compared.GetHeads() | compared.GetStates():
-                return table.answer(local.store, local.boot, request)
+                return await table.answer(local.store, local.boot, request)
             case asked.AskHistory():
                 return await doubts.history(self.seat(request.index), request)
             case asked.Endorse() if request.group.bits == self._bits:

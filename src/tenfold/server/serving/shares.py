@@ -22,7 +22,7 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.serving import rot
-from tenfold.store.errors import DamagedError, DiskFullError
+from tenfold.store.errors import CrampedError, DamagedError, DiskFullError
 from tenfold.store.store import Delta, Store
 
 log = logging.getLogger(__name__)
@@ -107,7 +107,11 @@ class Shares:
         if new is not old or delta:
             if delta and not (old.copies and old.copies[-1].share == delta.share):
                 self._mark(index, delta.share)
-            self.store.save(index, new, delta, lazy=lazy)
+            try:
+                self.store.save(index, new, delta, lazy=lazy)
+            except CrampedError as error:
+                await self.store.make_room(error)
+                return await self._apply(index, rule, lazy=lazy)
             for waiter in self._waiters.pop(index, ()):
                 _wake(waiter)
         return old, new

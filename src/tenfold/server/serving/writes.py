@@ -118,7 +118,11 @@ class Writes:
         staging = self.uploads.open(peer, header, request.share)
         if request.records:
             self._admit_upload(sender, state, staging, len(request.records) // RECORD_BYTES)
-            await staging.add(request.first, request.records, request.proof)
+            try:
+                await staging.add(request.first, request.records, request.proof)
+            except DiskFullError:
+                self.uploads.end(sender, header, request.share)  # Its parts would keep the disk full.
+                raise
         else:
             staging.reuse(request.first, request.proof)
         return Resumed(inherited[:MAX_SPANS]) if inherited else Done()

@@ -57,7 +57,7 @@ class Comparison:
     async def _compare(self, where: Range) -> list[Range]:
         """Returns the parts to compare instead, if the range has too many files."""
         sources = self._sources
-        files, cells = table.cells_of(self._store, where)
+        files, cells = await table.cells_of(self._store, where)
         if files > RANGE_FILES:
             return where.split(_SPLIT_BITS)
         own = list(map(table.digest, cells))

@@ -43,10 +43,10 @@ def summary_of(store: Store, index: bytes) -> bytes:
     return b"".join(summary for _, summary in store.heads(index, index + b"\0", 1))
 
 
-def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
+async def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
     """How many files a range has, and the packed heads of each of its cells unless there are too many."""
     edges = where.edges(CELL_BITS)
-    heads = store.heads(edges[0], edges[-1], MAX_RANGE_FILES + 1)
+    heads = await store.list_all(edges[0], edges[-1], MAX_RANGE_FILES + 1)
     if len(heads) > MAX_RANGE_FILES:
         return len(heads), []
     if lost := {index: LOST for index in store.lost if edges[0] <= index < edges[-1]}:
@@ -56,7 +56,7 @@ def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
 
 
 async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[Head]:
-    """A group's heads above an index, with pauses for other work."""
+    """A group's heads above an index, with pauses for other work. Deleted files may be left out."""
     lo, hi = Range(group.bits, group.prefix).edges()
     lo = max(lo, after + b"\0")
     while page := store.heads(lo, hi, _SCAN_FILES):
@@ -66,16 +66,16 @@ async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[
         await asyncio.sleep(0)
 
 
-def answer(store: Store, boot: int, question: wire.Question) -> Message:
+async def answer(store: Store, boot: int, question: wire.Question) -> Message:
     if isinstance(question, wire.GetStates):
         states: list[bytes] = []
         size = 0
         for index in question.indexes:
             if size < _MAX_STATES_BYTES:
-                states.append(store.head(index).encode())
+                states.append((await store.load(index)).encode())
                 size += len(states[-1])
         return wire.States(boot, states)
-    files, cells = cells_of(store, question.range)
+    files, cells = await cells_of(store, question.range)
     if isinstance(question, wire.GetDigests):
         digests = list(map(digest, cells))
         return wire.Digests(boot, files, [] if digest_of_all(digests) == question.own else digests)
