@@ -5,7 +5,6 @@ import math
 from functools import partial
 
 from tenfold.store.checkpoint import LAST_INDEX
-from tenfold.store.files import SHORT_PIN_S
 from tenfold.store.graves import Burial
 from tenfold.store.packs import MIN_PACK_BYTES, Pack
 from tenfold.store.parts import Parts
@@ -75,7 +74,7 @@ async def make_room(parts: Parts) -> bool:
         await clean(parts, choose(parts, cramped=True)[:PACKS_FOR_ROOM], idle=False)
     if parts.packs.size - parts.accepted_bytes < size or parts.free_bytes >= parts.wanted_bytes:
         return True
-    if parts.files.expire_pins(parts.volume.now() + SHORT_PIN_S):
+    if parts.files.drop_repair_pins(parts.volume.now()):
         return True
     # The records that a map leads to all count as live, until it is written again without those that edits replaced.
     loose = len(parts.heads.loose)

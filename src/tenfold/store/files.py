@@ -23,7 +23,9 @@ GRACE_S = 5.0
 MAX_SUPERSEDED = 4096
 MAX_PINS = 4096
 SHORT_PIN_S = 60.0
-"""A longer pin is worth writing its file's row for. A shorter one gives way to saves that have no room."""
+"""A longer pin is worth writing its file's row for."""
+FOR_REPAIR = b"for repair/"
+"""Starts the holder of a pin that gives way to saves which have no room. Repair can go on from a newer version."""
 
 CopyKey = tuple[bytes, int]
 """A version's id and a share number."""
@@ -244,6 +246,11 @@ class Files:
             if version and version.superseded_at == since and not file.is_pinned(key[0]):
                 del file.versions[key]
                 self.settle(file)
+
+    def drop_repair_pins(self, now: float) -> bool:
+        for file in self._pinned:
+            file.pins |= {pin: now for pin in file.pins if pin[1].startswith(FOR_REPAIR)}
+        return self.expire_pins(now)
 
     def expire_pins(self, now: float) -> bool:
         """Whether that has changed some row."""

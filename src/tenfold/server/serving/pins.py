@@ -4,10 +4,11 @@ from collections import Counter
 from typing import NamedTuple
 
 from tenfold.format.chunks import MAX_CHUNKS
+from tenfold.format.deed import Pass, Role
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import LONGEST_PIN_S, PIN_S, Pin
 from tenfold.server.limits.pool import Pool
-from tenfold.store.files import MAX_PINS
+from tenfold.store.files import FOR_REPAIR, MAX_PINS
 from tenfold.store.store import Store
 
 MAX_KEPT_CHUNKS = 4 * MAX_CHUNKS
@@ -31,9 +32,10 @@ class Pins:
         self._kept: Counter[bytes] = Counter()
         self._swept_at = 0.0
 
-    def take(self, request: Pin, header: Header, reader: bytes, now: float, *, superseded: bool) -> None:
+    def take(self, request: Pin, header: Header, asker: Pass, now: float, *, superseded: bool) -> None:
         """Keep the version for as long as is asked, if the reader's bounds allow it."""
         self._sweep(now)
+        reader = FOR_REPAIR + asker.key if asker.role == Role.SERVER else asker.key
         key = header.id, reader, request.holder
         since = self._since.setdefault(header.id, now) if superseded else now
         for_s = min(request.for_s, since + LONGEST_PIN_S - now)

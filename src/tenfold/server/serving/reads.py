@@ -94,7 +94,7 @@ class Reads:
         if copies:
             header, now = copies[0].header, self._shares.peers.host.now()
             superseded = not any(copy in state.copies for copy in copies)
-            self._pins.take(request, header, peer.admission.key, now, superseded=superseded)
+            self._pins.take(request, header, peer.admission, now, superseded=superseded)
             await self._store.durable(request.index)
         return Pinned([copy.share for copy in copies], [list(copy.missing) for copy in copies])
 
