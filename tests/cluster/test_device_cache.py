@@ -75,12 +75,14 @@ async def test_copies_of_the_folder_may_all_save_at_once(home, tmp_path):
 
 
 FORKING = """
-import asyncio, os, sys, tenfold
+import asyncio, os, shutil, sys, tenfold
 
-async def run(cache, edit):
-    async with tenfold.connect(sys.argv[1]) as grid:
-        if cache:
-            grid.cache.sessions.put_back(cap.index, cache)
+home = sys.argv[1]
+
+async def run(session, edit):
+    async with tenfold.connect(home) as grid:
+        if session:
+            grid.cache.sessions.put_back(cap.index, session)
         return await edit(grid)
 
 async def create(grid):
@@ -93,6 +95,7 @@ async def write(grid, offset, data):
 for _ in range(8):  # Between two versions of one number, each has the higher id half of the time.
     cap, session = asyncio.run(run(None, create))
     if not (child := os.fork()):
+        home = shutil.copytree(home, f"{home}-{os.getpid()}")
         asyncio.run(run(session, lambda grid: write(grid, 0, b"child")))
         os._exit(0)
     assert os.waitpid(child, 0)[1] == 0
@@ -102,7 +105,7 @@ for _ in range(8):  # Between two versions of one number, each has the higher id
 
 
 async def test_a_save_in_parts_does_not_drop_the_edit_of_a_forked_child(home):
-    """The session is in memory at the fork, as in a snapshot of a running machine."""
+    """The session is in memory at the fork, and the child has its own folder, as after a snapshot of a machine."""
     script = await asyncio.create_subprocess_exec(sys.executable, "-c", FORKING, home, stdout=asyncio.subprocess.PIPE)
     caps = (await script.communicate())[0].decode().split()
     assert (script.returncode, len(caps)) == (0, 8)
