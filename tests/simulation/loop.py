@@ -206,8 +206,11 @@ class Loop(asyncio.AbstractEventLoop):
                     self.scheduler.at(self.scheduler.now, handle)
 
     def kill(self):
+        # A task that failed in this very moment has callbacks waiting, which would have taken its exception.
+        waiting = *self.scheduler.ready, *(self.held or ())
+        awaited = {id(argument) for handle in waiting for argument in handle.args or ()}
         for task in self._tasks:
-            if self.alive and task.done() and task._log_traceback:
+            if self.alive and task.done() and task._log_traceback and id(task) not in awaited:
                 self.call_exception_handler({"exception": task.exception()})
         self.alive = False
         self.held = deque(maxlen=0)
