@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import aclosing, closing
+from functools import cache
 
 from tenfold.format import tree
 from tenfold.format.chunks import MAX_CHUNKS, NEEDED_SHARES, SEGMENT_CHUNKS
@@ -65,10 +66,15 @@ class Filler:
 
     async def merge(self, job: Job, inquiry: Inquiry) -> None:
         """Fill copies from each other. This is never put off, since readers cannot get at the older ones' records."""
-        for copy in reversed(accept.to_fill(self._store.head(job.index), job.share)):
+        state = self._store.head(job.index)
+        versions = [copy.header.id for copy in state.copies if copy.share == job.share]
+        if versions == job.merged:
+            return  # What has been fetched since has gone into every copy.
+        for copy in reversed(accept.to_fill(state, job.share)):
             if copy.header.version < self._store.head(job.index).floor():
                 continue  # It has been superseded meanwhile, so nobody may have its hashes.
             await self.pull(job, inquiry, Patch(self._shares), lambda _: False).merge(inquiry.fetcher(copy.header))
+        job.merged = versions
 
     def window(self, job: Job, start: int) -> list[Span]:
         """The next chunks that any copy lacks."""
@@ -78,6 +84,7 @@ class Filler:
     async def fill(self, job: Job, inquiry: Inquiry, window: list[Span]) -> None:
         """The oldest copy goes first: most servers have that version, and later ones mostly lack the same chunks."""
         listed = {held.version: held for answer in inquiry.heard for held, _ in answer.copies}
+        fetcher = cache(inquiry.fetcher)  # Each has its own hashes, and pins its version.
         failure = None
 
         def is_needed(chunks: int) -> bool:
@@ -89,7 +96,7 @@ class Filler:
                 others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
                 try:
                     with condemning(self._store, header):
-                        await pull.fill(inquiry.fetcher(header), [*map(inquiry.fetcher, others[:_OTHERS])], window)
+                        await pull.fill(fetcher(header), [*map(fetcher, others[:_OTHERS])], window)
                 except FetchError as error:
                     failure = error
         if failure and self.window(job, window[0][0]) == window:

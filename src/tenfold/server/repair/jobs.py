@@ -76,6 +76,8 @@ class Job:
     express_at: float = -_FAR
     patch: Patch | None = None
     """What earlier attempts have staged."""
+    merged: list[bytes] | None = None
+    """The versions whose copies this run has filled from each other."""
     outcome: asyncio.Future[Refusal | None] | None = None
 
     def is_awaited(self, now: float) -> bool:
@@ -208,7 +210,7 @@ class Jobs:
         return busy < WORKERS and len(self._workers) < 4 * WORKERS and not self._closed
 
     def _start(self, job: Job, lane: dict[Job, asyncio.Task[None]]) -> None:
-        job.queued = False
+        job.queued, job.merged = False, None
         job.running, job.again, job.verified, job.due_at = True, False, False, _FAR
         lane[job] = asyncio.create_task(self._run(job))
 
