@@ -1,19 +1,20 @@
 """A random schedule in which volunteers come and go, while repair is too slow to keep up with a large file.
 
 No disk is harmed. So besides what the history checker demands, the file must be readable whenever all servers are up,
-and on an unchanged roster each server must end with the share number that it began with.
+saves must work with three off, and on an unchanged roster each server must end in the slot where it began.
 
     python -m tests.simulation.commuting FIRST COUNT
 """
 
 import asyncio
-import contextlib
 import sys
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.file.reading import LIARS
 from tests.history.convergence import CALM_S
 from tests.history.record import Violation
+from tests.simulation.machines import outcome
 from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
 
@@ -48,8 +49,9 @@ async def commute(world):
             world.note(f"add {await world.add_servers(rng.randint(1, 2), wait=False)}")
         await asyncio.sleep(NOTICED_S * rng.choice((0.5, 1, 1, 1, 3, 12)))
         for _ in range(rng.choice((0, 1, 1, 3))):
-            with contextlib.suppress(TenfoldError):
-                await file.write(rng.randrange(size), rng.randbytes(rng.choice((10, size // 24, size // 6))))
+            writing = file.write(rng.randrange(size), rng.randbytes(rng.choice((10, size // 24, size // 6))))
+            if isinstance(error := await outcome(writing), TenfoldError) and len(off) <= LIARS:
+                world.found.append(Violation("failed although seven servers were well", repr(error)))
         if not off:
             await _must_read(world, file)
     world.note("calm")

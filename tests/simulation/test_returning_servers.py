@@ -4,13 +4,16 @@ import asyncio
 
 import pytest
 
+from tenfold.errors import OutcomeUnknownError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite
+from tenfold.protocol.wire.messages import Look, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tests.history.chunks import breadth
 from tests.simulation import commuting
 from tests.simulation.commuting import NOTICED_S
+from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
 SIZE = 768 * CHUNK_BYTES
@@ -113,3 +116,18 @@ async def test_a_share_is_not_freed_for_a_copy_on_a_disk_that_has_another_one(wo
 def test_volunteers_come_and_go_at_random(seed):
     world, violations = commuting.run_schedule(seed)
     assert not violations, world.story()
+
+
+@simulated(servers=10, **SLOW)
+async def test_the_limit_on_repair_does_not_hold_up_a_save_on_an_unsaved_base(world):
+    """A large edit reaches only five holders. The others must fetch it before they can take the next."""
+    file = await world.device().create(world.random.randbytes(SIZE))
+    missed = world.hold(Write, targets=world.holders(file)[5:])
+    hasty = await world.device(timeout_s=0.5).open(file.cap)
+    idle = world.hold(Look, sources=world.servers)
+    assert isinstance(await outcome(hasty.write(0, world.random.randbytes(SIZE // 6))), OutcomeUnknownError)
+    missed.lift()
+    idle.release()
+    began_s = world.clock()
+    await file.write(0, b"next")
+    assert world.clock() - began_s < 5

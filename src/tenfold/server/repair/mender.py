@@ -258,8 +258,7 @@ class Mender:
 
     async def _begin(self, job: Job, inquiry: Inquiry, header: Header) -> None:
         """Get a version's first copy. A spare copy is of use only once it is complete."""
-        live = [answer.server for answer in inquiry.heard if recovery.is_current(answer, header)]
-        witnesses = [key for key in live if key != self._key and key in inquiry.counted]
+        witnesses = {key for key, _ in inquiry.sources(header) if key != self._key and key in inquiry.counted}
 
         def is_needed(chunks: int) -> bool:
             if self._now() - job.waited_at > _PRESSING_S:

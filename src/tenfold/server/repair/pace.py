@@ -18,7 +18,7 @@ _LONGEST_REST_S = 0.05
 
 
 class Pace:
-    """Transfers start in order of rank. Those that a member waits for count toward the limit but yield to nobody."""
+    """Transfers start in order of rank. Those that a save waits for are not held back, but others make up for them."""
 
     def __init__(self, host: Host, limit_bytes_s: int | None, members_active: Callable[[], bool]) -> None:
         self.moved_bytes = 0
@@ -91,8 +91,8 @@ class Pace:
                 if flying and flying + size > self._window(rank):
                     return
                 cost_s = min(size, NARROWEST_BYTES) / self._limit_bytes_s if self._limit_bytes_s else 0.0
-                wait_s = max(self._paid_at + cost_s, 0.0 if pressing else self._rested_at) - self._now()
-                if wait_s > 0:
+                wait_s = max(self._paid_at + cost_s, self._rested_at) - self._now()
+                if wait_s > 0 and not pressing:
                     self.close()
                     self._timer = asyncio.get_running_loop().call_later(wait_s + 0.001, self._admit)
                     return
