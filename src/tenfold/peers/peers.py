@@ -1,11 +1,10 @@
 """A device's or a server's reach into the grid: its links, who holds what, and the statements it has verified."""
 
-import asyncio
-
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
-from tenfold.net.link import QUIET_REQUESTS, Link, Links
+from tenfold.net.link import Link, Links
+from tenfold.peers.admission import Admission
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
 from tenfold.peers.retries import Retries
@@ -13,6 +12,7 @@ from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
 
 DEFAULT_TIMEOUT_S = 10.0
+_LINE_BYTES_S = 2.5e6
 _REMEMBERED_STATEMENTS = 1024
 
 
@@ -30,8 +30,7 @@ class Peers:
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
-        self.sending = asyncio.Semaphore(2 * QUIET_REQUESTS)
-        """Held while a version is on its way. Further saves wait here: a server with a long queue seems silent."""
+        self.admission = Admission(lambda: _LINE_BYTES_S)
         self.borrowed_keys: dict[bytes, bytes] = {}
         """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
         self._links: dict[bytes, Link] = {}

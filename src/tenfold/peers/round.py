@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenfold.base.waiting import Signal
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
@@ -56,7 +58,8 @@ class Round:
     def receive(self, key: bytes, reply: Message | None) -> None:
         if owed := self.pending.pop(key) - 1:
             self.pending[key] = owed
-        reply = reply or self.peers.link(key).rejection
+        if not reply and (rejection := self.peers.link(key).rejection):
+            reply = replace(rejection, doubtful=True)
         if reply:
             self.replies[key] = reply
             self.shed += is_shed(reply)

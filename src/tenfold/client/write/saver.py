@@ -22,6 +22,7 @@ from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.peers import timing
+from tenfold.peers.admission import Leave
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
 from tenfold.protocol.file import twins
@@ -72,6 +73,8 @@ class _Save(Struct, eq=False):
     delivery: Delivery | None = None
     fallback: Proposal | None = None
     """A claim that went along with the last attempt, and that servers have begun to answer."""
+    leave: Leave = lambda: None
+    """Gives up the last attempt's place on the line."""
     losses: int = 0
     work_s: float = 0.0
     error: UnavailableError = field(default_factory=UnavailableError)
@@ -177,6 +180,7 @@ class Saver:
             for edit, (result, failure) in zip(batch.edits, save.attempt.results, strict=True):
                 edit.settle(failure or (result, save.attempt.stat))
         finally:
+            save.leave()
             if self._line.is_first(batch):
                 self._claims.end()
             if len(self._line.batches) == 1:
@@ -201,6 +205,8 @@ class Saver:
             if event is Event.OVERTAKEN and step in (Step.BUILD, Step.WRITE):
                 save.work_s = self._host.now() - save.attempt.started_at
             step = NEXT[step][event]
+            if step is not Step.WRITE:
+                save.leave()
 
     # ---- The steps ----
 
@@ -256,6 +262,11 @@ class Saver:
                 await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
                 save.patience.excuse(self._host.now() - attempt.started_at)
             attempt.upload = upload_of(self._peers, draft, self._finder.contents(), save.delivered)
+            built_at = self._host.now()
+            save.leave = await self._peers.admission.enter(attempt.upload.wire_bytes)
+            waited_s = self._host.now() - built_at
+            save.patience.excuse(waited_s)
+            save.began_at, attempt.started_at = save.began_at + waited_s, attempt.started_at + waited_s
             await attempt.upload.seal()
         except FetchError as error:
             if base:
@@ -284,35 +295,30 @@ class Saver:
         assert upload
         if attempt.standing and attempt.base:
             await until_connected(self._finder.links())
-        sealed_at = self._host.now()
-        async with self._peers.sending:
-            floor = self._finder.floor
-            if batch.stranded or floor.sequence >= attempt.sequence:
-                return Event.OVERTAKEN
-            save.patience.excuse(self._host.now() - sealed_at)
-            draft = upload.draft
-            replaced = self._line.needless_tags(batch, save.session.tags)
-            header = self._author.sign(
-                draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew
-            )
-            tag, mark = header.editors.popitem()
-            save.session.note_tag(tag)
-            self._announcer.stop(save.delivery)
-            delivery = save.delivery = Delivery(self._peers, header)
-            self._line.note_sent(batch, tag, mark, delivery, attempt.results)
-            self._claims.numbers.used(header.sequence)
-            more = not draft.slots and self._claims.keeps_turn(first.queued_at)
-            fallback = self._add_fallback(save, delivery) if isinstance(upload, SmallUpload) else None
-            upload.send(delivery, first.progress, more=more)
-            sent = self._sent = upload.successor(delivery)
-            successor = StandingClaim(header, header.sequence + 1, self._host.wall_us())
-            leads = attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended
-            if leads := leads and self._line.may_lead(batch, len(draft.whole) * CHUNK_BYTES):
-                save.session.claim = successor
-                self._line.lead(batch, sent)
-            if not await self._is_saved(save, delivery):
-                save.fallback = fallback if fallback and fallback.replies and not batch.stranded else None
-                return self._setback(save, delivery)
+        floor = self._finder.floor
+        if batch.stranded or floor.sequence >= attempt.sequence:
+            return Event.OVERTAKEN
+        draft = upload.draft
+        replaced = self._line.needless_tags(batch, save.session.tags)
+        header = self._author.sign(draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew)
+        tag, mark = header.editors.popitem()
+        save.session.note_tag(tag)
+        self._announcer.stop(save.delivery)
+        delivery = save.delivery = Delivery(self._peers, header)
+        self._line.note_sent(batch, tag, mark, delivery, attempt.results)
+        self._claims.numbers.used(header.sequence)
+        more = not draft.slots and self._claims.keeps_turn(first.queued_at)
+        fallback = self._add_fallback(save, delivery) if isinstance(upload, SmallUpload) else None
+        upload.send(delivery, first.progress, more=more)
+        sent = self._sent = upload.successor(delivery)
+        successor = StandingClaim(header, header.sequence + 1, self._host.wall_us())
+        leads = attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended
+        if leads := leads and self._line.may_lead(batch, len(draft.whole) * CHUNK_BYTES):
+            save.session.claim = successor
+            self._line.lead(batch, sent)
+        if not await self._is_saved(save, delivery):
+            save.fallback = fallback if fallback and fallback.replies and not batch.stranded else None
+            return self._setback(save, delivery)
         if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
             save.session.claim = None
         elif not leads:

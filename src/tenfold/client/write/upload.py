@@ -12,7 +12,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.errors import UnavailableError
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import NEEDED_SHARES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
@@ -98,8 +98,8 @@ class Delivery(Round):
     @property
     def may_be_stored(self) -> int:
         """How many servers have the version or may yet get it."""
-        refused = [r for r in self.replies.values() if isinstance(r, Refused) and r.reason != Reason.FAILED]
-        return TOTAL_SHARES - len(refused)
+        refused = (reply for reply in self.replies.values() if isinstance(reply, Refused))
+        return TOTAL_SHARES - sum(not reply.doubtful and reply.reason != Reason.FAILED for reply in refused)
 
     async def outcome(self) -> bool:
         """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""
@@ -140,6 +140,13 @@ class Upload(ABC):
         self._chunks = chunk_count(draft.size)
         self._holes: list[Span] = []
         self._tiling: dict[Node, bytes] = {}
+
+    @property
+    def wire_bytes(self) -> int:
+        """About how much will be sent to all ten."""
+        draft = self.draft
+        count = len(draft.whole) + len(draft.patches) + len(draft.slots) - draft.slots.count(0)
+        return TOTAL_SHARES * (count + 1) * RECORD_BYTES
 
     @abstractmethod
     async def seal(self) -> None: ...

@@ -212,6 +212,8 @@ class Refused(Message):
     missing: FewSpans = msgspec.field(default_factory=list)
     """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
     report: Report | None = None
+    doubtful: bool = False
+    """Another copy of the request may have been carried out, or may yet be. The caller's link sets this."""
 
 
 class Stored(Message):

@@ -1,0 +1,60 @@
+"""Letting saves start only as fast as the line carries them, so that any number of them take bounded memory."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+SMALL_BYTES = 320 << 10
+"""What 64 KiB of a file comes to, for ten servers. Saves up to this size have a queue of their own."""
+_AHEAD_S = 2.0
+_MOST_BYTES = 32 << 20
+_LEAST_SAVES = 3
+"""So many always start, so that a long upload holds up no other."""
+_MOST_SAVES = 64
+
+Leave = Callable[[], None]
+
+
+class _Lane:
+    def __init__(self, bytes_s: Callable[[], float]) -> None:
+        self._bytes_s = bytes_s
+        self._inside: dict[asyncio.Future[None], int] = {}
+        self._bytes = 0
+        self._waiting: deque[tuple[asyncio.Future[None], int]] = deque()
+
+    async def enter(self, length: int) -> Leave:
+        turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+        def leave() -> None:
+            self._bytes -= self._inside.pop(turn, 0)
+            self._admit()
+
+        self._waiting.append((turn, length))
+        self._admit()
+        try:
+            await turn
+        except asyncio.CancelledError:
+            leave()
+            raise
+        return leave
+
+    def _admit(self) -> None:
+        while self._waiting:
+            turn, length = self._waiting[0]
+            if not turn.cancelled():
+                saves, most_bytes = len(self._inside), min(_AHEAD_S * self._bytes_s(), _MOST_BYTES)
+                if saves >= _MOST_SAVES or (saves >= _LEAST_SAVES and self._bytes + length > most_bytes):
+                    return
+                self._inside[turn] = length
+                self._bytes += length
+                turn.set_result(None)
+            self._waiting.popleft()
+
+
+class Admission:
+    def __init__(self, bytes_s: Callable[[], float]) -> None:
+        self._small, self._large = _Lane(bytes_s), _Lane(bytes_s)
+
+    async def enter(self, length: int) -> Leave:
+        """Wait until a save of so many bytes on the wire may start. Call the result when it has ended."""
+        return await (self._small if length <= SMALL_BYTES else self._large).enter(length)
