@@ -20,7 +20,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import History, Past
 from tenfold.protocol.wire.messages import Done, Hashes, Pinned, Records, Refused, Report, Stored
-from tenfold.protocol.wire.sync_messages import Heads, States
+from tenfold.protocol.wire.sync_messages import Heads, States, pack_state
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.run import PROGRESS_FOLDER
 from tenfold.server.server import Server
@@ -70,7 +70,7 @@ class Liar:
             case History() if self.tells("deny", "freeze"):
                 return replace(reply, past=Past.NEVER)
             case States() if self.tells("deny", "freeze"):
-                return replace(reply, states=[FileState().encode()] * len(reply.states))
+                return replace(reply, states=[pack_state(FileState())] * len(reply.states))
             case Records() if self.tells("garble"):
                 return replace(reply, records=self.flip(reply.records))
             case Hashes() if self.tells("garble"):

@@ -16,7 +16,14 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
 from tenfold.protocol.membership.view import MAX_COUNCILS, Certificate, Council, View
 from tenfold.protocol.wire.messages import Look
-from tenfold.protocol.wire.sync_messages import MAX_RANGE_FILES, GetDigests, GetHeads, GetStates
+from tenfold.protocol.wire.sync_messages import (
+    MAX_RANGE_FILES,
+    GetDigests,
+    GetHeads,
+    GetStates,
+    pack_state,
+    unpack_state,
+)
 from tenfold.server.sync import comparison, table
 from tests.simulation.test_meddling_servers import answer
 from tests.simulation.world import COOPERATIVE, identity, simulated
@@ -45,7 +52,7 @@ def changing_heads(change):
 
 def forged(raw):
     """Every statement keeps its id, so the state still matches what the honest holders announced."""
-    state = FileState.decode(raw)
+    state = unpack_state(raw)
     for statement in filter(None, (*state.headers(), state.notice, state.claim)):
         raw = raw.replace(statement.raw, statement.raw[:-8] + bytes(8))
     return raw
@@ -56,7 +63,7 @@ FALSE_LISTS = {
     "misplaced": changing_heads(lambda cell: bytes([cell[0] ^ 128]) + cell[1:]),
     "left out": changing_heads(lambda cell: b""),
     "nested": changing_states(lambda raw: raw[:1] + b"\x91" * 100_000 + b"\0"),
-    "denied": changing_states(lambda raw: FileState().encode()),
+    "denied": changing_states(lambda raw: pack_state(FileState())),
     "forged": changing_states(forged),
     "endless": (GetDigests, lambda _, reply: replace(reply, files=MAX_RANGE_FILES + 1, cells=[])),
 }

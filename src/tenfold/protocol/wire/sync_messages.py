@@ -5,10 +5,13 @@ from typing import Annotated
 import msgspec
 
 from tenfold.format.chunks import HASH_BYTES
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import Claim, Header, parse_statement
+from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import SUMMARY_BYTES
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Key
-from tenfold.protocol.membership.view import Number, Record
+from tenfold.protocol.membership.view import Number, Record, Slot
 from tenfold.protocol.wire.message import Message
 
 CELL_BITS = 6
@@ -74,10 +77,39 @@ class GetStates(Message):
     indexes: Annotated[list[Key], msgspec.Meta(max_length=MAX_STATES)]
 
 
+class _Listed(Record, frozen=True):
+    copies: list[tuple[bytes, Slot]]
+    doubts: list[bytes]
+    claim: bytes
+    notice: bytes
+
+
+def pack_state(state: FileState) -> bytes:
+    """A file's signed statements, and the share numbers held. It does not depend on how a store keeps them."""
+    copies = [(copy.header.raw, copy.share) for copy in state.copies]
+    claim, notice = (statement.raw if statement else b"" for statement in (state.claim, state.notice))
+    return msgspec.msgpack.encode(_Listed(copies, [doubt.raw for doubt in state.doubts], claim, notice))
+
+
+def unpack_state(packed: bytes) -> FileState:
+    """Raises a refusal if it is malformed. No signature is checked."""
+    try:
+        listed = msgspec.msgpack.decode(packed, type=_Listed)
+    except (msgspec.DecodeError, RecursionError):
+        raise Refusal(Reason.MALFORMED, "this is not a file's state") from None
+    notice = parse_statement(listed.notice) if listed.notice else None
+    return FileState(
+        tuple(Copy(Header.parse(raw), share, 0) for raw, share in listed.copies),
+        tuple(map(Header.parse, listed.doubts)),
+        Claim.parse(listed.claim) if listed.claim else None,
+        None if isinstance(notice, Claim) else notice,
+    )
+
+
 class States(Message):
     boot: int
     states: Annotated[list[bytes], msgspec.Meta(min_length=1, max_length=MAX_STATES)]
-    """Encoded, for as many of the first indexes as fit in one message."""
+    """Packed, for as many of the first indexes as fit in one message."""
 
 
 class Tally(Record, frozen=True):

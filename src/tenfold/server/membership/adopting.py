@@ -3,15 +3,13 @@
 import asyncio
 from collections.abc import Collection
 
-import msgspec
-
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
 from tenfold.protocol.membership.rollback import Memory
-from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States
+from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States, unpack_state
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import JOINING_RANGES, Setback
 from tenfold.server.membership.seat import Seat
@@ -112,9 +110,9 @@ class Adoption:
             if not reply:
                 return {}
             try:
-                states = {index: FileState.decode(raw) for index, raw in zip(wanted, reply.states, strict=False)}
+                states = {index: unpack_state(raw) for index, raw in zip(wanted, reply.states, strict=False)}
                 await _verify(states)
-            except (Refusal, ValueError, msgspec.DecodeError, RecursionError):
+            except Refusal:
                 self._sources.drop(key)
                 return {}
             for index, state in states.items():

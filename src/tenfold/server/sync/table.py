@@ -72,7 +72,7 @@ async def answer(store: Store, boot: int, question: wire.Question) -> Message:
         size = 0
         for index in question.indexes:
             if size < _MAX_STATES_BYTES:
-                states.append((await store.load(index)).encode())
+                states.append(wire.pack_state(await store.load(index)))
                 size += len(states[-1])
         return wire.States(boot, states)
     files, cells = await cells_of(store, question.range)
