@@ -20,6 +20,11 @@ def tagged_hash(tag: str, data: bytes) -> bytes:
     return hashlib.sha256(_tagged(tag, data)).digest()
 
 
+def xor(data: bytes, mask: bytes) -> bytes:
+    """The two must be equally long."""
+    return (int.from_bytes(data) ^ int.from_bytes(mask)).to_bytes(len(data))
+
+
 @functools.lru_cache(1024)
 def storage_index(key: bytes) -> bytes:
     return tagged_hash("index", key)

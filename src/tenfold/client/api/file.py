@@ -5,7 +5,9 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from functools import cached_property
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Self, TypeVar, cast
+
+from msgspec import structs
 
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.local.source import Data, Progress, Source, check_size
@@ -21,6 +23,7 @@ from tenfold.client.write.saver import Saver
 from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.survey import NO_HINT
@@ -31,8 +34,10 @@ T = TypeVar("T")
 class File(Reader):
     """Every change returns once it is saved. With `if_version`, it is made only to exactly that version."""
 
-    def __init__(self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None) -> None:
-        super().__init__(cap, finder)
+    def __init__(
+        self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None, opener: Callable[[Cap], Self]
+    ) -> None:
+        super().__init__(cap, finder, opener)
         self._announcer = announcer
         self._scratch = scratch
         self._calls = asyncio.Lock()
@@ -76,7 +81,7 @@ class File(Reader):
         self.cap.write_cap()
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
-            edit = Edit(lambda draft: replace(draft, source, self._finder.read_key, progress), progress=progress)
+            edit = Edit(lambda draft: replace(draft, source, draft.spool.key, progress), progress=progress)
             edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
             return await self._change(edit, if_version)
 
@@ -95,15 +100,29 @@ class File(Reader):
         await self._in_turn()
         return await self._change(Edit(apply, hint_for(0, None)), None)
 
-    async def delete(self, *, if_version: str | None = None, missing_ok: bool = False) -> Stat:
-        """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was."""
+    async def delete(self, *, if_version: str | None = None, missing_ok: bool = False, itself: bool = False) -> Stat:
+        """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was.
+
+        With `itself`, a file that has been replaced is deleted, and not its successor.
+        """
 
         async def apply(draft: Draft) -> None:
             await draft.truncate(0)
             draft.deleted = True
 
         await self._in_turn()
-        return await self._save(Edit(apply, alone=True, anew=missing_ok), if_version)
+        return await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
+
+    async def point(self, section: Callable[[Draft], Awaitable[bytes]]) -> None:
+        """Give up the content, and become a pointer with this section. `format/pointer.py` makes those."""
+
+        async def apply(draft: Draft) -> None:
+            pointer = await section(draft)
+            await draft.truncate(0)
+            draft.sections[Tag.SUCCESSOR] = pointer
+
+        await self._in_turn()
+        await self._apply(Edit(apply, alone=True, itself=True))
 
     async def edit(self, function: Callable[[Draft], Awaitable[T]]) -> T:
         """Run `function` on a draft and save what it changed, atomically and exactly once.
@@ -122,7 +141,7 @@ class File(Reader):
     async def replace_in(self, draft: Draft, data: Data) -> None:
         """What `replace` does, for the function given to `commit`."""
         with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
-            await replace(draft, source, self._finder.read_key, None)
+            await replace(draft, source, draft.spool.key, None)
 
     async def create(
         self, data: Data, progress: Progress | None, *, new_key: bool, shared: bool = False, recorded: bool = False
@@ -145,7 +164,9 @@ class File(Reader):
 
             try:
                 # Under a secret key, a version that cannot be built on is only an earlier attempt of this call.
-                await self._saver.save(Edit(apply, alone=True, creates=True, anew=secret, progress=progress))
+                await self._saver.save(
+                    Edit(apply, alone=True, creates=True, anew=secret, itself=True, progress=progress)
+                )
             except FileExistsError:
                 return False
             except TenfoldError:
@@ -182,6 +203,8 @@ class File(Reader):
         with contextlib.suppress(UnavailableError):
             await read_on()
             return False
+        if self._last is not self:
+            return await self._last.revive(data, progress=progress)
         with contextlib.closing(await Source.of(self._peers.host, data or b"", self._scratch)) as source:
             check_size(source.size)
 
@@ -192,6 +215,7 @@ class File(Reader):
                 if data is not None:
                     return await source.write_to(draft.write, 0)
                 snapshot = await salvage(self._peers, self.cap.read_cap())
+                draft.sections[Tag.SUCCESSOR] = snapshot.header.section(Tag.SUCCESSOR)
                 with self.pinned(snapshot):
                     async with contextlib.aclosing(snapshot.stream()) as parts:
                         async for part in parts:
@@ -249,6 +273,9 @@ class File(Reader):
         return stat
 
     async def _apply(self, edit: Edit) -> tuple[object, Stat]:
+        return await self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
+
+    async def _apply_here(self, edit: Edit) -> tuple[object, Stat]:
         self._foresight.note_edit()
         result, stat = await self._saver.save(edit)
         try:

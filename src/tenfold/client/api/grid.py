@@ -95,7 +95,7 @@ class Grid:
         return file
 
     def _open(self, cap: Cap) -> File:
-        return File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder)
+        return File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder, self.file)
 
     async def close(self) -> None:
         try:

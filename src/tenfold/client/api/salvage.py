@@ -31,7 +31,7 @@ class _SalvagingGrid(Grid):
     """It has no folder, so that the device remembers nothing as current, and it cannot write."""
 
     def _open(self, cap: Cap) -> File:
-        return File(cap.read_cap(), _SalvagingFinder(self.peers, self.cache, cap), self._announcer, None)
+        return File(cap.read_cap(), _SalvagingFinder(self.peers, self.cache, cap), self._announcer, None, self.file)
 
 
 async def salvaged(grid: Grid, place: str) -> GridPath:

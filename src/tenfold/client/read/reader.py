@@ -6,11 +6,10 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from typing import TypeVar
 
 from tenfold.client.local.source import WINDOW_BYTES, Progress
-from tenfold.client.read.finder import Finder
+from tenfold.client.read.following import Follower
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.errors import OverloadedError, TenfoldError
 from tenfold.format import tree
-from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
@@ -28,24 +27,19 @@ def hint_for(offset: int, length: int | None) -> Hint:
     return (first, count) if first < MAX_CHUNKS and count <= MAX_HINT_CHUNKS else NO_HINT
 
 
-class Reader:
-    def __init__(self, cap: Cap, finder: Finder) -> None:
-        self.cap = cap
-        self._finder = finder
-        self._peers = finder.peers
-
+class Reader(Follower):
     async def stat(self) -> Stat:
-        return (await self._finder.current(NO_HINT)).stat
+        return (await self._current(NO_HINT)).stat
 
     @property
     def last_seen(self) -> Stat | None:
         """The newest version that was read or saved through this object. It may be out of date."""
-        return self._finder.latest.stat if self._finder.latest else None
+        return self.latest.stat if self.latest else None
 
     @property
     def latest(self) -> Snapshot | None:
         """That version itself. Hold it in `pinned` to go on reading it."""
-        return self._finder.latest
+        return self._last._finder.latest
 
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         """Bytes of one version: the last one saved before the call, or a newer one."""
@@ -53,7 +47,7 @@ class Reader:
         self.cap.read_cap()
         patience = Patience(self._peers.host, self._peers.timeout_s)
         while True:
-            snapshot = await self._finder.current(hint_for(offset, length), patience)
+            snapshot = await self._current(hint_for(offset, length), patience)
             try:
                 if min(snapshot.size - offset, snapshot.size if length is None else length) <= WINDOW_BYTES:
                     return await snapshot.read(offset, length)
@@ -69,7 +63,7 @@ class Reader:
         check_place(offset, length)
         self.cap.read_cap()
         patience = Patience(self._peers.host, self._peers.timeout_s)
-        snapshot = await self._finder.current(hint_for(offset, length), patience)
+        snapshot = await self._current(hint_for(offset, length), patience)
         done = 0
         while True:
             try:
@@ -85,7 +79,7 @@ class Reader:
                 return
             except FetchError as error:
                 await self._before_retry(snapshot, patience, error)
-            newer = await self._finder.current(patience=patience)
+            newer = await self._current(patience=patience)
             if await _agree(snapshot, newer, offset, done):
                 snapshot = newer
 
@@ -93,7 +87,7 @@ class Reader:
     async def snapshot(self, near: tuple[int, int] | None = None) -> AsyncIterator[Snapshot]:
         """The current version, which stays readable until the block ends. `near` is the offset and length needed."""
         self.cap.read_cap()
-        snapshot = await self._finder.current(hint_for(*near) if near else self._first_need())
+        snapshot = await self._current(hint_for(*near) if near else self._first_need())
         with self.pinned(snapshot, brief=True):
             yield snapshot
 
@@ -109,7 +103,7 @@ class Reader:
 
     async def watch(self) -> AsyncGenerator[Stat]:
         """The current version, then later ones as they are saved. A slow caller skips some."""
-        async with contextlib.aclosing(self._finder.settled()) as snapshots:
+        async with contextlib.aclosing(self._settled()) as snapshots:
             async for snapshot in snapshots:
                 yield snapshot.stat
 
@@ -119,7 +113,7 @@ class Reader:
         self.cap.read_cap()
         start = offset
         while True:
-            async with contextlib.aclosing(self._finder.settled(LAST_CHUNK)) as snapshots:
+            async with contextlib.aclosing(self._settled(LAST_CHUNK)) as snapshots:
                 async for snapshot in snapshots:
                     if start < offset > snapshot.size:
                         raise TenfoldError("the file has been cut shorter than what was already read")
@@ -130,7 +124,7 @@ class Reader:
                                     offset += len(part)
                                     yield part
                     except FetchError:
-                        self._finder.note_failure(snapshot)
+                        self._last._finder.note_failure(snapshot)
                         break
             await asyncio.sleep(0.1)
 
@@ -160,7 +154,7 @@ class Reader:
             raise error
         if isinstance(error, OverloadedError):
             await self._peers.retries.wait_or_raise()
-        self._finder.note_failure(snapshot, error)
+        self._last._finder.note_failure(snapshot, error)
         await patience.pause()
 
 

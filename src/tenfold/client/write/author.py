@@ -44,6 +44,7 @@ class Author:
             forgotten=sequence - 1 if anew and not base else forgotten,
             modified_us=max(0, self._peers.host.wall_us()) if draft.modified_us is None else draft.modified_us,
             deleted=draft.deleted or bool(base and base.deleted),
+            sections=draft.sections,
         )
         self._peers.trust(header)
         return header

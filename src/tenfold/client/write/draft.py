@@ -42,6 +42,8 @@ class Draft:
         self.deleted = False
         self.modified_us: int | None = None
         """The time to sign, if not the present one."""
+        self.sections: dict[int, bytes] = {}
+        """Further sections of the header, by tag."""
         self.kept_chunks = chunk_count(self.size)
         self.whole: dict[int, bytes] = {}
         self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tenfold.client.local.source import Progress
 from tenfold.client.read.finder import check_exists
+from tenfold.client.read.following import check_not_replaced
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.peers.gathering import FetchError
@@ -31,6 +32,8 @@ class Edit(Struct, eq=False):
     """It may find no file."""
     anew: bool = False
     """If the file's current version cannot be had, it starts from nothing."""
+    itself: bool = False
+    """It applies even to a pointer. Any other edit goes on to the file that the pointer leads to."""
     progress: Progress | None = None
     queued_at: float = 0.0
     fetching: asyncio.Task[None] | None = None
@@ -59,6 +62,8 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
         try:
             if draft.snapshot:
                 check_exists(draft.snapshot.header)
+                if not edit.itself:
+                    check_not_replaced(draft.snapshot.header)
             results.append((await edit.apply(draft), None))
             edit.checking = draft.checking
         except FetchError:
