@@ -3,14 +3,17 @@
 import asyncio
 import math
 import random
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 
+from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.chores import Chores
+from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 
@@ -37,7 +40,10 @@ class Content:
         self.data[offset : offset + len(data)] = data
 
     async def truncate(self, size):
-        del self.data[size:]
+        self.data = self.data[:size].ljust(size, b"\0")
+
+    async def stream(self):
+        yield bytes(self.data)
 
 
 class World:
@@ -46,6 +52,8 @@ class World:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.versions = {}
+        self.pointers = {}
+        """By index, the section that makes a file a pointer."""
         self.now_s = 10**9
 
     @property
@@ -70,6 +78,22 @@ class MemoryFile:
             raise DeletedError("the file has been deleted")
         raise NotFoundError("the file was never made")
 
+    def _header(self):
+        section, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
+        return SimpleNamespace(index=index, version=self._state()[1], section=lambda _: section, modified_us=0)
+
+    def _followed(self):
+        if self.cap.index not in self.grid.world.pointers:
+            return self
+        if cap := pointer.successor(self._header(), self.cap):
+            return self.grid.file(cap)._followed()
+        raise DeletedError("the file is closed")
+
+    def _content(self):
+        content = Content(self._state()[0])
+        content.stat, content.header = self.last_seen, self._header()
+        return content
+
     async def _save(self, data):
         self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1
         with suppress(NotFoundError):
@@ -78,30 +102,49 @@ class MemoryFile:
         await self.grid.turn(saved=True)
         return saved
 
+    async def _edit(self, function, find):
+        while True:
+            await self.grid.turn()
+            file = find()
+            draft = file._content()
+            draft.snapshot, draft.base, draft.modified_us, draft.pointer = file._content(), draft.stat, None, b""
+            result = await function(draft)
+            if file._state()[1] == draft.base.sequence:
+                if draft.pointer:
+                    self.grid.world.pointers[file.cap.index] = draft.pointer
+                return result, await file._save(bytes(draft.data))
+
+    def pinned(self, snapshot):
+        return nullcontext()
+
+    async def own_header(self):
+        await self.grid.turn()
+        return self._header()
+
     async def stat(self):
         await self.grid.turn()
-        self._state()
-        return self.last_seen
+        return self._followed()._content().stat
 
     async def read(self):
         await self.grid.turn()
-        return self._state()[0]
+        return self._followed()._state()[0]
 
     async def look(self, function):
-        snapshot = Content(await self.read())
-        snapshot.stat = self.last_seen
-        return await function(snapshot)
+        await self.grid.turn()
+        return await function(self._followed()._content())
 
     async def edit(self, function):
-        while True:
-            await self.grid.turn()
-            data, sequence = self._state()
-            draft = Content(data)
-            draft.base, draft.modified_us = self.last_seen, None
-            result = await function(draft)
-            if self._state()[1] == sequence:
-                await self._save(bytes(draft.data))
-                return result
+        return (await self._edit(function, self._followed))[0]
+
+    async def commit(self, function):
+        return (await self._edit(function, self._followed))[1]
+
+    async def point(self, section):
+        async def point(draft):
+            draft.pointer = await section(draft)
+            await draft.truncate(0)
+
+        await self._edit(point, lambda: self)
 
     async def update(self, function):
         await self._save(function(await self.read()))
@@ -114,11 +157,12 @@ class MemoryFile:
         await self._save(data)
         return True
 
-    async def delete(self, *, if_version=None, missing_ok=False):
+    async def delete(self, *, if_version=None, missing_ok=False, itself=False):
         await self.grid.turn()
-        if (self.cap.index in self._versions or not missing_ok) and if_version not in (str(self._state()[1]), None):
+        file = self if itself else self._followed()
+        if (file.cap.index in self._versions or not missing_ok) and if_version not in (str(file._state()[1]), None):
             raise ConflictError("the file has changed")
-        await self._save(None)
+        await file._save(None)
 
 
 class MemoryGrid:
@@ -129,6 +173,7 @@ class MemoryGrid:
         self.peers = SimpleNamespace(host=SimpleNamespace(random=world.random, wall_us=lambda: world.now_s * 10**6))
         self.chores, self.guesses = Chores(), Guesses()
         self._files = {}
+        self.aliases = Aliases(self, b"secret")
 
     async def turn(self, *, saved=False):
         for _ in range(self.world.random.choice([0, 1, 2, 8])):
@@ -139,6 +184,9 @@ class MemoryGrid:
 
     def file(self, cap):
         return self._files.get(cap) or self._files.setdefault(cap, MemoryFile(self, cap))
+
+    def directory(self, cap):
+        return Directory(self, cap)
 
     def path(self, cap):
         return GridPath(self, cap)

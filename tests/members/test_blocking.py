@@ -13,7 +13,11 @@ from tenfold.client.api import blocking
 
 @pytest.mark.parametrize(
     ("name", "internal"),
-    [("Grid", set()), ("File", {"create", "drain"}), ("GridPath", {"file", "holder", "known_trail"})],
+    [
+        ("Grid", set()),
+        ("File", {"create", "drain", "own_header", "point"}),
+        ("GridPath", {"file", "holder", "known_trail"}),
+    ],
 )
 def test_every_async_method_has_a_blocking_twin(name, internal):
     waiting = {

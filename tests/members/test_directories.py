@@ -152,7 +152,7 @@ def test_mv_keeps_the_cap_and_rm_frees_only_what_has_no_other_name(cli, fails, r
     cli("ln", linked.cap, f"{top}/d/e/linked")
     assert "already exists" in fails(2, "mv", f"{top}/a", f"{top}/d")
     cli("mv", "-f", f"{top}/a", f"{top}/d")
-    assert (names(root), (root / "d/a").cap()) == (["d"], moved.cap)
+    assert (names(root), (root / "d/a").entry().cap, moved.read(), old.read()) == (["d"], moved.cap, b"a", b"a")
     assert "-r" in fails(2, "rm", f"{top}/d")
     cli("rm", "-r", f"{top}/d")
     assert (names(root), linked.read()) == ([], b"a friend's")
@@ -311,7 +311,7 @@ def test_a_rename_can_change_the_form_of_a_name_or_keep_the_targets_cap(root):
     shared = (root / COMPOSED).create(b"old")
     (root / COMPOSED).rename(root / DECOMPOSED)
     (root / "temporary").create(b"new", mode=0o600)
-    (root / "temporary").rename(root / COMPOSED, keep_cap=True)
+    (root / "temporary").rename(root / COMPOSED)
     assert (names(root), shared.read(), (root / COMPOSED).entry().mode) == ([DECOMPOSED], b"new", 0o600)
 
 

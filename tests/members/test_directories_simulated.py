@@ -89,7 +89,7 @@ async def test_round_trips(world):
         "create with a time": 3,
         "rename": 1,
         "remove": 2,
-        "move": 7,
+        "move": 8,
     }
 
 

@@ -70,7 +70,9 @@ class Tree:
         grid = MemoryGrid(self.world)
         entries = [entry async for _, entry in grid.path(self.top).walk() if entry.cap]
         counted = sum(bool(entry.register) for entry in entries)
-        assert len(self.world.stored - {entry.cap.index for entry in entries}) <= 1 + counted
+        keys = {cap.index for entry in entries for cap in (*entry.caps, entry.next_cap) if cap}
+        counted += sum(bool(entry.register and entry.next_cap) for entry in entries)
+        assert len(self.world.stored - keys) <= 1 + counted
         left = [name for name in before if "/" not in name]
         self.world.random.shuffle(left)
         while left:
@@ -79,6 +81,10 @@ class Tree:
         await grid.chores.close()
         assert self.world.stored == {self.top.index}
         assert self.world.versions[self.top.index][0] == b""
+
+
+async def append(place):
+    await (await place.open()).edit(lambda draft: draft.write(draft.size, b"+"))
 
 
 async def perform(root, verb, name, other=""):
@@ -92,6 +98,8 @@ async def perform(root, verb, name, other=""):
         "mv": lambda: place.rename(target, replace=False),
         "mv-f": lambda: place.rename(target),
         "rm": place.remove,
+        "unshare": place.unshare,
+        "append": lambda: append(place),
         "rm-r": lambda: place.remove(recursive=True),
     }[verb]()
 

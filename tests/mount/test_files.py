@@ -111,6 +111,9 @@ def test_an_open_file_outlives_its_name_and_is_freed_on_closing(here, root, lose
         os.fchmod(file.fileno(), 0o600)
         assert os.pread(file.fileno(), 1 << 20, 0) == b"new" + b"old" * 99_999
         assert os.fstat(file.fileno()).st_nlink == 0
+    if (here / "file").exists():
+        assert stored.read() == b"other"
+        os.unlink(here / "file")
     wait_for(lambda: is_deleted(stored))
 
 

@@ -1,4 +1,4 @@
-"""Saving by renaming gives what it gives on a local disk."""
+"""A rename changes only names, and those who were given a file's cap see what an editor saves."""
 
 import errno
 import fcntl
@@ -7,12 +7,14 @@ import random
 
 import pytest
 
+import tenfold
 from tests.live_grid import wait_for
-from tests.mount.mounting import at_once, is_deleted, needs_fuse, sh
+from tests.mount.mounting import at_once, is_deleted, needs_fuse, sh, traffic
 
 pytestmark = needs_fuse
 
 VIM = "vim -u NONE -N -es -c 'set backupskip= {}' -c s/old/new/ -c wq note"
+ONE_PROGRAM = """perl -e 'rename "note", "WRL1.tmp"; rename "x", "note"; unlink "WRL1.tmp"'"""
 EDITORS = {
     "sed": ("sed -i s/old/new/ note", None),
     "sed with a backup": ("sed -i.bak s/old/new/ note", "note.bak"),
@@ -25,18 +27,20 @@ EDITORS = {
     "rsync with a backup": ("sed s/old/new/ note > $LOCAL; rsync -Ib $LOCAL note", "note~"),
     "jupyter": ("cp -p note .~note; sed s/old/new/ .~note > note; rm .~note", None),
     "by way of another folder": ("mkdir t; cp -p note t/x; sed s/old/new/ note > t/x; mv t/x note; rmdir t", None),
-    "old one aside": ("cp -p note x; sed s/old/new/ note > x; mv note WRL1.tmp; mv x note; rm WRL1.tmp", None),
+    "old one aside": (f"cp -p note x; sed s/old/new/ note > x; {ONE_PROGRAM}", None),
 }
 
 
 @pytest.mark.parametrize("editor", EDITORS)
-def test_an_editor_saves(here, there, root, tmp_path, editor):
+def test_a_file_keeps_its_cap(here, there, root, tmp_path, editor):
     script, backup = EDITORS[editor]
-    (root / "note").create(b"old old\n", mode=0o640)
+    shared = (root / "note").create(b"old old\n", mode=0o640)
     for before, after in (("old old\n", "new old\n"), ("new old\n", "new new\n")):
         sh(f"LOCAL={tmp_path}/local; {script}", here.path)
         assert (here / "note").read_text() == (there / "note").read_text() == after
         assert (root / "note").entry().mode == 0o640
+        if not backup:
+            assert (shared.read().decode(), (root / "note").cap()) == (after, shared.cap)
         assert set(os.listdir(there.path)) == {"note", backup} - {None}
         assert not backup or (there / backup).read_text() == before
 
@@ -44,23 +48,24 @@ def test_an_editor_saves(here, there, root, tmp_path, editor):
 @pytest.mark.parametrize(("old_size", "new_size"), [(0, 50_000), (3_000_000, 0), (3_000_000, 2_000_001)])
 def test_the_saved_file_has_the_drafts_content_mode_and_time(here, there, root, old_size, new_size):
     data = random.Random(0).randbytes(3_000_000)
-    (root / "file").create(data[:old_size])
+    shared = (root / "file").create(data[:old_size])
     (here / "draft").write_bytes(data[:new_size])
     draft = (root / "draft").open()
     sh("chmod 600 draft; touch -d @77 draft; mv draft file", here.path)
-    assert draft.read() == (here / "file").read_bytes() == data[:new_size]
+    assert shared.read() == draft.read() == (here / "file").read_bytes() == data[:new_size]
     assert sh("stat -c '%a %Y' file", here.path) == sh("stat -c '%a %Y' file", there.path) == "600 77"
 
 
 def test_a_file_that_is_only_moved_takes_its_cap_along(here, root):
     moved, replaced = (root / "a").create(b"a"), (root / "b").create(b"b")
     sh("mv a b; mv b b-2026; echo next > b", here.path)
-    assert (root / "b-2026").cap() == moved.cap and moved.read() == b"a"
-    wait_for(lambda: is_deleted(replaced))
+    assert (root / "b-2026").entry().cap == moved.cap and moved.read() == replaced.read() == b"a"
+    sh("rm b-2026", here.path)
+    wait_for(lambda: is_deleted(moved) and is_deleted(replaced))
 
 
 def test_descriptors_go_on_as_on_a_local_disk(here, root):
-    (root / "file").create(b"old" * 100_000)
+    shared = (root / "file").create(b"old" * 100_000)
     with open(here / "file", "r+b", buffering=0) as old, open(here / "draft", "w+b", buffering=0) as new:
         fcntl.flock(old, fcntl.LOCK_EX)
         new.write(b"new")
@@ -71,7 +76,7 @@ def test_descriptors_go_on_as_on_a_local_disk(here, root):
             file.write(b"er")
             os.fsync(file.fileno())
         assert os.pread(old.fileno(), 1 << 20, 0) == b"erd" + b"old" * 99_999
-    assert (root / "file").open().read() == (here / "file").read_bytes() == b"newer"
+    assert shared.read() == (here / "file").read_bytes() == b"newer"
 
 
 def test_a_log_that_is_rotated_while_it_is_written_is_not_taken_for_a_save(here, root):
@@ -95,16 +100,17 @@ def test_a_save_does_not_follow_a_file_that_another_device_has_moved(here, root)
 
 
 def test_two_devices_that_save_by_renaming_leave_one_whole_version(here, there, root):
-    (root / "note").create(b"start")
+    shared = (root / "note").create(b"start")
 
     def save(mount):
         mark = b"h" if mount is here else b"t"
         for number in range(1, 15):
             (draft := mount / f"note.{mark.decode()}").write_bytes(mark * 5000 * number)
             os.rename(draft, mount / "note")
+            assert len(set(shared.read())) == 1
 
     at_once(save, here, there)
-    assert (here / "note").read_bytes() in (b"h" * 70_000, b"t" * 70_000) and os.listdir(here.path) == ["note"]
+    assert len(shared.read()) == 70_000 and os.listdir(here.path) == ["note"]
 
 
 def test_a_rename_that_must_not_replace_does_not(here, root):
@@ -118,3 +124,59 @@ def test_a_rename_that_must_not_replace_does_not(here, root):
 def test_a_name_that_was_moved_aside_starts_afresh(here):
     assert sh("echo old > n; mv n n.bak; echo new > n; cat n n.bak", here.path) == "new\nold"
     assert sh("mv n n.bak; cat < n.bak > n; cat n n.bak", here.path) == "new\nnew"
+
+
+def test_an_old_descriptor_outlives_the_name_and_its_pointer(here, root):
+    shared = (root / "note").create(data := random.Random(0).randbytes(600_000))
+    with open(here / "note", "rb", buffering=0) as old:
+        sh("echo new > draft; mv draft note", here.path)
+        assert shared.read() == b"new\n"
+        sh("rm note; sleep 2", here.path)
+        assert old.read() == data
+    wait_for(lambda: is_deleted(shared))
+
+
+def test_a_link_to_a_cap_goes_on_to_the_new_file(here, grid, root):
+    shared = (root / "note").create(b"old\n")
+    (root / "link").link(grid.path(shared.cap))
+    with open(here / "note", "rb"):
+        assert sh("cat link; sed -i s/old/new/ note; echo more >> link; cat link", here.path) == "old\nnew\nmore"
+    assert sh("flock -n note flock -n link true || echo locked; cat note", here.path) == "locked\nnew\nmore"
+
+
+def test_a_log_that_is_rotated_loses_no_append_of_another_device(here, there, root):
+    (root / "log").create()
+    (root / "log.1").create(b"older ")
+
+    def work(mount):
+        if mount is here:
+            wait_for(lambda: (root / "log").info().size > 20)
+            return os.rename(here / "log", here / "log.1")
+        with open(there / "log", "ab", buffering=0) as log:
+            for number in range(60):
+                log.write(b"%d " % number)
+                os.fsync(log.fileno())
+
+    at_once(work, here, there)
+    assert (here / "log.1").read_text().split() == list(map(str, range(60)))
+
+
+def test_a_rename_sends_no_content(here, root):
+    data = random.Random(0).randbytes(3_000_000)
+    (root / "d").mkdir()
+    (root / "d/book").create(data[::-1])
+    (here / "book").write_bytes(data)
+    with traffic(here.process.pid) as moved:
+        sh("mv book book.bak; touch book; mv book.bak book; mv book d/book", here.path)
+    assert moved.sent + moved.received < 1_000_000
+    assert (here / "d/book").read_bytes() == data
+
+
+@pytest.mark.parametrize("name", ["book.tmp", ".book.Xa81bQ", "copy"])
+def test_a_new_file_is_sealed_under_its_own_key_only(here, shared_grid, grid, root, name):
+    book = (root / "book").create(data := random.Random(0).randbytes(1_000_000))
+    (here / name).write_bytes(data + b"private")
+    entry = (root / name).entry()
+    assert grid.open(root.cap()).read().count(book.cap.read_cap().read_key) == 1
+    with tenfold.connect_blocking(shared_grid.home) as fresh:
+        assert fresh.open(entry.cap.read_cap()).read() == data + b"private"

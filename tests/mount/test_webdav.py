@@ -290,7 +290,7 @@ def test_a_file_keeps_its_cap_however_it_is_saved(dav, root, steps):
         extra = {"body": b"new", "X_OC_Mtime": "7"} if method == "PUT" else {"Destination": dav.url + "".join(target)}
         assert dav(method, path, **extra).status in (201, 204)
     assert (shared.read(), (root / "doc").info().mtime_ns) == (b"new", 7 * 10**9)
-    assert [(entry.name, entry.cap) for entry in root.entries()] == [("doc", shared.cap)]
+    assert [(entry.name, (root / entry.name).cap()) for entry in root.entries()] == [("doc", shared.cap)]
 
 
 def test_a_file_that_was_moved_aside_is_deleted_if_another_device_took_its_name(dav, root):

@@ -94,7 +94,7 @@ def _long_line(row: dict[str, Any]) -> str:
 def add_mv(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("sources", metavar="SOURCE", nargs="+", help="CAP/name or alias:name")
     parser.add_argument("target", metavar="TARGET", help="the new name, or a directory to move into")
-    parser.add_argument("-f", "--force", action="store_true", help="replace, and delete, a file that has the new name")
+    parser.add_argument("-f", "--force", action="store_true", help="replace a file that has the new name")
     on_grid(parser, _mv)
 
 
@@ -152,6 +152,11 @@ async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
             raise NotEmptyError(f"{error}{'' if arguments.recursive else '; -r removes all that is in it'}") from None
 
     await _for_each(list(dict.fromkeys(paths)), remove)
+
+
+def add_unshare(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("path", metavar="PATH", help="CAP/name, alias:name, or the alias of a directory of your own")
+    on_grid(parser, lambda grid, arguments: grid.path(arguments.path).unshare())
 
 
 async def _for_each(paths: list[GridPath], change: Callable[[GridPath], Awaitable[object]]) -> None:

@@ -2,6 +2,7 @@
 
 import argparse
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -10,11 +11,13 @@ from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api import health
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import TenfoldError, UnavailableError
-from tenfold.format.caps import Cap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.peers import Peers
+from tenfold.protocol.file.reading import WRITE_QUORUM
 
 FILES_AT_ONCE = 16
 
@@ -38,36 +41,48 @@ def _add(parser: argparse.ArgumentParser, action: Action) -> None:
 
 async def _one(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
     try:
-        cap = (await grid.open(arguments.cap)).cap
+        entry = await grid.path(arguments.cap).entry()
     except UnavailableError as error:
         if arguments.json:
             _print_json({"shares": 0, "servers": [], "error": str(error)})
         raise
-    found = await action(grid.peers, cap.index)
+    if not entry.cap:
+        raise PathError(f"{entry.name!r} is a symlink")
+    found = await _act(grid, entry, action)
     _print_json(found) if arguments.json else print(found.summary())
     if found.shares < NEEDED_SHARES:
         raise UnavailableError("too few shares are reachable to read the file")
 
 
+async def _act(grid: Grid, entry: Entry, action: Action) -> health.Health:
+    """A cap or a link may lead to a pointer. If that is sound, the answer is about the file with the content."""
+    assert entry.cap
+    found, file = await action(grid.peers, entry.cap.index), grid.file(entry.cap)
+    if not entry.counted and found.shares >= WRITE_QUORUM and not (found.deleted or found.bygone):
+        with suppress(TenfoldError):
+            await file.stat()
+    return found if file.content_cap == entry.cap else await action(grid.peers, file.content_cap.index)
+
+
 async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> None:
     top = grid.path(arguments.cap)
     errors: dict[GridPath, TenfoldError] = {}
-    caps: dict[GridPath, Cap] = {}
+    entries: dict[GridPath, Entry] = {}
     try:
         async for path, entry in top.walk(on_error=errors.__setitem__):
             if entry.cap:
-                caps[path] = entry.cap
+                entries[path] = entry
     except UnavailableError as error:
         errors[top] = error
 
     async def visit(path: GridPath) -> dict[str, Any]:
         row: dict[str, Any] = {"path": "/".join(path.names[len(top.names) :]) or ".", "shares": 0}
-        if path in caps:
+        if (entry := entries.get(path)) and entry.cap:
             try:
-                found = await action(grid.peers, caps[path].index)
+                found = await _act(grid, entry, action)
             except TenfoldError as error:
                 errors[path] = error
-                found = await health.check(grid.peers, caps[path].index)
+                found = await health.check(grid.peers, entry.cap.index)
             row["shares"] = found.shares
             if found.deleted or found.shares < NEEDED_SHARES:
                 errors.setdefault(path, UnavailableError(found.summary()))
@@ -75,7 +90,7 @@ async def _tree(grid: Grid, arguments: argparse.Namespace, action: Action) -> No
                 row["error"] = found.summary()
         return row | ({"error": str(errors[path])} if path in errors else {})
 
-    rows = await each(caps or [top], visit, FILES_AT_ONCE)
+    rows = await each(entries or [top], visit, FILES_AT_ONCE)
     fewest = min(row["shares"] for row in rows)
     if arguments.json:
         _print_json({"shares": fewest, "files": rows})

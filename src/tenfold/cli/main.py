@@ -39,6 +39,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "mv": ("dirs", "rename or move entries"),
     "ln": ("dirs", "give a file or directory a further name"),
     "rm": ("dirs", "remove files or directories and free their space"),
+    "unshare": ("dirs", "take back every cap of a file or tree, and keep its names"),
     "usage": ("space", "show how much of your quota is used"),
     "tidy": ("space", "free at once what interrupted commands have left behind"),
     "alias": ("alias", "keep short names for caps, the same on all your devices"),

@@ -47,7 +47,7 @@ async def _tree(grid: Grid, top: GridPath) -> None:
     async for path, entry in top.walk(on_error=errors.__setitem__):
         name = shown("/".join(path.names[len(top.names) :]) or ".")
         try:
-            if isinstance(entry.cap, WriteCap) and await _with_bar(grid.file(entry.cap)):
+            if any([await _with_bar(grid.file(cap)) for cap in entry.caps if isinstance(cap, WriteCap)]):
                 print(f"{name}: saved anew")
         except TenfoldError as error:
             errors[path] = error

@@ -173,6 +173,7 @@ class GridPath(_Twin[path.GridPath]):
     symlink = _blocking(path.GridPath.symlink)
     set_attributes = _blocking(path.GridPath.set_attributes)
     remove = _blocking(path.GridPath.remove)
+    unshare = _blocking(path.GridPath.unshare)
 
     def __truediv__(self, names: str) -> "GridPath":
         return GridPath(self.thread, self.twin / names)
@@ -194,7 +195,7 @@ class GridPath(_Twin[path.GridPath]):
     def link(self, source: "GridPath") -> Entry:
         return self.thread.run(lambda: self.twin.link(source.twin))
 
-    def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = False) -> Entry | None:
+    def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True) -> Entry | None:
         return self.thread.run(lambda: self.twin.rename(target.twin, replace=replace, keep_cap=keep_cap))
 
 

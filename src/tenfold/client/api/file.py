@@ -108,7 +108,7 @@ class File(Reader):
 
         async def apply(draft: Draft) -> None:
             await draft.truncate(0)
-            draft.deleted = True
+            draft.deleted, draft.sections = True, {}
 
         await self._in_turn()
         return await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)

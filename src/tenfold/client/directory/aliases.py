@@ -24,12 +24,12 @@ class Aliases:
     def __init__(self, session: Session, secret: bytes) -> None:
         if not secret:
             raise BadInputError("this device has no secret, so it cannot keep aliases")
-        self._directory = Directory(session, WriteCap(tagged_hash("aliases", secret), directory=True))
+        self.directory = Directory(session, WriteCap(tagged_hash("aliases", secret), directory=True))
 
     async def get(self, name: str) -> Cap:
         name = clean_alias(name)
         try:
-            entry = await self._directory.get(name)
+            entry = await self.directory.get(name)
         except NotFoundError:
             entry = None
         except BygoneError:
@@ -38,15 +38,15 @@ class Aliases:
 
     async def all(self) -> dict[str, Cap]:
         try:
-            return {entry.name: entry.cap for entry in await self._directory.entries() if entry.cap}
+            return {entry.name: entry.cap for entry in await self.directory.entries() if entry.cap}
         except NotFoundError:
             return {}
 
     async def create(self, name: str) -> Cap:
         """Makes a new directory under this alias."""
-        entry = self._directory.new_entry(clean_alias(name), Kind.DIRECTORY).but(owned=False)
+        entry = self.directory.new_entry(clean_alias(name), Kind.DIRECTORY).but(owned=False)
         try:
-            await self._changing(lambda: self._directory.make(entry))
+            await self._changing(lambda: self.directory.make(entry))
         except EntryExistsError:
             raise _taken(entry.name) from None
         return entry.write_cap
@@ -60,7 +60,7 @@ class Aliases:
                 raise _taken(name)
             return Entry.for_cap(name, cap)
 
-        await self._changing(lambda: self._directory.edit(lambda rows: rows.swap(name, add)))
+        await self._changing(lambda: self.directory.edit(lambda rows: rows.swap(name, add)))
 
     async def remove(self, name: str) -> Cap:
         """Forgets the name, not the file, and returns its cap."""
@@ -71,16 +71,16 @@ class Aliases:
             await rows.set(name, None)
             return cap
 
-        return await self._changing(lambda: self._directory.edit(remove))
+        return await self._changing(lambda: self.directory.edit(remove))
 
     async def make(self) -> None:
         """Makes the list, empty, unless it exists."""
         with preparing():
-            await self._directory.file.create(b"", None, new_key=False)
+            await self.directory.file.create(b"", None, new_key=False)
 
     async def revive(self) -> bool:
         """As `File.revive`, for the list itself."""
-        return await self._directory.file.revive()
+        return await self.directory.file.revive()
 
     async def _changing(self, change: Callable[[], Awaitable[T]]) -> T:
         """The list is made when it is first needed."""

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 from tenfold.base.tasks import stop
+from tenfold.client.directory.asides import Asides
 from tenfold.client.directory.entry import Entry, State
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
@@ -61,6 +62,9 @@ class Chores:
         self.new_keys: set[Cap] = set()
         """Files that this session has named, and not yet tried to make."""
         self.making: WeakValueDictionary[Cap, asyncio.Lock] = WeakValueDictionary()
+        self.pointing: dict[tuple[Cap | None, int], Chore] = {}
+        """By the file and the turn, until its entry says that this is done."""
+        self.asides = Asides()
         self._work: dict[Cap, _Work] = {}
         self._closing = False
 
@@ -112,10 +116,11 @@ class Chores:
             return True
         return delay_s <= 0
 
-    def release(self, cap: Cap) -> None:
-        """Frees a file that was kept after losing its name, because it was in use."""
-        for hold in [hold for hold in self.holds.values() if hold.row.cap == cap and hold.row.state is State.HELD]:
-            hold.give_up()
+    def release(self, cap: Cap, in_use: Callable[[Entry], bool] = lambda _: False) -> None:
+        """Frees a file that was kept after losing its name, because it or one of its pointers was in use."""
+        for hold in [hold for hold in self.holds.values() if hold.row.state is State.HELD and cap in hold.row.caps]:
+            if not in_use(hold.row):
+                hold.give_up()
 
     async def finished(self, directory: Cap | None = None) -> None:
         """Hurries the chores of one directory, or of all, and waits until they have ended."""

@@ -5,7 +5,7 @@ Each takes effect at one save, and may be cut off at any moment. What loses its 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
@@ -15,7 +15,8 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State, check_time
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
-from tenfold.client.directory.moving import InUse, Trail
+from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
+from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Rows
@@ -155,7 +156,9 @@ class Directory(Upkeep):
         cap = entry.cap if entry.counted else None
         if isinstance(cap, WriteCap) and not (cap.directory and await moving.contains(self.session, cap, self.cap)):
             return await moving.link(source, source_name, self, name)
-        entry = entry.but(name=name, owned=False, mover=0, register=0, token=0)
+        cap = await lasting_cap(self.session, entry) or entry.cap
+        entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0, token=0)
+        entry = entry.but(given=False, borrowed_key=b"", digest=b"")
         await self.add(entry)
         return entry
 
@@ -192,26 +195,32 @@ class Directory(Upkeep):
         new_name: str,
         *,
         replace: bool = True,
+        keep_cap: bool = True,
         in_use: InUse = _unused,
         trail: Trail | None = None,
+        program: Hashable = None,
         wait: bool = False,
     ) -> Entry | None:
-        """As POSIX `rename`. Returns the entry that lost the new name.
+        """As POSIX `rename`. Returns the entry that lost the new name, whose caps then lead to the moved file.
 
+        A session that serves several programs says which one this is for. See `asides.py`.
         `trail` reads the entries from a root down to `target`. It keeps a directory from being moved into itself.
         """
         target.cap.write_cap()
         freeing: list[Chore] = []
 
-        async def move() -> Entry | None:
+        terms = Terms(replace, keep_cap, in_use)
+
+        async def move() -> Moved:
             if target.cap != self.cap:
-                move = moving.Move(self, name, target, new_name)
-                return await move.run(replace=replace, in_use=in_use, trail=trail, freeing=freeing)
-            within = partial(moving.move_within, name=name, new_name=new_name, replace=replace, in_use=in_use)
-            return await self.edit(within, freeing=freeing)
+                return await moving.Move(self, name, target, new_name).run(terms, trail, freeing)
+            moved = await self.edit(lambda rows: moving.move_within(rows, name, new_name, terms), freeing=freeing)
+            self._chores.asides.note_move((program, moved.entry.cap, self.cap), name)
+            await moving.await_pointers(self, moved.entry)
+            return moved
 
         try:
-            displaced = await move()
+            _, displaced = await move()
         except EntryExistsError:
             # One directory may take the place of another that is empty.
             displaced = await target.get(new_name) if replace else None
@@ -233,16 +242,30 @@ class Directory(Upkeep):
         recursive: bool = False,
         seen: Entry | None = None,
         in_use: InUse = _unused,
+        program: Hashable = None,
         wait: bool = False,
     ) -> Entry:
-        """Removes the name, if it still leads to what was `seen`. A directory with another name is never entered."""
+        """Removes the name, if it still leads to what was `seen`. A directory with another name is never entered.
 
-        async def unlink(rows: Rows, *, any_kind: bool) -> Entry:
+        If the `program` had moved the file aside, its caps go to the file that has been given its former name.
+        """
+
+        async def unlink(rows: Rows, *, any_kind: bool) -> tuple[Entry, Entry | None]:
             entry = await rows.found(name, seen)
             if entry.kind is Kind.DIRECTORY and not any_kind:
                 raise _FoundDirectory(entry)
-            await rows.remove(entry, hold=entry.kind is Kind.FILE and in_use(entry))
-            return entry
+            await rows.set(entry.name, None)
+            rest: Entry | None = entry
+            aside = self._chores.asides.get((program, entry.cap, self.cap))
+            heir = await rows.get(aside.name) if aside and aside.heir else None
+            if aside and heir and heir.cap == aside.heir:
+                heir, entry, rest = await hand_over(rows, entry, heir)
+                await rows.set(heir.name, heir := heir.but(mover=0) if heir.turning else heir)
+            else:
+                heir = None
+            if rest:
+                await rows.discard(rest, hold=entry.kind is Kind.FILE and in_use(rest))
+            return entry, heir
 
         self.cap.write_cap()
         freeing: list[Chore] = []
@@ -250,7 +273,9 @@ class Directory(Upkeep):
         try:
             if seen and seen.kind is Kind.DIRECTORY:
                 raise _FoundDirectory(seen)
-            removed = await self.edit(partial(unlink, any_kind=False), freeing=freeing)
+            removed, heir = await self.edit(partial(unlink, any_kind=False), freeing=freeing)
+            if heir:
+                await moving.await_pointers(self, heir)
         except _FoundDirectory as found:
             seen = removed = found.entry
             with finishing(f"only some of {name!r} may be removed", lambda: removal.begun):
@@ -261,6 +286,23 @@ class Directory(Upkeep):
             for error in filter(None, await _ended(freeing, wait)):
                 raise error
         return removed
+
+    async def give_cap(self, entry: Entry) -> Cap:
+        """The cap to hand out for one of these entries. It will show whatever is saved under that name."""
+        assert entry.cap
+        self._chores.asides.forget(entry.cap)
+        if cap := await lasting_cap(self.session, entry):
+            return cap
+
+        def given(now: Entry | None) -> Entry | None:
+            return now.but(given=True) if now and now.cap == entry.cap else now
+
+        if entry.kind is Kind.FILE and entry.counted and isinstance(self.cap, WriteCap):
+            await self.mend(entry)
+            if not entry.given:
+                with suppress(TenfoldError):  # The mark matters only if the file is later moved over another.
+                    await self.edit(lambda rows: rows.swap(entry.name, given))
+        return entry.cap
 
     async def has_other_names(self, entry: Entry) -> bool:
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
@@ -307,7 +349,7 @@ class Directory(Upkeep):
             if isinstance(error, ConflictError):
                 return False
             raise
-        if entry.register:
+        if entry.register or entry.next_cap:
             await self.get(entry.name)  # Finding it gone starts the chore that frees the register.
         else:
             self.later(entry.name, partial(ended, None))
@@ -333,8 +375,8 @@ class Directory(Upkeep):
 
     def _release(self, entry: Entry | None, in_use: InUse) -> None:
         """The file may have been closed while its name was being removed."""
-        if entry and entry.cap and in_use is not _unused and not in_use(entry):
-            self._chores.release(entry.cap)
+        if entry and entry.cap and in_use is not _unused:
+            self._chores.release(entry.cap, in_use)
 
     def _now_ns(self) -> int:
         return self.session.peers.host.wall_us() * 1000

@@ -11,11 +11,13 @@ from tenfold.client.directory.errors import MalformedDirectoryError, NameTooLong
 from tenfold.client.directory.names import fold, is_name
 from tenfold.client.read.snapshot import Stat
 from tenfold.format.caps import Cap, ReadCap, VerifyCap, WriteCap
-from tenfold.format.crypto import KEY_BYTES, tagged_hash
+from tenfold.format.crypto import KEY_BYTES, tagged_hash, xor
+from tenfold.format.pointer import pointer_cap
 
 MAX_TARGET_BYTES = 1023
 MODE_BITS = 0o7777
 DIGEST_BYTES = 20
+MAX_POINTERS = 8
 
 HIDDEN = "\0"
 """No name contains this. The key of a hidden row is the name that it had or will have, this, and a random ending."""
@@ -71,9 +73,19 @@ class Entry(msgspec.Struct, frozen=True):
     token: int = 0
     """What stands for this name in that list."""
     borrowed_key: bytes = b""
-    """The read key of another file, under which some of this file's chunks are still sealed."""
+    """Left by 0.2.0: the read key of another file, under which some of this one is sealed. See `mending.py`."""
     digest: bytes = b""
     """What `tenfold cp` copied here, masked. It lets the next copy skip an unchanged file. See `digest_at`."""
+    pointers: tuple[Cap, ...] = ()
+    """Files that this one has replaced, and whose caps lead here. The first is the name's cap. See `pointers.py`."""
+    turn: int = 0
+    """Rises each time that those are to lead to another file."""
+    turning: bool = False
+    """They may not lead here yet. On a hidden row: those of the entry that has taken its name may still lead here."""
+    given: bool = False
+    """The file's own cap has been asked for."""
+    next_cap: Cap | None = None
+    """A copy under a fresh key, which has the name once the file is closed. See `unsharing.py`."""
 
     @classmethod
     def for_cap(cls, name: str, cap: Cap, mode: int | None = None, *, owned: bool = False) -> Self:
@@ -98,6 +110,19 @@ class Entry(msgspec.Struct, frozen=True):
         if not self.cap:
             raise PathError(f"{self.name!r} is a symlink")
         return self.cap.write_cap()
+
+    @property
+    def caps(self) -> tuple[Cap, ...]:
+        """Its file's, and its pointers'."""
+        return (self.cap, *self.pointers) if self.cap else ()
+
+    def without_caps(self) -> Self:
+        """The entry as a further name for its file. Pointers belong to one name only."""
+        return self.but(pointers=(), turn=0, turning=False, next_cap=None)
+
+    def superseded(self) -> Self:
+        """The entry once its copy has taken over."""
+        return self.without_caps().but(cap=self.next_cap, given=False, borrowed_key=b"", digest=b"")
 
     def names_same(self, other: "Entry") -> bool:
         return (self.cap, self.target) == (other.cap, other.target)
@@ -131,20 +156,22 @@ class Entry(msgspec.Struct, frozen=True):
         """
         key = fold(self.name).partition(HIDDEN)[0] + HIDDEN + ending
         bare = Entry(key, self.kind, 0, self.cap, owned=True, register=self.register, token=self.token)
-        return bare.but(state=state, until_s=until_s)
+        return bare.but(
+            state=state, until_s=until_s, pointers=self.pointers, turning=self.turning, next_cap=self.next_cap
+        )
 
     def pack(self, parent: WriteCap) -> bytes:
         check_time(self.mtime_ns)
-        if isinstance(self.cap, WriteCap):
-            known = self.cap.index if self.hidden else self.cap.read_cap().body
-            tail = known + _mask(parent, self.cap.index, self.cap.body)
+        if self.hidden:
+            tail = self.write_cap.index + _mask(parent, self.write_cap.index, self.write_cap.body)
         else:
-            tail = self.cap.body if self.cap else _pack_target(self.target)
+            tail = _pack_cap(self.cap, parent) if self.cap else _pack_target(self.target)
         spelling = "" if self.name == fold(self.name) else self.name
         fields = {name: getattr(self, name) for name in _COPIED}
-        return msgspec.msgpack.encode(
-            _Stored(self.kind.value, tail, self.mode & MODE_BITS, spelling=spelling, **fields)
-        )
+        pointers = tuple(pointer_cap(cap).body + _mask(parent, cap.index, cap.body) for cap in self.pointers)
+        sharing = _Sharing(pointers, self.turn, self.turning, self.given, _pack_cap(self.next_cap, parent))
+        stored = _Stored(self.kind.value, tail, self.mode & MODE_BITS, spelling=spelling, sharing=sharing, **fields)
+        return msgspec.msgpack.encode(msgspec.structs.astuple(stored)[: -1 if sharing == _UNSHARED else None])
 
     @classmethod
     def parse(cls, key: str, raw: bytes, parent: Cap) -> Self:
@@ -160,6 +187,11 @@ class Entry(msgspec.Struct, frozen=True):
                 _pack_target(target := stored.tail.decode())
             else:
                 cap = _parse_cap(stored.tail, kind, parent)
+            sharing = stored.sharing
+            pointers = tuple(_parse_key(one, Kind.FILE, parent) for one in sharing.pointers)
+            next_cap = _parse_key(sharing.next_cap, kind, parent) if sharing.next_cap else None
+            if sharing != _UNSHARED and not (cap and (hidden or len(stored.tail) == _KEY_BYTES)):
+                raise ValueError
         except (struct.error, ValueError, msgspec.DecodeError):
             raise MalformedDirectoryError(f"the entry {key!r} cannot be decoded") from None
         # Whoever wrote the directory chose this name, and `cp -r` joins it to a local path.
@@ -168,6 +200,8 @@ class Entry(msgspec.Struct, frozen=True):
         if isinstance(parent, WriteCap) and not isinstance(cap, WriteCap):
             stored.owned, stored.register = False, 0
         fields = {field: getattr(stored, field) for field in _COPIED}
+        if sharing != _UNSHARED:
+            fields |= msgspec.structs.asdict(sharing) | {"pointers": pointers, "next_cap": next_cap}
         return cls(name, kind, stored.mode & MODE_BITS, cap, target, **fields)
 
 
@@ -178,6 +212,18 @@ def check_time(mtime_ns: int) -> None:
 
 _Time = Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)]
 _Number = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
+
+
+class _Sharing(msgspec.Struct, array_like=True, frozen=True):
+    pointers: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_POINTERS)] = ()
+    turn: _Number = 0
+    turning: bool = False
+    given: bool = False
+    next_cap: bytes = b""
+
+
+_UNSHARED = _Sharing()
+_KEY_BYTES = ReadCap.body_bytes + WriteCap.body_bytes
 
 
 class _Stored(msgspec.Struct, array_like=True):
@@ -196,9 +242,10 @@ class _Stored(msgspec.Struct, array_like=True):
     borrowed_key: bytes = b""
     digest: bytes = b""
     spelling: str = ""
+    sharing: _Sharing = _UNSHARED
 
 
-_COPIED = _Stored.__struct_fields__[3:-1]
+_COPIED = _Stored.__struct_fields__[3:-2]
 _decode = msgspec.msgpack.Decoder(_Stored).decode
 _FORMAT_1 = struct.Struct(">c?HqQQ")
 
@@ -211,22 +258,33 @@ def _from_format_1(raw: bytes) -> _Stored:
 
 def _mask(parent: WriteCap, index: bytes, seed: bytes) -> bytes:
     """Hides or reveals a seed. An index belongs to one seed only, so no mask is ever used for two."""
-    mask = tagged_hash("child-mask", parent.body + index)
-    return (int.from_bytes(mask) ^ int.from_bytes(seed)).to_bytes(KEY_BYTES)
+    return xor(seed, tagged_hash("child-mask", parent.body + index))
 
 
 def _mask_digest(digest: bytes, stat: Stat) -> bytes:
     """Hides or reveals it."""
     if len(digest) != DIGEST_BYTES:
         return b""
-    mask = tagged_hash("digest-mask", stat.header)[:DIGEST_BYTES]
-    return (int.from_bytes(mask) ^ int.from_bytes(digest)).to_bytes(DIGEST_BYTES)
+    return xor(digest, tagged_hash("digest-mask", stat.header)[:DIGEST_BYTES])
 
 
 def _unmask(index: bytes, masked: bytes, kind: Kind, parent: WriteCap) -> WriteCap:
     if len(masked) != WriteCap.body_bytes:
         raise ValueError
     return WriteCap(_mask(parent, index, masked), directory=kind is Kind.DIRECTORY)
+
+
+def _pack_cap(cap: Cap | None, parent: WriteCap) -> bytes:
+    if isinstance(cap, WriteCap):
+        return cap.read_cap().body + _mask(parent, cap.index, cap.body)
+    return cap.body if cap else b""
+
+
+def _parse_key(tail: bytes, kind: Kind, parent: Cap) -> Cap:
+    """A cap that the directory's writers must be able to write with."""
+    if len(tail) != _KEY_BYTES:
+        raise ValueError
+    return _parse_cap(tail, kind, parent)
 
 
 def _parse_cap(tail: bytes, kind: Kind, parent: Cap) -> Cap:

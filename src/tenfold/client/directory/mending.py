@@ -1,39 +1,48 @@
-"""Mending an entry that carries another file's read key.
+"""Mending the entries of release 0.2.0 that give something away.
 
-Release 0.2.0 let a new file on a mount reuse chunks that were sealed under a neighbour's key, and kept that key in the
-entry. Such a file can be read through its entry, but not by its own cap, and the entry gives the neighbour away. So
-the file is saved again under its own key, and the other key is dropped.
+That release let a new file on a mount reuse chunks that were sealed under a neighbour's key, and kept that key in the
+entry. Such a file can be read through its entry, but not by its own cap. So it is saved again under its own key, and
+the other key is dropped. So is the plain hash of the content that `cp` left in an entry.
 """
 
 from contextlib import aclosing
 
-from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.rows import Rows
-from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.directory.entry import DIGEST_BYTES, Entry
+from tenfold.client.directory.rows import Change
+from tenfold.client.directory.session import Session
+from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 
 
-async def mend(directory: Upkeep, entry: Entry) -> None:
-    """Sends the whole file. Its content and its time stay as they are."""
-    old_sequence = 0
+def needs_mending(entry: Entry) -> bool:
+    return bool(entry.borrowed_key) or len(entry.digest) not in (0, DIGEST_BYTES)
+
+
+async def mended(session: Session, entry: Entry) -> Change:
+    """Saves the file again if need be, and returns the change that its row still needs."""
+    sequences: list[int] = []
 
     async def write_again(draft: Draft) -> None:
-        nonlocal old_sequence
-        old_sequence = draft.base.sequence
-        if old := draft.snapshot:
-            await draft.truncate(0)
-            async with aclosing(old.stream()) as parts:
-                async for part in parts:
-                    await draft.write(draft.size, part)
-            draft.modified_us = old.header.modified_us
+        sequences[:] = [draft.base.sequence]
+        if draft.snapshot:
+            await copy_content(draft.snapshot, draft)
 
-    def without_key(now: Entry | None) -> Entry | None:
+    def mend(now: Entry | None) -> Entry | None:
         if not (now and now.cap == entry.cap):
             return now
-        return now.but(borrowed_key=b"", sequence=saved.sequence if now.sequence == old_sequence else now.sequence)
+        sequence = saved.sequence if saved and now.sequence in sequences else now.sequence
+        return now.but(borrowed_key=b"", digest=b"", sequence=sequence)
 
-    async def forget_key(rows: Rows) -> None:
-        await rows.swap(entry.name, without_key)
+    if entry.borrowed_key:
+        session.peers.borrowed_keys[entry.write_cap.index] = entry.borrowed_key
+    saved = await session.file(entry.write_cap).commit(write_again) if entry.borrowed_key else None
+    return mend
 
-    saved = await directory.session.file(entry.write_cap).commit(write_again)
-    await directory.edit(forget_key)
+
+async def copy_content(version: Snapshot, draft: Draft) -> None:
+    """The draft gets the version's bytes and time, and seals them afresh. Long runs of zeros stay holes."""
+    await draft.truncate(0)
+    async with aclosing(version.stream()) as parts:
+        async for part in parts:
+            await (draft.write(draft.size, part) if part.strip(b"\0") else draft.truncate(draft.size + len(part)))
+    draft.modified_us = version.header.modified_us

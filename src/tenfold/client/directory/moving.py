@@ -17,12 +17,13 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 from itertools import pairwise
+from typing import NamedTuple
 
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
-from tenfold.client.directory.mending import mend
+from tenfold.client.directory.pointers import hand_over
 from tenfold.client.directory.register import FIRST, Register
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session, new_token
@@ -36,29 +37,65 @@ InUse = Callable[[Entry], bool]
 Trail = Callable[[], Awaitable[list[Entry]]]
 
 
-async def move_within(rows: Rows, name: str, new_name: str, *, replace: bool, in_use: InUse) -> Entry | None:
+class Terms(NamedTuple):
+    """What becomes of a file that has the new name."""
+
+    replace: bool
+    keep_cap: bool
+    in_use: InUse
+
+
+class Moved(NamedTuple):
+    entry: Entry
+    displaced: Entry | None
+
+
+async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
     entry = await rows.found(name)
     await rows.set(name, None)
-    displaced = await rows.put(entry.but(name=new_name, mover=0), replace=replace)
-    if displaced:
-        await rows.discard(displaced, hold=in_use(displaced))
-    return displaced
+    moved, rest = await _take_name(rows, entry.but(name=new_name, mover=0), terms)
+    if rest:
+        await rows.discard(rest, hold=terms.in_use(rest))
+    return moved
+
+
+async def await_pointers(directory: Upkeep, entry: Entry) -> None:
+    """Whoever has the cap must see the new file by the time the call that replaced the old one returns."""
+    with finishing(f"{entry.name!r} is replaced, but its cap may show the old content for a while"):
+        if entry.turning and (error := await asyncio.shield(directory.point(entry))):
+            raise error
+
+
+async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
+    """Also returns what the same edit must discard."""
+    old = await rows.check(entry, replace=terms.replace)
+    if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
+        old = await rows.put(entry, replace=terms.replace)
+        return Moved(entry, old), old
+    heir, displaced, rest = await hand_over(rows, old, entry.but(name=old.name))
+    await rows.set(heir.name, heir)
+    return Moved(heir, displaced), rest
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
     stamped, token = await _stamp(source, name)
-    entry = stamped.but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
+    entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
         if arrival:
             await rows.receive(arrival)
         await rows.put(entry, replace=False)
 
-    async with _counted(stamped, destination, entry, replace=False) as arrival:
-        # Whoever removed the source before it had a register has deleted the file.
-        now = await source.get(name)
-        if not (now and (now.cap, now.register) == (stamped.cap, stamped.register)):
+    async def confirm(rows: Rows) -> None:
+        """Whoever removed or replaced the source before this name was counted has ended the file."""
+        now = await rows.found(name, stamped)
+        if now.register != stamped.register or now.next_cap:
             raise NoSuchEntryError(f"{name!r} does not exist")
+        await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
+
+    async with _counted(stamped, destination, entry, replace=False) as arrival:
+        with preparing():
+            await source.edit(confirm)
         await destination.edit(add)
     return entry
 
@@ -68,8 +105,7 @@ class Move:
         self._source, self._name = source, name
         self._destination, self._new_name = destination, new_name
 
-    async def run(self, *, replace: bool, in_use: InUse, trail: Trail | None, freeing: list[Chore]) -> Entry | None:
-        """Returns the entry that lost the new name."""
+    async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
         stamped, token = await _stamp(source, self._name)
         entry = stamped.but(name=self._new_name, token=token)
@@ -77,27 +113,31 @@ class Move:
             with preparing():
                 await _clear_the_way(trail, destination, stamped)
 
-        async def add(rows: Rows) -> tuple[Entry | None, Entry | None]:
+        async def add(rows: Rows) -> tuple[Moved, Entry | None]:
             if arrival:
                 await rows.receive(arrival)
-            displaced = await rows.put(entry, replace=replace)
-            if not (displaced and displaced.counted):
-                return displaced, None
+            moved, rest = await _take_name(rows, entry, terms)
+            if not (rest and rest.counted):
+                return moved, None
             # It is expected back if the move has to be undone.
-            return displaced, await rows.hide(displaced, State.HELD if in_use(displaced) else State.EXPECTED)
+            return moved, await rows.hide(rest, State.HELD if terms.in_use(rest) else State.EXPECTED)
 
         async def leave(rows: Rows) -> bool:
             if (old := await rows.get(self._name)) and old.mover == token:
-                await rows.remove(old)
+                await rows.remove(old.without_caps())
             return bool(old and old.mover == token)
 
-        async with _counted(stamped, destination, entry, replace=replace) as arrival:
-            displaced, held = await destination.edit(add)
+        async with _counted(stamped, destination, entry, replace=terms.replace) as arrival:
+            moved, held = await destination.edit(add)
         leaving: list[Chore] = []
         try:
             with finishing(f"{self._name!r} has its new name, but may still have the old one too"):
                 left = await source.edit(leave, freeing=leaving)
-                undone = not left and await destination.edit(lambda rows: _undo(rows, entry, displaced, held))
+                undone = not left and await destination.edit(lambda rows: _undo(rows, moved, held))
+            if left:
+                await await_pointers(destination, moved.entry)
+                for chore in leaving:  # Until the old name is no longer counted, the file seems to have two.
+                    await asyncio.shield(chore)
         finally:
             if held and held.state is State.EXPECTED:
                 leaving.append(destination.give_up(held))
@@ -109,7 +149,7 @@ class Move:
         if not left:
             raise OutcomeUnknownError(f"someone else moved or changed {self._name!r} meanwhile; it may have both names")
         destination.session.chores.start(destination.cap, entry.name, lambda: self._finish(entry, leaving))
-        return displaced
+        return moved
 
     async def _finish(self, entry: Entry, leaving: list[Chore]) -> None:
         """If the new name is the only one, the register can go. Whoever adds another stamps the entry first."""
@@ -150,6 +190,8 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
 
     async def stamp(rows: Rows) -> Entry:
         entry = await rows.found(name)
+        if entry.next_cap:
+            raise ConflictError(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
         entry = entry.but(mover=token, register=token, token=FIRST) if entry.sole_name else entry.but(mover=token)
         await rows.set(entry.name, entry)
         return entry
@@ -157,7 +199,7 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
     with preparing():
         stamped = await source.edit(stamp)
         if stamped.borrowed_key:
-            await mend(source, stamped)
+            await source.mend(stamped)
             stamped = await source.edit(stamp)
         return stamped, token
 
@@ -176,11 +218,12 @@ async def _counted(
         yield arrival
 
 
-async def _undo(rows: Rows, entry: Entry, displaced: Entry | None, held: Entry | None) -> bool:
+async def _undo(rows: Rows, moved: Moved, held: Entry | None) -> bool:
+    entry, displaced = moved
     now, kept = await rows.get(entry.name), held and await rows.row(held.name)
     if not now or now.mover != entry.mover or (held and not (kept and kept.state is held.state)):
         return False
-    await rows.remove(now)
+    await rows.remove(now.without_caps())
     if held:
         await rows.set(held.name, None)
     if displaced:

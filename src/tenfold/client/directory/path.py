@@ -22,15 +22,17 @@ from tenfold.client.directory.errors import (
     finishing,
 )
 from tenfold.client.directory.guesses import Guesses
-from tenfold.client.directory.mending import mend
 from tenfold.client.directory.names import split_path
+from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.unsharing import Name, Unsharing
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.deed import owner_of
 
 
 class Places(Session, Protocol):
@@ -141,19 +143,20 @@ class GridPath:
             return None
 
     async def cap(self) -> Cap:
-        """One that can be handed out."""
-        entry = await self.entry()
-        if entry.borrowed_key and isinstance(entry.cap, WriteCap):
-            await mend(await self.holder(), entry)
-        return self._cap_of(entry)
+        """The one to hand out. It goes on working when another file takes the name."""
+        *above, entry = await self.trail()
+        cap = self._cap_of(entry)
+        return await self._directory_of(above[-1]).give_cap(entry) if above else cap
 
     async def file(self) -> File:
-        """The file or directory here, for use in this session."""
-        return self.grid.file(self._cap_of(await self.entry()))
+        """The file or directory here, or whichever file replaces it."""
+        return await self._lasting(await self.entry())
 
     async def open(self) -> File:
-        """The file here. Unlike `Grid.open`, this refuses a directory."""
-        return self._file_of(await self.entry())
+        """As `file`, but this refuses a directory."""
+        entry = await self.entry()
+        self._file_of(entry)
+        return await self._lasting(entry)
 
     async def entries(self) -> list[Entry]:
         """The directory's entries, as of one version, in order of their names."""
@@ -238,7 +241,8 @@ class GridPath:
             else:
                 entry = await holder.create(self.name, data, replace=True, progress=progress, wait=True)
             return self.grid.file(entry.write_cap)
-        file = self._file_of(trail[-1])
+        self._file_of(trail[-1])
+        file = await self._lasting(trail[-1])
         await file.replace(data, progress=progress)
         return file
 
@@ -273,23 +277,44 @@ class GridPath:
         """A modification time holds until the file next changes."""
         return await (await self.holder()).set_attributes(self.name, mode=mode, mtime_ns=mtime_ns)
 
-    async def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = False) -> Entry | None:
+    async def rename(self, target: "GridPath", *, replace: bool = True, keep_cap: bool = True) -> Entry | None:
         """As POSIX `rename`. Returns the entry that lost the target's name.
 
-        With `keep_cap`, a file that has the target's name takes the content instead, so its cap goes on working.
+        The caps of a file that is replaced go on to show the moved one, or without `keep_cap` stop working.
         """
         source = await self.holder()
         destination = source if target.names and target.parent == self.parent else await target.holder()
-        if keep_cap and replace and await self._save_over(source, target, destination):
-            return None
         if self.root != target.root and source.cap != destination.cap:
             # The target's path may start under the source, and then says nothing of what lies above it.
             moved = await source.get(self.name)
             top = moved.cap if moved and moved.counted and moved.kind is Kind.DIRECTORY else None
             if top and await moving.contains(self.grid, top, destination.cap):
                 raise PathError(f"{self.name!r} cannot be moved into itself")
-        trail = target.parent.trail
-        return await source.rename(self.name, destination, target.name, replace=replace, trail=trail, wait=True)
+        return await source.rename(
+            self.name,
+            destination,
+            target.name,
+            replace=replace,
+            keep_cap=keep_cap,
+            trail=target.parent.trail,
+            wait=True,
+        )
+
+    async def unshare(self) -> None:
+        """Moves the file or tree here to fresh keys, so that every cap for it stops working. Its names stay."""
+        aliases = None
+        with suppress(BadInputError, NotFoundError):  # The device may have none.
+            await self.grid.aliases.directory.file.stat()
+            aliases = self.grid.aliases.directory
+        entry = await self.entry()
+        if self.names and entry.counted:
+            top = [Name(await self.holder(), entry)]
+        elif self.names or not (aliases and isinstance(self.root, str)):
+            self._cap_of(entry).write_cap()
+            raise PathError(f"{self} is only a link or a cap; unshare the path where it lives")
+        else:
+            top = await self._own_aliases(aliases, entry.write_cap)
+        await Unsharing(self.grid).run(top, aliases)
 
     async def remove(self, *, recursive: bool = False) -> Entry:
         """Removes the entry, and deletes its file if that has no other name. A bare cap's file is always deleted."""
@@ -331,22 +356,21 @@ class GridPath:
             raise NotDirectoryError(f"{self._first(depth)} is not a directory")
         return Directory(self.grid, entry.cap)
 
-    async def _save_over(self, source: Directory, target: "GridPath", destination: Directory) -> bool:
-        """Returns False, having changed nothing, unless both names lead to files and the target's can be written."""
-        new, old = await source.get(self.name), await destination.get(target.name)
-        if not (new and old and new.cap and isinstance(old.cap, WriteCap) and new.cap.index != old.cap.index):
-            return False
-        if not (new.kind is old.kind is Kind.FILE and old.owned):
-            return False
-        info = await self.info(new)
-        async with self.grid.path(new.cap).downloaded() as data:
-            saved = await self.grid.file(old.cap).replace(data)
-        with finishing(f"{target} has the new content, but {self} may still exist"):
-            await destination.set_attributes(
-                target.name, mode=new.mode, mtime_ns=info.mtime_ns, stat=saved, same_as=old
-            )
-            await source.remove(self.name, seen=new)
-        return True
+    async def _lasting(self, entry: Entry) -> File:
+        return self.grid.file(await lasting_cap(self.grid, entry) or self._cap_of(entry))
+
+    async def _own_aliases(self, aliases: Directory, cap: WriteCap) -> list[Name]:
+        """The aliases of a directory that has no other name, as far as its member can tell."""
+        if not cap.directory:
+            raise PathError(f"{self} is an alias of a file; unshare the path where that lives")
+        if owner_of((await self.grid.file(cap).own_header()).deed).key != self.grid.peers.identity.admission.key:
+            raise PathError(f"{self} is another member's, and only they can unshare it")
+        entries = await aliases.entries()
+        for other in entries:
+            tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
+            if tree != cap and await moving.contains(self.grid, tree, cap):
+                raise PathError(f"{self} lives under {other.name}:, so unshare it by its path there")
+        return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 
 
 async def _find_or_make(holder: Directory, name: str, mode: int | None) -> tuple[Entry, bool]:

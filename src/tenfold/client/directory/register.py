@@ -50,6 +50,11 @@ class Register:
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
 
+    async def start(self, tokens: list[int]) -> None:
+        """For a file that does not have its names yet."""
+        if not await self.file.create(raw := msgspec.msgpack.encode(tokens), None, new_key=False):
+            await self.file.update(lambda _: raw)
+
     async def remove(self) -> bool:
         """Stops counting this entry's name. Returns whether the file is then to be deleted."""
 

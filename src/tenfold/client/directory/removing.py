@@ -12,7 +12,7 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NotEmptyError
 from tenfold.client.directory.register import Register, has_other_names
-from tenfold.client.directory.rows import Presence, Rows, presence
+from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.errors import ConflictError, NotFoundError
@@ -40,12 +40,20 @@ class Removal:
         self._freed: set[Entry] = set()
 
     async def free(self, row: Entry, above: frozenset[Cap] = frozenset()) -> None:
-        """Deletes the file of a discarded row, unless it has another name."""
+        """Deletes the pointers of a discarded row, and its file unless that has another name."""
         cap = row.write_cap
         if row in self._freed or cap in above:
             return
+        for old in row.pointers:
+            await self.delete_file(old.write_cap(), missing_ok=True)
+        if await is_superseded(self._session, row):
+            await self.free(row.superseded(), above)
         register = Register(self._session, row) if row.register else None
         if not register or await register.remove():
+            if row.next_cap:  # It has no entries of its own, only copies of those that are about to be freed.
+                await self._delete(row.next_cap, missing_ok=True)
+            if row.next_cap and register:
+                await self._delete(Register(self._session, row.superseded()).file.cap, missing_ok=True)
             if cap.directory:
                 try:
                     await self.delete_directory(cap, "a directory", above, recursive=True)
@@ -110,9 +118,9 @@ class Removal:
         return await presence(self._session.file(entry.write_cap)) is not Presence.DELETED
 
     async def _delete(self, cap: Cap, *, missing_ok: bool) -> None:
-        """With `missing_ok`, a file that is still on its way is stopped from arriving."""
+        """With `missing_ok`, a file that is still on its way is kept from arriving, and no pointer is followed."""
         with suppress(*[NotFoundError] * missing_ok):
-            await self._session.file(cap).delete(missing_ok=missing_ok)
+            await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok)
         self._session.chores.progress += 1
 
 

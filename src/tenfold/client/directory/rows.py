@@ -2,6 +2,7 @@
 
 import enum
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
@@ -11,7 +12,9 @@ from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, 
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.session import Session
 from tenfold.errors import DeletedError, NotFoundError, UnavailableError
+from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
+from tenfold.format.sections import Tag
 
 Change = Callable[[Entry | None], Entry | None]
 
@@ -33,6 +36,15 @@ async def presence(file: File) -> Presence:
     return Presence.EXISTS
 
 
+async def is_superseded(session: Session, entry: Entry) -> bool:
+    """Whether the entry's file has been closed in favour of its copy. See `unsharing.py`."""
+    if entry.cap and entry.next_cap:
+        with suppress(NotFoundError):
+            header = await session.file(entry.cap).own_header()
+            return header.section(Tag.SUCCESSOR) == pointer.closed(entry.next_cap)
+    return False
+
+
 class Arrival(NamedTuple):
     """A file that is on its way to a name."""
 
@@ -47,14 +59,17 @@ class Rows:
     def __init__(self, session: Session, tree: BTree, cap: WriteCap) -> None:
         self.written: list[Entry] = []
         self.names_changed = False
-        self._session = session
+        self.session = session
         self._tree = tree
         self._cap = cap
 
     async def get(self, name: str) -> Entry | None:
         entry = await self.row(fold(name))
+        if entry and await is_superseded(self.session, entry):
+            await self.discard(entry.but(next_cap=None))
+            await self.set(entry.name, entry := entry.superseded())
         closing = entry and entry.state is State.CLOSING
-        if entry and closing and await presence(self._session.file(entry.write_cap)) is Presence.DELETED:
+        if entry and closing and await presence(self.session.file(entry.write_cap)) is Presence.DELETED:
             await self.remove(entry)
             return None
         return entry
@@ -88,11 +103,11 @@ class Rows:
         return new
 
     async def hide(self, entry: Entry, state: State) -> Entry:
-        return await self.renew(entry.hide(self._session.peers.host.random.randbytes(4).hex(), state, 0))
+        return await self.renew(entry.hide(self.session.peers.host.random.randbytes(4).hex(), state, 0))
 
     async def renew(self, row: Entry) -> Entry:
         """Makes a hidden row this session's."""
-        row = row.but(until_s=max(0, self._session.peers.host.wall_us() // 10**6) + HOLD_S[row.state])
+        row = row.but(until_s=max(0, self.session.peers.host.wall_us() // 10**6) + HOLD_S[row.state])
         await self.set(row.name, row)
         return row
 
@@ -115,13 +130,15 @@ class Rows:
     async def put(self, entry: Entry, *, replace: bool) -> Entry | None:
         """Gives the entry its name. Returns the one that had it, which the same edit must discard."""
         old = await self.check(entry, replace=replace)
-        if old and old.counted and not entry.counted and old.cap and entry.cap and old.cap.index == entry.cap.index:
+        linked = None if entry.counted else entry.cap
+        if old and old.counted and linked and any(cap.index == linked.index for cap in old.caps):
             return None  # A link must not take the place of the file that it leads to.
         await self.set(entry.name, entry)
         return old
 
     async def check(self, entry: Entry, *, replace: bool) -> Entry | None:
         """The entry whose place this one would take, if it may."""
+        self.session.chores.asides.note_arrival(self._cap, entry.name, entry.cap)
         old = await self.get(entry.name)
         # A move that was cut off has left the file with both names, and may be repeated.
         if old is None or (old.names_same(entry) and old.mover and entry.mover):

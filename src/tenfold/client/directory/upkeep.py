@@ -6,6 +6,9 @@
 | `CLOSING`, and deleted | Drop the row |
 | `EXPECTED`, `HELD` | Its own session renews it. Once that has stopped, discard it |
 | `DISCARDED` | Free the file, and then drop the row |
+| `turning` | Have its pointers lead to its file, and clear the mark |
+| `next_cap`, and its file is closed | Give the copy the name, and discard the old file |
+| Left by 0.2.0, with another file's key | Mend it |
 
 Clocks only decide when another session steps in. It discards a row by an edit, and a file gets its name by an edit
 that finds the row still expected, so one of the two fails. A wrong clock can cost an upload, never a file with a name.
@@ -17,16 +20,18 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import TypeVar
 
+from tenfold.client.directory import pointers
 from tenfold.client.directory.chores import FREEING_AT_ONCE, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.removing import Removal, given_up
-from tenfold.client.directory.rows import HOLD_S, Arrival, Change, Presence, Rows, presence
+from tenfold.client.directory.rows import HOLD_S, Arrival, Change, Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.local.source import Data
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
@@ -81,6 +86,8 @@ class Upkeep:
         for rider in riders:
             rider.saved = True
         for row in written:
+            if row.turning and not (row.hidden or row.mover):
+                self.point(row)
             if row.state is State.NEW:
                 self._chores.start(self.cap, row.name, partial(self._fill_soon, row))
             elif row.state is State.DISCARDED:
@@ -114,7 +121,7 @@ class Upkeep:
         async def expect(rows: Rows) -> list[Entry]:
             for entry in entries:
                 await rows.check(entry, replace=replace)
-            return [await rows.hide(entry, State.EXPECTED) for entry in entries]
+            return [await rows.hide(entry.without_caps(), State.EXPECTED) for entry in entries]
 
         with preparing():
             expected = await self.edit(expect)
@@ -127,6 +134,32 @@ class Upkeep:
             raise
         for row in expected:
             self.let_go(row)
+
+    def point(self, entry: Entry) -> Chore:
+        """Has an entry's pointers lead to its file. The move that brought the entry here must be past undoing."""
+
+        def pointed(now: Entry | None) -> Entry | None:
+            return now.but(turning=False) if now and (now.cap, now.turn) == (entry.cap, entry.turn) else now
+
+        async def point() -> None:
+            try:
+                await pointers.point(self.session, entry)
+            except TenfoldError:
+                del pointing[key]
+                self._chores.start(self.cap, entry.name, partial(self._point_after, entry, RETRY_S))
+                raise
+            self.later(entry.name, pointed).add_done_callback(lambda _: pointing.pop(key))
+
+        pointing, key = self._chores.pointing, (entry.cap, entry.turn)
+        if key not in pointing:
+            pointing[key] = self._chores.start(self.cap, entry.name, point)
+        return pointing[key]
+
+    async def mend(self, entry: Entry) -> None:
+        """If 0.2.0 has left another file's key in the entry, this sends the whole file."""
+        if needs_mending(entry):
+            change = await mended(self.session, entry)
+            await self.edit(lambda rows: rows.swap(entry.name, change))
 
     def give_up(self, row: Entry) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""
@@ -143,7 +176,7 @@ class Upkeep:
         if hold := self._chores.holds.get(row.name):
             hold.give_up = partial(self.let_go, row)
 
-    def later(self, key: str, change: Change) -> None:
+    def later(self, key: str, change: Change) -> Chore:
         """Changes a row with the directory's next edit, or soon."""
         rider = Rider(key, change)
 
@@ -152,8 +185,9 @@ class Upkeep:
             if not rider.saved:
                 await self.edit(lambda rows: rows.swap(key, change))
 
-        self._chores.start(self.cap, key, ride)
+        chore = self._chores.start(self.cap, key, ride)
         self._chores.add_rider(self.cap, rider)
+        return chore
 
     async def tidy(self) -> list[Entry]:
         """Frees what dead sessions have left, after waiting to see if an upload is renewed. Returns the entries."""
@@ -168,20 +202,28 @@ class Upkeep:
         if hidden:
             await each(hidden, tidy, FREEING_AT_ONCE)
             _, entries, _ = await self._table.listing()  # An expected file may have got its name meanwhile.
+        if isinstance(self.cap, WriteCap) and any(map(_is_unfinished, entries)):
+            await each([entry for entry in entries if entry.turning], self._take_over_pointing)
+            await each([entry for entry in entries if entry.counted and needs_mending(entry)], self.mend)
+            _, entries, _ = await self._table.listing()
         return await self._settled_each(entries)
 
     # ---- Chores ----
 
     async def _settled_each(self, entries: list[Entry]) -> list[Entry]:
-        unsure = [entry for entry in entries if entry.state is not State.NAMED]
+        unsure = [entry for entry in entries if _is_unfinished(entry)]
         settled = dict(zip(unsure, await each(unsure, self._settled), strict=True))
         return list(filter(None, (settled.get(entry, entry) for entry in entries))) if unsure else entries
 
     async def _settled(self, entry: Entry) -> Entry | None:
         """The entry, unless it is one whose file has to be asked, and that turns out not to be there."""
-        if entry.state is State.NAMED or not entry.cap:
+        if not (entry.cap and _is_unfinished(entry)):
             return entry
         file, writable = self.session.file(entry.cap), isinstance(entry.cap, WriteCap)
+        if entry.state is State.NAMED:
+            if writable and not self._chores.has(self.cap, entry.name):
+                self._chores.start(self.cap, entry.name, partial(self._finish, entry))
+            return await self._current_of(entry) if entry.next_cap else entry
         try:
             if entry.state is State.CLOSING:
                 if await presence(file) is Presence.EXISTS:
@@ -198,6 +240,42 @@ class Upkeep:
         if writable and not self._chores.has(self.cap, entry.name):
             self._mark_made(entry)
         return entry.but(state=State.NAMED)
+
+    async def _current_of(self, entry: Entry) -> Entry | None:
+        """The old file may also have been closed and deleted since its row was read."""
+        with suppress(UnavailableError):
+            if await is_superseded(self.session, entry):
+                return entry.superseded()
+        (now,), _ = await self._table.get_each([entry.name])
+        return now
+
+    async def _finish(self, entry: Entry) -> None:
+        """A command that only looks is not kept waiting for a whole file to be sent."""
+        if await is_superseded(self.session, entry):
+            await self.edit(lambda rows: rows.get(entry.name))
+        elif entry.turning:
+            # Its own session is most likely at it. A move must not be cut short by a session that cannot wait.
+            if await self._chores.pause(self.cap, HOLD_S[State.DISCARDED]) or not entry.mover:
+                await self._take_over_pointing(entry)
+        elif not entry.borrowed_key or await self._chores.pause(self.cap, RIDE_S):
+            await self.mend(entry)
+
+    async def _point_after(self, entry: Entry, delay_s: float) -> None:
+        if await self._chores.pause(self.cap, delay_s):
+            await self._take_over_pointing(entry)
+
+    async def _take_over_pointing(self, seen: Entry) -> None:
+        """An unfinished move could still put the old file back. It no longer does once its stamp is gone."""
+
+        def without_stamp(now: Entry | None) -> Entry | None:
+            return now.but(mover=0) if now and now.turning else now
+
+        name = seen.name.partition(HIDDEN)[0]
+        (entry,), _ = await self._table.get_each([name])
+        if entry and entry.turning and entry.mover and (entry.cap, entry.turn) not in self._chores.pointing:
+            entry = await self.edit(lambda rows: rows.swap(name, without_stamp))
+        if entry and entry.turning and (error := await asyncio.shield(self.point(entry))):
+            raise error
 
     async def _fill_soon(self, entry: Entry) -> None:
         """Whoever named the file has a moment to give it content, which saves an empty version."""
@@ -253,6 +331,8 @@ class Upkeep:
 
     async def _free(self, row: Entry) -> None:
         try:
+            if row.turning:  # A replaced file stays until no pointer leads to it.
+                await self._take_over_pointing(row)
             await Removal(self.session).free(row, frozenset([self.cap]))
         except TenfoldError:
             self._chores.start(self.cap, row.name, partial(self._retry, row))
@@ -268,6 +348,10 @@ class Upkeep:
 
     def _now_s(self) -> int:
         return max(0, self.session.peers.host.wall_us() // 10**6)
+
+
+def _is_unfinished(entry: Entry) -> bool:
+    return entry.state is not State.NAMED or entry.turning or bool(entry.next_cap) or needs_mending(entry)
 
 
 def _given_up_if(seen: Entry, row: Entry | None) -> Entry | None:

@@ -13,6 +13,7 @@ from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_und
 from tenfold.client.write.spool import Spool
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
+from tenfold.format.sections import Tag
 from tenfold.format.tree import Span
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
@@ -42,8 +43,9 @@ class Draft:
         self.deleted = False
         self.modified_us: int | None = None
         """The time to sign, if not the present one."""
-        self.sections: dict[int, bytes] = {}
-        """Further sections of the header, by tag."""
+        successor = self.snapshot.header.section(Tag.SUCCESSOR) if self.snapshot else b""
+        self.sections: dict[int, bytes] = {Tag.SUCCESSOR: successor}
+        """Further sections of the header, by tag. A pointer stays one, even in a version that changes nothing."""
         self.kept_chunks = chunk_count(self.size)
         self.whole: dict[int, bytes] = {}
         self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}

@@ -54,7 +54,7 @@ class Lease:
         self._grid = grid
         self._host = grid.peers.host
         self._guarded = guarded
-        self._file = grid.file(lease_cap(guarded.cap.write_cap()))
+        self._file = grid.file(lease_cap(guarded.content_cap.write_cap()))
         self.token = self._new_token()
         self._renewing: asyncio.Task[None] | None = None
         self._renewed_at = 0.0

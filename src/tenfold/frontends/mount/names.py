@@ -84,6 +84,8 @@ class Names:
                 recursive=bool(link),
                 seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
                 in_use=lambda entry: reusable or self._files.opened.is_open(entry),
+                program=caller,
+                wait=bool(node and node.entry.register),  # Its other names must show the new count.
             )
             self._drop(parent, name)
         self._journals.note(parent, name, missing=True)
@@ -93,7 +95,9 @@ class Names:
         else:
             self._files.opened.free(entry)
 
-    async def rename(self, parent: Node, name: str, new_parent: Node, new_name: str, *, replace: bool) -> None:
+    async def rename(
+        self, parent: Node, name: str, new_parent: Node, new_name: str, caller: int, *, replace: bool
+    ) -> None:
         """A file is saved before it is renamed, and one whose save failed does not take a good one's place."""
         node, old = parent.children.get(fold(name)), new_parent.children.get(fold(new_name))
         if old and old.entry.name != new_name:
@@ -110,7 +114,7 @@ class Names:
                 replace=replace,
                 in_use=self._files.opened.is_open,
                 trail=self._path(new_parent).trail,
-                wait=bool(node and node.kind is Kind.DIRECTORY),  # Until its old name is freed, it counts as linked.
+                program=caller,
             )
             node = parent.children.pop(fold(name), None)
             self._drop(new_parent, new_name)

@@ -18,11 +18,14 @@ class OpenFiles:
         self._nodes = nodes
         self._grid = nodes.grid
         self._open: dict[bytes, OpenFile] = {}
+        self._nameless: dict[bytes, OpenFile] = {}
+        """These are kept apart, because a link to a file that was replaced leads on to its successor."""
 
     @contextlib.asynccontextmanager
     async def using(self, node: Node) -> AsyncIterator[OpenFile]:
         key = node.cap.index
-        shared = self._open.get(key) or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
+        shared = (self._nameless.get(key) if node.removed else None) or self._open.get(key)
+        shared = shared or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
         if node.writable:
             shared.file = self._grid.file(node.cap)
             if node.parent and node.entry.state is State.NEW:
@@ -38,17 +41,25 @@ class OpenFiles:
     def leave(self, shared: OpenFile) -> None:
         shared.users -= 1
         if not shared.users:
-            del self._open[shared.key]
+            del (self._nameless if shared.unlinked else self._open)[shared.key]
             if shared.timer:
                 shared.timer.cancel()
-            self._grid.chores.release(shared.file.cap)
+            self._grid.chores.release(shared.file.cap, self.is_open)
 
     def is_open(self, entry: Entry) -> bool:
-        return bool(entry.cap and entry.cap.index in self._open)
+        """Its file, or one that it has replaced."""
+        return any(cap.index in self._open or cap.index in self._nameless for cap in entry.caps)
 
     def free(self, entry: Entry | None) -> None:
         """Lets the file of an entry that was removed go, as soon as it is not open."""
-        if entry and entry.cap and (shared := self._open.get(entry.cap.index)):
-            shared.unlinked |= entry.sole_name
-        elif entry and entry.cap:
-            self._grid.chores.release(entry.cap)
+        if not (entry and entry.cap):
+            return
+        if (
+            entry.sole_name
+            and entry.cap.index not in self._nameless
+            and (shared := self._open.pop(entry.cap.index, None))
+        ):
+            self._nameless[shared.key], shared.unlinked = shared, True
+            for handle in shared.handles:
+                handle.node.removed = True
+        self._grid.chores.release(entry.cap, self.is_open)

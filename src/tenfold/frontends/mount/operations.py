@@ -263,7 +263,9 @@ class Operations:
 
     async def _rename(self, request: Request, parent: int, start: int, *, replace: bool) -> None:
         name, new_name = map(clean_name, _texts(request.body, start))
-        await self._names.rename(self._nodes[request.node], name, self._nodes[parent], new_name, replace=replace)
+        await self._names.rename(
+            self._nodes[request.node], name, self._nodes[parent], new_name, request.caller, replace=replace
+        )
 
     def _entry(self, node: Node) -> bytes:
         self._nodes.tell_kernel(node)

@@ -42,7 +42,7 @@ class Saved(NamedTuple):
 
 async def extends(newer: Snapshot, old: Snapshot) -> bool:
     """Whether one version is the other with more at its end."""
-    if newer.size <= old.size:
+    if newer.size <= old.size or newer.header.index != old.header.index:
         return False
     whole, rest = divmod(old.size, CHUNK_BYTES)
     nodes = tree.cover(0, whole)

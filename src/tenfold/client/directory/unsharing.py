@@ -1,0 +1,189 @@
+"""Taking caps back: a file or directory moves to a fresh key, and its names go with it.
+
+1. Each of its names records the fresh key, as `next_cap`. They still lead to the old file.
+2. The content is copied.
+3. The old file is closed by one save, on the very version that was copied. From then on its caps say "deleted", and
+   whoever reads one of the names goes on to the copy. So no write is lost, wherever this is cut off.
+4. The names are rewritten, and the old file and its pointers are deleted.
+
+A tree goes from the top down, so that no fresh key is ever put where an old cap could read it.
+"""
+
+import asyncio
+from collections import defaultdict
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.client.directory.btree import BTree, scan
+from tenfold.client.directory.chores import Chore
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
+from tenfold.client.directory.mending import copy_content
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.rows import Rows, is_superseded
+from tenfold.client.directory.session import Session
+from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.client.write.draft import Draft
+from tenfold.errors import ConflictError, DeletedError
+from tenfold.format import pointer
+from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.sections import Tag
+
+_AT_ONCE = 8
+_ATTEMPTS = 8
+
+
+class Name(NamedTuple):
+    holder: Directory
+    entry: Entry
+
+
+class Unsharing:
+    """Of one file or tree."""
+
+    def __init__(self, session: Session) -> None:
+        self._session = session
+        self._moved: dict[bytes, WriteCap] = {}
+        """The fresh caps, by the indexes of the files and pointers that they replace."""
+        self._links: list[Name] = []
+
+    async def run(self, top: list[Name], aliases: Directory | None) -> None:
+        """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
+        waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
+        with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._moved)):
+            ready = [top] if await self._are_all(top) else []
+            waiting[top[0].entry.cap] = top
+            while ready:
+                for names in ready:
+                    del waiting[names[0].entry.cap]
+                found = [name for below in await each(ready, self._move, _AT_ONCE) for name in below]
+                for name in found:
+                    (waiting[name.entry.cap] if name.entry.counted else self._links).append(name)
+                caps = dict.fromkeys(name.entry.cap for name in found if name.entry.counted)
+                ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
+            self._links += [Name(aliases, entry) for entry in await aliases.entries()] if aliases else []
+            await each(self._links, self._relink)
+            if left := [names[0].entry.name for names in waiting.values()]:
+                raise PathError(
+                    f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
+                    " other names that 'ln' gave; remove those, or unshare a directory that has them all"
+                )
+
+    async def _are_all(self, names: list[Name]) -> bool:
+        entry = names[0].entry
+        return not entry.register or {*await Register(self._session, entry).tokens()} <= {*_tokens(names)}
+
+    async def _move(self, names: list[Name]) -> list[Name]:
+        """Returns the names in it, if it is a directory."""
+        entry = names[0].entry
+        recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
+        new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
+        times: tuple[Stat, Stat] | None = None
+        try:
+            names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
+            times = await _Copy(self._session, names, new).take_over()
+        except (NoSuchEntryError, DeletedError):
+            if not await is_superseded(self._session, entry.but(next_cap=new)):
+                raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
+        self._moved |= dict.fromkeys([cap.index for cap in (entry.write_cap, *names[0].entry.pointers)], new)
+        freeing: list[Chore] = []
+        for holder, old in names:
+            await holder.edit(partial(_rewrite, old, times), freeing=freeing)
+        for error in filter(None, [await asyncio.shield(chore) for chore in freeing]):
+            raise error
+        if not entry.counted:
+            await self._session.file(entry.write_cap).delete(itself=True)
+        below = Directory(self._session, new)
+        return [Name(below, child) for child in await below.entries() if child.cap] if new.directory else []
+
+    async def _relink(self, link: Name) -> None:
+        old = link.entry.cap
+        if old and (new := self._moved.get(old.index)):
+            cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
+
+            def relinked(now: Entry | None) -> Entry | None:
+                return now.but(cap=cap) if now and now.cap == old else now
+
+            await link.holder.edit(lambda rows: rows.swap(link.entry.name, relinked))
+
+
+class _Copy:
+    """Steps 2 and 3.
+
+    Two sessions may be at them at once, with one copy. Each writes only onto a version of the copy that it knew before
+    it read the old file, so neither can put back older content.
+    """
+
+    def __init__(self, session: Session, names: list[Name], new: WriteCap) -> None:
+        self._session, self._names = session, names
+        self._entry = names[0].entry
+        self._old = session.file(self._entry.write_cap)
+        self._new = session.file(WriteCap(new.body))  # As a plain file, even a directory takes bytes.
+        self._cap = new
+        self._known = Stat(0, 0, "")
+        self._copied: Stat | None = None
+        """The version of the old file that is in the known version of the copy."""
+
+    async def take_over(self) -> tuple[Stat, Stat]:
+        """Returns the old file's last version, and the copy's."""
+        await self._new.create(b"", None, new_key=False)
+        for _ in range(_ATTEMPTS):
+            self._known, self._copied = await self._new.stat(), None
+            with suppress(ConflictError):
+                await self._old.look(self._copy)  # This takes long, so other writers are not yet kept waiting.
+                await self._old.point(self._close)
+                assert self._copied
+                return self._copied, self._known
+        raise ConflictError(f"someone else is unsharing {self._entry.name!r} too")
+
+    async def _close(self, draft: Draft) -> bytes:
+        assert draft.snapshot
+        await self._copy(draft.snapshot)
+        if self._entry.register:
+            if {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
+                raise NoSuchEntryError
+            await Register(self._session, self._entry.superseded()).start(_tokens(self._names))
+        return pointer.closed(self._cap)
+
+    async def _copy(self, version: Snapshot) -> None:
+        async def copy(draft: Draft) -> None:
+            if draft.base != self._known:
+                raise ConflictError
+            await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
+
+        if version.header.index != self._old.cap.index or version.header.section(Tag.SUCCESSOR):
+            raise DeletedError("the file has been replaced")
+        if self._copied != version.stat:
+            with self._old.pinned(version):
+                self._known, self._copied = await self._new.commit(copy), version.stat
+
+    async def _copy_rows(self, version: Snapshot, draft: Draft) -> None:
+        await draft.truncate(0)
+        tree = BTree(draft)
+        for key, raw in await scan(version):
+            await tree.set(key, Entry.parse(key, raw, self._old.cap).pack(self._cap))
+        await tree.flush(draft)
+        draft.modified_us = version.header.modified_us
+
+
+def _tokens(names: list[Name]) -> list[int]:
+    return [name.entry.token for name in names]
+
+
+async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
+    """This also calls off any move of the entry, which would leave the fresh key behind."""
+    entry = await rows.found(old.name, old)
+    if entry.next_cap not in (None, new) or entry.register != old.register:
+        raise NoSuchEntryError
+    await rows.set(entry.name, entry := entry.but(next_cap=new, mover=0, state=State.NAMED))
+    return entry
+
+
+async def _rewrite(old: Entry, times: tuple[Stat, Stat] | None, rows: Rows) -> None:
+    """Reading the row has it lead to the copy. A time that was set goes on holding."""
+    entry = await rows.get(old.name)
+    if entry and times and (entry.cap, entry.kind, entry.sequence) == (old.next_cap, Kind.FILE, times[0].sequence):
+        await rows.set(entry.name, entry.timed(entry.mtime_ns, times[1]))

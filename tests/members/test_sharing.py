@@ -1,0 +1,215 @@
+"""What a cap shows after its file is replaced, and after it is taken back."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+
+import tenfold
+from tenfold.format.caps import ReadCap
+
+
+def save(root, name, text):
+    (root / "draft").create(text)
+    (root / "draft").rename(root / name)
+
+
+def is_gone(grid, cap):
+    with pytest.raises(tenfold.NotFoundError):
+        grid.open(cap).stat()
+    return True
+
+
+def test_each_kind_of_cap_goes_on_with_its_own_strength(grid, root, cli, fails):
+    cap = (root / "note").create(b"one").cap
+    for text in (b"two", b"three", b"four"):
+        save(root, "note", text)
+        assert cli("get", cap.read_cap()).stdout == text
+        assert (root / "note").cap() == (root / "note").open().cap == cap
+    cli("append", cap, "-", stdin=b"+")
+    fails(4, "append", cap.read_cap(), "-", stdin=b"!")
+    fails(4, "get", cap.verify_cap())
+    assert grid.open(cap.verify_cap()).stat().size == (root / "note").info().size == 5
+    assert (root / "note").info().version in cli("check", "--json", cap.verify_cap()).stdout.decode()
+    grid.open(cap).replace(data := random.Random(0).randbytes(700_000))
+    assert grid.open((root / "note").entry().cap).read() == data
+    (root / "note").remove()
+    assert is_gone(grid, cap)
+
+
+def test_a_directorys_readers_get_a_lasting_cap_but_no_key_to_what_was_replaced(grid, root):
+    private = (root / "note").create(b"secret").cap
+    save(root, "note", b"public")
+    (root / "shared").mkdir()
+    (root / "note").rename(root / "shared/note")
+    folder = (root / "shared").cap().read_cap()
+    assert private.read_cap().read_key not in grid.open(folder).read()
+    cap = (grid.path(folder) / "note").cap()
+    save(root, "shared/note", b"later")
+    assert isinstance(cap, ReadCap) and grid.open(cap).read() == grid.open(private).read() == b"later"
+
+
+def test_both_caps_last_when_one_shared_file_replaces_another(grid, root):
+    for name in "ab":
+        (root / name).create(name.encode())
+    caps = [(root / name).cap() for name in "ab"]
+    (root / "a").rename(root / "b")
+    for text in (b"c", b"d"):
+        save(root, "b", text)
+        assert [grid.open(cap).read() for cap in caps] == [text, text]
+
+
+def test_a_file_that_was_moved_aside_hands_its_cap_on_only_within_one_program(root, cli):
+    shared = (root / "note").create(b"old")
+    (root / "note").rename(root / "aside")
+    (root / "note").create(b"new")
+    (root / "aside").remove()
+    assert shared.read() == b"new"
+    cli("mv", f"{root.cap()}/note", f"{root.cap()}/aside")
+    (root / "note").create(b"private")
+    cli("rm", f"{root.cap()}/aside")
+    with pytest.raises(tenfold.NotFoundError):
+        shared.read()
+
+
+def test_a_rename_can_end_the_replaced_files_cap(grid, root):
+    cap = (root / "note").create(b"old").cap
+    (root / "draft").create(b"new")
+    (root / "draft").rename(root / "note", keep_cap=False)
+    assert is_gone(grid, cap)
+
+
+def test_a_watch_goes_on_through_saves_and_ends_with_the_name(shared_grid, root):
+    cap = (root / "note").create(b"1").cap.read_cap()
+    with tenfold.connect_blocking(shared_grid.home) as other, closing(other.open(cap).watch()) as versions:
+        assert next(versions).size == 1
+        for size in (2, 4, 6):
+            save(root, "note", bytes(size))
+            assert next(versions).size == size
+            (root / "note").open().append(b"+")
+            assert next(versions).size == size + 1
+        (root / "note").remove()
+        with pytest.raises(tenfold.NotFoundError):
+            next(versions)
+
+
+def test_an_appender_to_a_replaced_file_goes_on_in_its_successor(shared_grid, root):
+    cap = (root / "log").create().cap
+    with tenfold.connect_blocking(shared_grid.home) as other, ThreadPoolExecutor(1) as pool:
+        log = other.open(cap)
+        appending = pool.submit(lambda: [log.append(b"%d " % number) for number in range(80)])
+        for _ in range(3):
+            save(root, "log", b"")
+        appending.result()
+        log.append(b"80")
+    numbers = list(map(int, (root / "log").open().read().split()))
+    assert numbers == list(range(numbers[0], 81))
+
+
+def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
+    tree, others = root / "tree", grid.create(b"theirs")
+    (tree / "sub").mkdir(parents=True)
+    (tree / "note").create(b"first")
+    save(tree, "note", b"second")
+    (tree / "big").create(random.Random(0).randbytes(2_500_000), mode=0o600, mtime_ns=77)
+    (tree / "holes").create().truncate(30_000_000)
+    (tree / "sub/twin").link(tree / "big")
+    (tree / "sub/link").link(grid.path((tree / "note").cap().read_cap()))
+    (tree / "theirs").link(grid.path(others.cap))
+    (tree / "symlink").symlink("note")
+
+    def described():
+        return {
+            str(place): (entry.mode, place.info().mtime_ns, entry.mode & 0o100 or place.open().read())
+            for place, entry in tree.walk()
+            if place.name not in ("tree", "sub")
+        }
+
+    before, caps = described(), [cap for _, entry in tree.walk() if entry.counted for cap in entry.caps]
+    cli("unshare", f"{root.cap()}/tree")
+    assert len(caps) == 7 and all(is_gone(grid, cap) for cap in caps)
+    assert described() == before and others.read() == b"theirs"
+    (tree / "big").remove()
+    twin = (tree / "sub/twin").open()
+    assert twin.stat().size == 2_500_000
+    (tree / "sub/twin").remove()
+    assert is_gone(grid, twin.cap)
+
+
+def test_unsharing_loses_no_append_that_was_confirmed(shared_grid, root):
+    cap = (root / "log").create().cap
+    confirmed = []
+
+    def append(log):
+        with pytest.raises(tenfold.NotFoundError):
+            while True:
+                log.append(b"%d " % len(confirmed))
+                confirmed.append(len(confirmed))
+
+    with tenfold.connect_blocking(shared_grid.home) as other, ThreadPoolExecutor(1) as pool:
+        appending = pool.submit(append, other.open(cap))
+        try:
+            (root / "log").unshare()
+        except BaseException:
+            (root / "log").remove()
+            raise
+        appending.result()
+    assert list(map(int, (root / "log").open().read().split())) == confirmed
+
+
+def test_an_alias_of_ones_own_directory_can_be_unshared(grid, cli, fails):
+    old = grid.aliases.create("unshared")
+    grid.aliases.add("unshared-to-read", old.read_cap())
+    grid.aliases.add("unshared-below", grid.path("unshared:below").mkdir())
+    grid.path("unshared:below/file").create(b"text")
+    assert "lives under unshared:" in fails(2, "unshare", "unshared-below:")
+    cli("unshare", "unshared:")
+    assert is_gone(grid, old)
+    for place in ("unshared:below/file", "unshared-to-read:below/file", "unshared-below:file"):
+        assert grid.open(place).read() == b"text"
+    for name in ("unshared", "unshared-to-read", "unshared-below"):
+        grid.aliases.remove(name)
+
+
+def test_what_would_lose_a_name_is_not_unshared(grid, root, fails):
+    file = (root / "file").create(b"text")
+    (root / "twin").link(root / "file")
+    (root / "link").link(grid.path(file.cap))
+    assert "other names" in fails(2, "unshare", f"{root.cap()}/file")
+    assert "where it lives" in fails(2, "unshare", f"{root.cap()}/link")
+    assert "where it lives" in fails(2, "unshare", file.cap)
+    fails(4, "unshare", f"{root.cap().read_cap()}/file")
+    assert file.read() == b"text"
+
+
+def borrowing(grid, root):
+    """As 0.2.0 left `copy`: its first chunks are sealed under the key of `book`, which its entry has."""
+    key, data = (root / "book").create(b"private").cap.read_cap().read_key, random.Random(0).randbytes(40_000)
+    file = (root / "copy").create()
+
+    def write(draft):
+        draft.twin.spool.key = key
+        draft.write(0, bytes(range(256)) * 8192)
+
+    async def lend():
+        holder = await (root / "copy").twin.holder()
+        entry = (await holder.get("copy")).timed(77, await file.twin.stat())
+        await holder.edit(lambda rows: rows.set("copy", entry.but(borrowed_key=key, digest=b"unkeyed hash....")))
+
+    file.commit(write)
+    file.append(data)
+    grid.thread.run(lend)
+    return key, bytes(range(256)) * 8192 + data
+
+
+@pytest.mark.parametrize("command", ["tidy {}", "cap read {}/copy", "mv {0}/copy {0}/d", "unshare {}/copy"])
+def test_an_entry_that_carries_another_files_key_is_mended(shared_grid, grid, root, cli, command):
+    (root / "d").mkdir()
+    key, data = borrowing(grid, root)
+    assert cli("get", f"{root.cap().read_cap()}/copy").stdout == data
+    cli(*command.format(root.cap()).split())
+    rows = grid.open(root.cap()).read() + grid.open((root / "d").cap()).read()
+    assert rows.count(key) == 1 and b"unkeyed" not in rows
+    place = root / ("d/copy" if command.startswith("mv") else "copy")
+    assert cli("get", place.entry().cap.read_cap()).stdout == data and place.info().mtime_ns == 77
