@@ -133,6 +133,10 @@ async def test_a_write_fetches_its_edges_once(world, offset, length):
         await file.append(bytes(range(256)) * 4096)
     fetches = []
     world.hold(Fetch, where=fetches.append)
-    await file.write(offset, b"x" * length)
+    writes = world.hold(Write)
+    saving = file.write(offset, b"x" * length)
+    await world.until(lambda: writes.caught)
     assert len({(fetch.first, fetch.count) for fetch in fetches}) == 1
     assert len({fetch.share for fetch in fetches}) == len(fetches) >= 3
+    writes.release()
+    await saving

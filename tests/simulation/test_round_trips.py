@@ -38,23 +38,51 @@ async def test_an_edit_where_the_device_wrote_a_week_ago_is_one_write(world):
 
 
 @simulated()
-async def test_an_edit_where_the_device_has_just_read_is_one_write(world):
+async def test_an_expected_edit_where_the_device_has_just_read_is_one_write(world):
     _, _, file = await elsewhere(world)
+
+    async def expect():
+        file.recorded.file.expect_edit()
+
+    await file.device.run(expect())
     await file.read(50_000, 1000)
     await asyncio.sleep(1)
     assert await waited_for(world, file, lambda: file.write(50_100, b"edit")) == [Write]
 
 
 @simulated()
-async def test_a_device_that_only_reads_soon_stops_claiming(world):
-    maker, reader = world.device(), world.device()
-    files = [await maker.create(b"_") for _ in range(10)]
-    claimed = set()
-    world.hold(Propose, sources=[reader], where=lambda request: claimed.add(request.claim))
-    for file in files:
-        await (await reader.open(file.cap)).read()
-        await asyncio.sleep(1)
-    assert 1 <= len(claimed) <= 2
+async def test_a_read_leaves_the_writer_its_standing_claim(world):
+    created, _, file = await elsewhere(world, 1)
+    claims = world.hold(Propose)
+    await file.read()
+    await asyncio.sleep(1)
+    assert (await created.append(b"more")).sequence == 2
+    assert not claims.caught
+
+
+@simulated()
+async def test_edits_at_random_soon_stop_fetching_their_neighbours(world):
+    _, _, file = await elsewhere(world)
+    for chunk in range(0, 100, 20):
+        await file.write(chunk * CHUNK_BYTES, b"edit")
+    await asyncio.sleep(1)
+    fetched = set()
+    world.hold(Fetch, where=lambda fetch: fetched.add((fetch.first, fetch.count)))
+    await file.write(200 * CHUNK_BYTES, b"edit")
+    await asyncio.sleep(1)
+    assert fetched == {(200, 1)}
+
+
+@simulated()
+async def test_a_second_edit_gets_its_chunk_while_the_first_claims(world):
+    _, _, file = await elsewhere(world)
+    claims = world.hold(Propose)
+    saves = [file.write(0, b"first"), file.write(200 * CHUNK_BYTES, b"second")]
+    await asyncio.sleep(0.5)
+    fetches = world.hold(Fetch, GetHashes, where=lambda request: getattr(request, "first", 200) == 200)
+    claims.release()
+    await asyncio.gather(*saves)
+    assert not fetches.caught
 
 
 @simulated()
@@ -62,7 +90,7 @@ async def test_edits_that_wander_find_their_chunks_fetched(world):
     _, _, file = await elsewhere(world)
     places = [chunk * CHUNK_BYTES + 7 for chunk in range(20, 40, 2)]
     sent = [await waited_for(world, file, lambda at=at: file.write(at, b"edit")) for at in places]
-    assert sent[2:] == [[Write]] * 8
+    assert sent[1:] == [[Write]] * 9
 
 
 @simulated()

@@ -40,11 +40,6 @@ def first_answers_s(links: Sequence[Link]) -> float:
     return 3 * (quorum_round_trip_s(links) or _USUAL_ROUND_TRIP_S)
 
 
-def rival_s(links: Iterable[Link]) -> float:
-    """After a pause this long, another session may have claimed and saved."""
-    return _LEAST_TURN_S + quorum_round_trip_s(links)
-
-
 def responsive(links: Iterable[Link]) -> int:
     return sum(not link.down and link.silent_s() < LATE_S for link in links)
 

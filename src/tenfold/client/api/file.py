@@ -17,11 +17,11 @@ from tenfold.client.read.snapshot import Stat, check_place
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
-from tenfold.client.write.foresight import Foresight
+from tenfold.client.write.nearby import Nearby
 from tenfold.client.write.replace import replace
 from tenfold.client.write.saver import Saver
 from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
@@ -40,6 +40,7 @@ class File(Reader):
         super().__init__(cap, finder, opener)
         self._announcer = announcer
         self._scratch = scratch
+        self._nearby = Nearby(finder)
         self._calls = asyncio.Lock()
         """Every edit passes through it once, so that none overtakes an earlier one whose stream is being copied."""
 
@@ -53,13 +54,6 @@ class File(Reader):
     async def drain(self) -> None:
         """Wait until few edits are queued. A producer that does not await its edits calls this, to bound its memory."""
         await self._saver.drain()
-
-    async def read(self, offset: int = 0, length: int | None = None) -> bytes:
-        if not isinstance(self.cap, WriteCap):
-            return await super().read(offset, length)
-        check_place(offset, length)
-        with self._foresight.reading():
-            return await super().read(offset, length)
 
     async def write(
         self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
@@ -236,10 +230,6 @@ class File(Reader):
     def _saver(self) -> Saver:
         return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
 
-    @cached_property
-    def _foresight(self) -> Foresight:
-        return Foresight(self._finder, self._saver)
-
     async def _in_turn(self, data: Data = b"") -> Source:
         async with self._calls:
             return await Source.of(self._peers.host, data, self._scratch)
@@ -254,7 +244,7 @@ class File(Reader):
 
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
             stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
-        self._foresight.note_saved(hint)
+        self._nearby.note_saved(hint)
         return stat
 
     async def _change(self, edit: Edit, if_version: str | None) -> Stat:
@@ -276,7 +266,6 @@ class File(Reader):
         return await self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
 
     async def _apply_here(self, edit: Edit) -> tuple[object, Stat]:
-        self._foresight.note_edit()
         result, stat = await self._saver.save(edit)
         try:
             if edit.checking:

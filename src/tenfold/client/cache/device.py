@@ -1,15 +1,12 @@
 """One device's memory: bounded, kept in its folder between runs, and never needed for a right answer."""
 
 from collections import OrderedDict
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
-
-import msgspec
 
 from tenfold.client.cache.contents import Contents
 from tenfold.client.cache.database import Database
 from tenfold.client.cache.floors import Floors
-from tenfold.client.cache.habits import Habits
 from tenfold.client.cache.sessions import Sessions
 from tenfold.client.cache.views import Views
 
@@ -31,11 +28,6 @@ class DeviceCache:
         self._bytes = 0
         self._changed: set[bytes] = set()
 
-    @cached_property
-    def habits(self) -> Habits:
-        stored = self.database.get("notes", b"habits")
-        return msgspec.msgpack.decode(stored, type=Habits) if stored else Habits()
-
     def contents(self, index: bytes, read_key: bytes) -> Contents:
         """Ask again for each operation. What an earlier call gave still works, but may no longer be kept."""
         if not read_key:
@@ -53,10 +45,6 @@ class DeviceCache:
         self.floors.save()
         self.sessions.save()
         self._evict(0)
-        if "habits" in vars(self):
-            self.database.changing(
-                partial(self.database.put, "notes", {b"habits": msgspec.msgpack.encode(self.habits)})
-            )
         self.database.close()
 
     def _on_change(self, index: bytes, contents: Contents) -> None:

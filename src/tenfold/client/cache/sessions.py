@@ -30,6 +30,10 @@ class Sessions:
         if len(self._idle) > MAX_SESSIONS:
             del self._idle[next(iter(self._idle))]
 
+    def expects_rival(self, index: bytes, now_s: float) -> bool:
+        """Whether another device may well save before this one's next edit, if that comes within seconds."""
+        return index in self._idle and self._idle[index].expects_rival(now_s, 1.0)
+
     def has_claim(self, index: bytes) -> bool:
         """Whether `take` may well give a standing claim."""
         session = self._idle.get(index)

@@ -43,13 +43,12 @@ class Proposal(Survey):
     def expects_more(self) -> bool:
         return bool(self.pending)
 
-    def as_fallback(self, hint: Hint) -> dict[bytes, Propose]:
-        """The request for each holder's write to carry."""
+    def as_fallback(self, hint: Hint) -> Propose:
+        """The request for a write to carry. It is seldom answered, so every holder may as well send the chunks."""
         self.is_fallback = True
-        servers = sorted(dict.fromkeys(self.holders.servers), key=self.peers.cost_s)
-        for key in servers:
-            self.expect(key)
-        return {key: self.request(*self.hint_for(key, hint)) for key in servers}
+        self.pending = dict.fromkeys(self.holders.servers, 1)
+        self._hints = dict.fromkeys(self.holders.servers, hint)
+        return self.request(*hint)
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())

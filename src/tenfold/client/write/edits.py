@@ -43,6 +43,15 @@ class Edit(Struct, eq=False):
     done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
 
     @property
+    def is_wanted(self) -> bool:
+        """Its caller still waits for it."""
+        return not self.done.done()
+
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self.fetching and not self.fetching.done())
+
+    @property
     def may_follow(self) -> bool:
         return self.size <= SMALL_BYTES and not self.creates
 

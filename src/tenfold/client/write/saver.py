@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -10,15 +11,15 @@ from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.author import Author
+from tenfold.client.write.batcher import Batcher
 from tenfold.client.write.claims import Claims, Overtaken, Proposal
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit, Results, apply_all
-from tenfold.client.write.line import Batch, Line
+from tenfold.client.write.line import Batch, State
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
 from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_connected
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
-from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.peers import timing
@@ -41,6 +42,8 @@ _CONTENTION_TIMEOUTS = 30
 _REPLACEMENT_TIMEOUTS = 2
 """How much longer a save waits while enough holders are left to replace the others."""
 _HASTY_LOSSES = 8
+_PAUSE_S = 0.1
+"""In less time than this after a save, hardly any rival gets a claim in."""
 
 
 class _Attempt(Struct, eq=False):
@@ -91,31 +94,25 @@ class Saver:
         self._scratch = scratch
         self._author = Author(self._peers, signer, finder.index)
         self._claims = Claims(finder, signer)
-        self._line = Line(finder, self._save_batch)
+        self._batcher = Batcher(finder, self._save_batch)
+        self._line = self._batcher.line
         self._session: Session | None = None
         """Taken from the device's idle ones while the line is not empty."""
         self._name = b""
         """Servers keep turns and uploads under it. It is drawn anew while none is held, so copies differ."""
-        self._sent: Snapshot | None = None
-        self.has_rival = False
-        """Another session may well save before this one's next edit, if that comes within seconds."""
         self._highest_failed = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
-        return await self._line.save(edit)
+        return await self._batcher.save(edit)
 
     async def drain(self) -> None:
-        await self._line.drain()
+        await self._batcher.drain()
 
     def start_new_file(self) -> None:
         """No claim can be lower than a file's first number, so the maker of its key needs none."""
         first = least_sequence(self._peers.groups.view(self._finder.index)) + 1
         self._take_session().claim = StandingClaim(None, first, 0)
-
-    @property
-    def needs_claim(self) -> bool:
-        return self._line.idle and not self._finder.cache.sessions.has_claim(self._finder.index)
 
     def claim_ahead(self) -> None:
         """Get a standing claim in the background. Edits that come meanwhile wait for it."""
@@ -130,8 +127,8 @@ class Saver:
             finally:
                 self._put_session_back()
 
-        if self.needs_claim:
-            self._line.hold_for(self._peers.groups.spawn(claim()))
+        if self._batcher.idle and not self._finder.cache.sessions.has_claim(self._finder.index):
+            self._batcher.hold_for(self._peers.groups.spawn(claim()))
 
     async def abandon_new_file(self) -> None:
         """Free what a failed creation left on servers. Nobody has its key, so nobody could delete it later.
@@ -160,9 +157,8 @@ class Saver:
 
     def _put_session_back(self) -> None:
         if self._session:
-            self.has_rival = self._session.expects_rival(self._host.now(), 1.0)
             self._finder.cache.sessions.put_back(self._finder.index, self._session)
-        self._session = self._sent = None
+        self._session = None
 
     async def _save_batch(self, batch: Batch) -> None:
         session, now = self._take_session(), self._host.now()
@@ -174,9 +170,6 @@ class Saver:
         )
         try:
             await self._take_steps(save)
-        except Exception as error:
-            self._line.fail(batch, error)
-        else:
             for edit, (result, failure) in zip(batch.edits, save.attempt.results, strict=True):
                 edit.settle(failure or (result, save.attempt.stat))
         finally:
@@ -220,11 +213,12 @@ class Saver:
             return Event.NO_CLAIM if self._line.is_first(save.batch) else Event.OVERTAKEN
         for link in links:
             link.connect()
-        base = self._sent if self._sent and self._sent.header is claim.base else None
+        tip = self._batcher.tip
+        base = tip if tip and tip.header is claim.base else None
         if claim.base and not base:
             base = finder.presume(claim.base)
         for edit in save.batch.edits:
-            if edit.fetching and not edit.fetching.done():
+            if edit.fetching and edit.is_fetching:
                 await edit.fetching
         if base and self._is_better_to_claim(save, base):
             return Event.NO_CLAIM
@@ -235,8 +229,9 @@ class Saver:
         """A claim brings chunks in the same round trip as a fetch, and from the right version."""
         if self._claims.has_turn or not self._line.is_first(save.batch):
             return False
-        likely = save.session.expects_rival(self._host.now(), timing.quorum_round_trip_s(self._finder.links()))
-        return likely and not all(base.has(*edit.hint) for edit in save.batch.edits)
+        if save.session.rival_at == -math.inf or all(base.has(*edit.hint) for edit in save.batch.edits):
+            return False
+        return save.session.expects_rival(self._host.now(), timing.quorum_round_trip_s(self._finder.links()))
 
     async def _claim(self, save: _Save) -> Event:
         edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
@@ -245,7 +240,7 @@ class Saver:
         save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
         if base:
             save.session.note_base(base.header, self._host.now())
-            self._line.fetch_ahead(base)
+            self._batcher.fetch_ahead(base)
         return Event.DONE
 
     async def _build(self, save: _Save) -> Event:
@@ -291,74 +286,76 @@ class Saver:
         return True
 
     async def _write(self, save: _Save) -> Event:
-        attempt, batch, first, upload = save.attempt, save.batch, save.batch.edits[0], save.attempt.upload
+        attempt, batch, session, upload = save.attempt, save.batch, save.session, save.attempt.upload
         assert upload
         if attempt.standing and attempt.base:
             await until_connected(self._finder.links())
-        floor = self._finder.floor
-        if batch.stranded or floor.sequence >= attempt.sequence:
+        if batch.state is State.STRANDED or self._finder.floor.sequence >= attempt.sequence:
             return Event.OVERTAKEN
-        draft = upload.draft
-        replaced = self._line.needless_tags(batch, save.session.tags)
-        header = self._author.sign(draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew)
+        more = not upload.draft.slots and self._claims.keeps_turn(batch.edits[0].queued_at)
+        delivery = self._send(save, upload, more=more)
+        sent = self._batcher.tip = upload.successor(delivery)
+        session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us())
+        if attempt.base and upload.is_brief and not self._claims.contended:
+            self._batcher.lead(batch)
+        if not await self._is_saved(save, delivery):
+            return self._setback(save, delivery)
+        if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
+            session.claim = None
+        session.saved_at = self._host.now()
+        self._announcer.saved(self._author.signer, sent.header)
+        self._claims.saved(kept_turn=more, contended=delivery.contended)
+        self._finder.note_own(sent)
+        attempt.stat = sent.stat
+        return Event.DONE
+
+    def _send(self, save: _Save, upload: Upload, *, more: bool) -> Delivery:
+        attempt, batch, first = save.attempt, save.batch, save.batch.edits[0]
+        replaced, floor = self._line.needless_tags(batch, save.session.tags), self._finder.floor
+        header = self._author.sign(
+            upload.draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew
+        )
         tag, mark = header.editors.popitem()
         save.session.note_tag(tag)
         self._announcer.stop(save.delivery)
         delivery = save.delivery = Delivery(self._peers, header)
         self._line.note_sent(batch, tag, mark, delivery, attempt.results)
         self._claims.numbers.used(header.sequence)
-        more = not draft.slots and self._claims.keeps_turn(first.queued_at)
-        fallback = self._add_fallback(save, delivery) if isinstance(upload, SmallUpload) else None
+        # After a pause, a standing claim may have been overtaken. A claim that goes along then saves a round trip.
+        paused = self._host.now() > save.session.saved_at + _PAUSE_S
+        if (
+            paused
+            and attempt.standing
+            and attempt.base
+            and isinstance(upload, SmallUpload)
+            and self._line.is_first(batch)
+        ):
+            save.fallback = delivery.fallback = self._claims.prepare(self._name, first.hint, 0, 0)
+            delivery.proposal = save.fallback.as_fallback(first.hint)
+            self._claims.numbers.used(save.fallback.claim.sequence)
         upload.send(delivery, first.progress, more=more)
-        sent = self._sent = upload.successor(delivery)
-        successor = StandingClaim(header, header.sequence + 1, self._host.wall_us())
-        leads = attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended
-        if leads := leads and self._line.may_lead(batch, len(draft.whole) * CHUNK_BYTES):
-            save.session.claim = successor
-            self._line.lead(batch, sent)
-        if not await self._is_saved(save, delivery):
-            save.fallback = fallback if fallback and fallback.replies and not batch.stranded else None
-            return self._setback(save, delivery)
-        if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
-            save.session.claim = None
-        elif not leads:
-            save.session.claim = successor
-        save.session.saved_at = self._host.now()
-        self._announcer.saved(self._author.signer, header)
-        self._claims.saved(kept_turn=more, contended=delivery.contended)
-        self._finder.note_own(sent)
-        attempt.stat = sent.stat
-        return Event.DONE
-
-    def _add_fallback(self, save: _Save, delivery: Delivery) -> Proposal | None:
-        """After a pause, a standing claim may have been overtaken. A claim that goes along then saves a round trip."""
-        attempt, hint = save.attempt, save.batch.edits[0].hint
-        if not (attempt.standing and attempt.base and self._line.is_first(save.batch)):
-            return None
-        if self._host.now() < save.session.saved_at + timing.rival_s(self._finder.links()):
-            return None
-        proposal = delivery.fallback = self._claims.prepare(self._name, hint, 0, 0)
-        self._claims.numbers.used(proposal.claim.sequence)
-        delivery.fallbacks = proposal.as_fallback(hint)
-        return proposal
+        return delivery
 
     async def _is_saved(self, save: _Save, delivery: Delivery) -> bool:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
         batch, saved = save.batch, False
         try:
-            await self._line.until_first(batch, unless_stranded=True)
-            saved = not batch.stranded and await delivery.outcome()
+            await self._batcher.until(lambda: self._line.is_first(batch) or batch.state is State.STRANDED)
+            saved = batch.state is not State.STRANDED and await delivery.outcome()
         finally:
             if not saved:
                 self._claims.unconfirmed.append(delivery.header.id)
-            if not (saved or batch.stranded):
-                save.session.claim = None
-                self._line.strand_followers(batch)
+            if not saved and batch.state is not State.STRANDED:
+                save.session.claim = self._batcher.tip = None
+                self._line.set_back(batch)
+                self._batcher.advance()
         return saved
 
     def _setback(self, save: _Save, delivery: Delivery) -> Event:
         attempt, attempts = save.attempt, save.batch.attempts
-        if save.batch.stranded:
+        if save.fallback and not save.fallback.replies:
+            save.fallback = None
+        if save.batch.state is State.STRANDED:
             return Event.OVERTAKEN
         if attempt.standing and not attempt.base and not delivery.highest and len(save.session.tags) < twins.SPAN:
             # The key is still new, and servers ration claims on unknown files. Past the span they would miss a twin.
@@ -384,15 +381,15 @@ class Saver:
             raise UnavailableError("other devices kept the file busy for too long")
         if save.losses > _HASTY_LOSSES:
             await save.patience.pause()
-        await self._line.until_first(save.batch)
+        event = await self._resume(save.batch)
         save.patience.renew()
-        return self._resume(save.batch)
+        return event
 
     async def _pause(self, save: _Save) -> Event:
         peers, batch, index = self._peers, save.batch, self._finder.index
         overloaded = isinstance(save.error, OverloadedError)
         if overloaded:
-            self._line.refuse_queued(save.error, _QUEUED_IN_OVERLOAD_S)
+            self._batcher.refuse_queued(save.error, _QUEUED_IN_OVERLOAD_S)
         elif READ_QUORUM <= timing.responsive(self._finder.links()) < WRITE_QUORUM and peers.groups.stand_ins(index):
             save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
         if save.patience.spent():
@@ -404,14 +401,13 @@ class Saver:
                 link.send(Reopen(index), lambda reply: None)
             if not await peers.groups.refresh(index):
                 await save.patience.pause()
-        await self._line.until_first(batch)
-        return self._resume(batch)
+        return await self._resume(batch)
 
-    def _resume(self, batch: Batch) -> Event:
-        if batch.outage:
-            raise batch.outage
-        batch.stranded = False
-        return Event.DONE
+    async def _resume(self, batch: Batch) -> Event:
+        """An outage that ends the batch ahead ends this one too."""
+        await self._batcher.until(lambda: self._line.is_first(batch))
+        self._line.resume(batch)
+        return Event.DONE if batch.is_wanted else Event.UNANSWERED
 
 
 _STEPS = {

@@ -10,9 +10,10 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.edits import SMALL_BYTES
 from tenfold.errors import UnavailableError
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
@@ -65,7 +66,7 @@ class Delivery(Round):
         self.stored_by: set[bytes] = set()
         self.fallback: Round | None = None
         """A claim that goes along, for the servers at which a rival has come first."""
-        self.fallbacks: dict[bytes, Propose] = {}
+        self.proposal: Propose | None = None
         self.tasks: list[asyncio.Task[None]] = []
         self.progressed_at = self.started_at
         self.silence_s = LATE_S
@@ -148,6 +149,11 @@ class Upload(ABC):
         count = len(draft.whole) + len(draft.patches) + len(draft.slots) - draft.slots.count(0)
         return TOTAL_SHARES * (count + 1) * RECORD_BYTES
 
+    @property
+    def is_brief(self) -> bool:
+        """Whether it is sent so quickly that another version may follow it."""
+        return not self.draft.slots and len(self.draft.whole) * CHUNK_BYTES <= SMALL_BYTES
+
     @abstractmethod
     async def seal(self) -> None: ...
 
@@ -214,9 +220,7 @@ class SmallUpload(Upload):
             base, base_header = self._base_for(key)
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             change = runs, self._holes, self._hashes
-            delivery.send(
-                key, Write(stamp, header, base, share, *change, more, base_header, delivery.fallbacks.get(key))
-            )
+            delivery.send(key, Write(stamp, header, base, share, *change, more, base_header, delivery.proposal))
         sealed_bytes = sum(len(coded) for _, coded in self._coded)
         delivery.silence_s = timing.delivery_s(sealed_bytes * TOTAL_SHARES // NEEDED_SHARES)
 

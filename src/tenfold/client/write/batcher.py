@@ -1,0 +1,148 @@
+"""Running the batches of `line.py`, each in a task, and fetching for the edits that wait."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Awaitable, Callable
+
+from tenfold.client.read.finder import Finder
+from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.client.write.edits import Edit
+from tenfold.client.write.line import MAX_IN_FLIGHT, Batch, Line
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.peers.gathering import EDITED_CHUNKS
+
+_MAX_FETCHING = 64
+
+
+class Batcher:
+    """`save_batch` settles each of a batch's edits, or raises."""
+
+    def __init__(self, finder: Finder, save_batch: Callable[[Batch], Awaitable[None]]) -> None:
+        self.line = Line()
+        self.tip: Snapshot | None = None
+        """The last version that was sent from the line."""
+        self._finder = finder
+        self._save_batch = save_batch
+        self._now = finder.peers.host.now
+        self._tasks: dict[Batch, asyncio.Task[object] | None] = {}
+        self._starting: asyncio.Task[None] | None = None
+        """The next batch waits for this, or is begun by it."""
+        self._moved = asyncio.Event()
+
+    @property
+    def idle(self) -> bool:
+        return not (self.line.batches or self.line.queue or self._starting)
+
+    async def save(self, edit: Edit) -> tuple[object, Stat]:
+        line = self.line
+        if asyncio.current_task() in self._tasks.values():
+            raise BadInputError("inside an edit, change the draft and not the file")
+        edit.queued_at = self._now()
+        line.queue.append(edit)
+        if len(line.queue) == 1 and not self._starting and line.has_room_for(edit):
+            await self._run_next()  # With nothing to wait for, the edit runs in the caller's own task.
+            return edit.done.result()
+        if len(line.queue) <= _MAX_FETCHING:
+            self._fetch_for(edit, self.tip or self._finder.latest)
+        try:
+            return await edit.done
+        except asyncio.CancelledError:
+            for batch, task in self._tasks.items():
+                if task and edit in batch.edits and not batch.is_wanted:
+                    task.cancel()
+            self.advance()
+            raise
+
+    async def drain(self) -> None:
+        """Wait until less than a batch of edits is queued."""
+        await asyncio.sleep(0)  # Calls that have only been made into tasks have yet to join the queue.
+        await self.until(lambda: not self.line.is_full)
+
+    async def until(self, condition: Callable[[], bool]) -> None:
+        """Wait for something to become true of the line."""
+        while not condition():
+            await self._moved.wait()
+
+    def advance(self) -> None:
+        """Call this after changing the line."""
+        self._moved.set()
+        self._moved.clear()
+        if self.line.queue and not self._starting and self.line.has_room_for(self.line.queue[0]):
+            self._starting = asyncio.create_task(self._start())
+
+    def hold_for(self, work: asyncio.Task[None]) -> None:
+        """Keep an idle line's next edits waiting until this ends."""
+
+        def release(_: object) -> None:
+            self._starting = None
+            self.advance()
+
+        self._starting = work
+        work.add_done_callback(release)
+
+    def lead(self, batch: Batch) -> None:
+        """That starts a moment later, so that edits made together go out together."""
+
+        def open_line() -> None:
+            self.line.lead(batch)
+            self.advance()
+
+        asyncio.get_running_loop().call_soon(open_line)
+
+    def fetch_ahead(self, base: Snapshot) -> None:
+        """A claim has found this version, from which the waiting edits will need their chunks."""
+        for edit in itertools.islice(self.line.queue, _MAX_FETCHING):
+            self._fetch_for(edit, base)
+
+    def refuse_queued(self, error: Exception, waited_s: float) -> None:
+        for edit in self.line.take_older(self._now() - waited_s):
+            edit.settle(error)
+
+    def _fetch_for(self, edit: Edit, version: Snapshot | None) -> None:
+        """Whatever later versions leave unchanged is found in the cache again."""
+
+        async def look() -> None:
+            with contextlib.suppress(TenfoldError):
+                await self._finder.current(edit.hint)
+
+        first, count = edit.hint
+        if first is None or not 0 < count <= EDITED_CHUNKS or edit.is_fetching or not edit.is_wanted:
+            return
+        if version:
+            edit.fetching = version.fetch_ahead(first, count)
+        elif len(self.line.queue) < MAX_IN_FLIGHT:  # The claim ahead has yet to find a version.
+            edit.fetching = self._finder.peers.groups.spawn(look())
+
+    async def _start(self) -> None:
+        self._starting = None
+        await self._run_next()
+
+    async def _run_next(self) -> None:
+        if not (batch := self.line.begin()):
+            return self.advance()
+        self._tasks[batch] = asyncio.current_task()
+        try:
+            await self._save_batch(batch)
+        except Exception as error:
+            if batch.is_wanted:
+                self._fail(batch, error)
+        finally:
+            for edit in batch.edits:
+                edit.done.cancel()
+            del self._tasks[batch]
+            self.line.end(batch)
+            self.tip = self.tip if self.line.batches else None
+            self.advance()
+
+    def _fail(self, batch: Batch, error: Exception) -> None:
+        """An outage also ends the edits that have been waiting behind this batch."""
+        outage = isinstance(error, UnavailableError)
+        if isinstance(error, OSError):
+            error = TenfoldError(f"cannot use this device's disk: {error.strerror or error}")
+        for failed in batch, *(self.line.behind(batch) if outage else ()):
+            failure = failed.failure(error)
+            for edit in failed.edits:
+                edit.settle(failure)
+        if outage:
+            self.refuse_queued(error, self._finder.peers.timeout_s)
