@@ -77,7 +77,8 @@ def compare(seed, disk, drivers, tree, *, steps=60, pauses=False):
             time.sleep(PAUSE_S)
         expected = _outcome(disk, kind, arguments)
         done.append(f"device {number}: {kind} {' '.join(map(_shown, arguments))} -> {_shown(expected)}")
-        assert _outcome(drivers[number], kind, arguments) == expected, "\n".join(done)
+        outcome = _outcome(drivers[number], kind, arguments)
+        assert outcome == expected, "\n".join([*done, f"but the front end gave {_shown(outcome)}"])
         assert tree() == disk.tree(), "\n".join(done)
 
 

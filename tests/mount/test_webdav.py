@@ -290,7 +290,27 @@ def test_a_file_keeps_its_cap_however_it_is_saved(dav, root, steps):
         extra = {"body": b"new", "X_OC_Mtime": "7"} if method == "PUT" else {"Destination": dav.url + "".join(target)}
         assert dav(method, path, **extra).status in (201, 204)
     assert (shared.read(), (root / "doc").info().mtime_ns) == (b"new", 7 * 10**9)
-    assert [(entry.name, (root / entry.name).cap()) for entry in root.entries()] == [("doc", shared.cap)]
+    assert ([entry.name for entry in root.entries()], (root / "doc").cap()) == (["doc"], shared.cap)
+
+
+def test_a_cap_ends_with_a_delete_and_does_not_open_the_next_file_of_that_name(dav, root):
+    shared = (root / "doc").create(b"old")
+    assert [dav("DELETE", "doc").status, dav("PUT", "doc", b"private").status] == [204, 201]
+    with pytest.raises(NotFoundError):
+        shared.read()
+
+
+@pytest.mark.parametrize("steps", [["PUT tmp", "MOVE tmp doc"], ["MOVE doc old", "PUT doc", "DELETE old"]])
+def test_a_file_in_a_linked_directory_can_be_saved_but_still_not_deleted(dav, grid, root, steps):
+    theirs = grid.path(grid.create(directory=True).cap)
+    (theirs / "doc").create(b"old")
+    (root / "shared").link(theirs)
+    for method, path, *target in map(str.split, steps):
+        extra = {"body": b"new"} if method == "PUT" else {"Destination": f"{dav.url}shared/{''.join(target)}"}
+        assert dav(method, f"shared/{path}", **extra).status in (201, 204)
+    assert (dav("DELETE", "shared/doc").status, (theirs / "doc").open().read()) == (403, b"new")
+    dav("MOVE", "shared/doc", Destination=f"{dav.url}shared/renamed")
+    assert dav("DELETE", "shared/renamed").status == 403
 
 
 def test_a_file_that_was_moved_aside_is_deleted_if_another_device_took_its_name(dav, root):
@@ -313,6 +333,9 @@ def test_copying_a_folder(dav, root):
     assert dav.names("bare") == ["/bare/"]
     assert dav.names("to", "infinity") == ["/to/", "/to/b", "/to/sub/", "/to/sub/a"]
     assert kept.read() == b"from/b"
+    (root / "to/b").remove(), (root / "to/b").link(root / "to/sub/a")
+    assert dav("COPY", "from", Destination=dav.url + "to").status == 204
+    assert [dav("GET", f"to/{name}").body for name in ("b", "sub/a")] == [b"from/b", b"from/sub/a"]
 
 
 @pytest.mark.parametrize("name", ["", "named"])

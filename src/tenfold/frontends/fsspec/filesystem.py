@@ -24,7 +24,7 @@ from tenfold.client.api import blocking
 from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
@@ -285,9 +285,10 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _rmdir(self, path: str) -> None:
-        if (await self._info(path))["type"] != "directory":
-            raise NotDirectoryError(f"{await self._at(path)} is not a directory")
-        await self._rm_file(path)
+        place = await self._at(path)
+        if (await place.entry()).kind is not Kind.DIRECTORY:
+            raise NotDirectoryError(f"{place} is not a directory")
+        await place.remove()
 
     def rmdir(self, path: str) -> None:
         sync(self.loop, self._rmdir, path)
@@ -310,7 +311,8 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _with_parents(self, path: str) -> GridPath:
         place = await self._at(path)
         if len(place.names) > 1:
-            await place.parent.mkdir(parents=True, exist_ok=True)
+            with suppress(EntryExistsError):  # A file is in the way, which the next step reports as a disk would.
+                await place.parent.mkdir(parents=True, exist_ok=True)
         return place
 
     # ---- File objects ----

@@ -37,7 +37,7 @@ async def rename(source: GridPath, target: GridPath) -> None:
     """A directory that meets another is merged into it, as copying and removing would do."""
     entry, old = await asyncio.gather(source.entry(), target.find())
     if not (old and entry.sole_name and old.kind is entry.kind is Kind.DIRECTORY and old.cap != entry.cap):
-        await source.rename(target, keep_cap=True)
+        await source.rename(target)
         return
     if entry.cap in [above.cap for above in await target.trail()]:
         raise PathError(f"{source} cannot be moved into itself")

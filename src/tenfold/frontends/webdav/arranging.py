@@ -4,8 +4,7 @@ from http import HTTPStatus
 
 from tenfold.client.api.blocking import GridPath
 from tenfold.client.directory.entry import Kind
-from tenfold.errors import RefusedError
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
 from tenfold.frontends.webdav.copying import copy
 from tenfold.frontends.webdav.errors import failure, translated
@@ -35,10 +34,13 @@ class Arrangeable(Resource):
         if self.entry.kind is Kind.DIRECTORY:  # Only whole paths show whether it would end up inside itself.
             (self.provider.root / self.path).rename(self.provider.root / reveal(destination), replace=replace)
         else:
-            self.place.rename(target, replace=replace, keep_cap=True)
-        if old and old.entry.owned and old.entry.kind is self.entry.kind is Kind.FILE:
-            old.keep_custom(self.custom)
-        self.provider.history.note_moved(self.cap, self.path)
+            self.place.rename(target, replace=replace)
+        if old and not self.provider.history.was_made_here(old.cap):
+            self.provider.history.forget(self.cap)
+        else:
+            self.provider.history.note_moved(self.cap, self.path)
+        if old and old.entry.sole_name:
+            old.keep_custom({})
         self._unlock()
         return True
 
@@ -56,10 +58,6 @@ class Arrangeable(Resource):
         )
         return True
 
-    @property
-    def _owns_file(self) -> bool:
-        return self.entry.sole_name and self.entry.kind is Kind.FILE
-
     def _destination(self, destination: str) -> tuple["Arrangeable | None", GridPath]:
         """What is there now, and the place. Links can make two different paths overlap, so caps are compared."""
         path = reveal(destination).rstrip("/")
@@ -76,40 +74,23 @@ class Arrangeable(Resource):
     def _delete(self) -> None:
         if len(self.trail) == 1:
             raise failure(HTTPStatus.FORBIDDEN, "the shared directory itself cannot be removed")
-        if not self._end_save():
-            grid = self.provider.grid
-            linked = grid.thread.run(lambda: leads_through_a_link(grid.twin, self.trail[:-1]))
-            if linked and not self.provider.history.was_made_here(self.cap):
-                raise failure(HTTPStatus.FORBIDDEN, "this is in a linked directory, and has its name elsewhere too")
-            self.place.remove(recursive=True)
+        grid = self.provider.grid
+        if grid.thread.run(lambda: leads_through_a_link(grid.twin, self.trail[:-1])) and not self._is_spare():
+            raise failure(HTTPStatus.FORBIDDEN, "this is in a linked directory, and has its name elsewhere too")
+        self.place.remove(recursive=True)
+        if self.entry.sole_name:
             self.keep_custom({})
         self._unlock()
 
-    def _end_save(self) -> bool:
-        """Office saves by moving the old file aside, giving its name to a new one, and deleting the old.
-
-        If this is such an old file, it takes the new content and its name back, so that its cap goes on working.
-        """
-        history, cap = self.provider.history, self.cap
-        moved = history.last_step(cap)
-        if not (moved and moved.left and self._owns_file and isinstance(cap, WriteCap)):
+    def _is_spare(self) -> bool:
+        """Whether a client made this, or has moved it aside for a new file, which from now on stands in for it."""
+        history = self.provider.history
+        if history.was_made_here(self.cap):
+            return True
+        new = self.provider.get_resource_inst(history.left_by(self.cap), self.environ)
+        if not (new and new.entry.kind is self.entry.kind is Kind.FILE and history.was_made_here(new.cap)):
             return False
-        new = self.provider.get_resource_inst(moved.left, self.environ)
-        if not (new and new._owns_file and new.cap != cap and history.has_just_arrived(new.cap, moved)):
-            return False
-
-        async def take_content() -> None:
-            async with new.place.twin.downloaded() as data:
-                await self.provider.grid.twin.file(cap).replace(data)
-
-        mtime_ns = new.info.mtime_ns
-        try:
-            self.provider.grid.thread.run(take_content)
-        except RefusedError:  # There is no room for it, and the DELETE makes some.
-            return False
-        self.set_time(mtime_ns)
-        self.place.rename(new.place)
-        self.keep_custom(new.custom)
+        history.forget(new.cap)
         return True
 
     def _unlock(self) -> None:

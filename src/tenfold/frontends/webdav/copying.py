@@ -14,7 +14,10 @@ FILES_AT_ONCE = 8
 async def copy(
     trail: list[Entry], target: GridPath, *, deep: bool, replace: bool, on_copied: Callable[[Cap, Cap], None]
 ) -> None:
-    """Makes `target` the same as the last entry of `trail`. A file that is there already keeps its cap."""
+    """Makes `target` the same as the last entry of `trail`. A file that is there already keeps its cap.
+
+    One with hard links is replaced instead. Another of its names may be part of this copy, and get other content.
+    """
     grid, entry = target.grid, trail[-1]
     if not entry.cap:
         await target.symlink(entry.target, mtime_ns=entry.mtime_ns, replace=replace)
@@ -26,7 +29,7 @@ async def copy(
     if entry.kind is Kind.FILE:
         mtime_ns = (await source.info(entry)).mtime_ns
         async with source.downloaded() as data:
-            if old and old.owned and old.kind is Kind.FILE:
+            if old and old.kind is Kind.FILE and not await (await target.holder()).has_other_names(old):
                 file = await target.put(data)
                 await target.set_attributes(mode=entry.mode, mtime_ns=mtime_ns)
             else:
