@@ -24,8 +24,12 @@ class Positioned(io.RawIOBase):
         self._position = position
         return position
 
+    def read(self, size: int | None = -1, /) -> bytes:
+        """The inherited one goes through `readinto`, which copies the data twice."""
+        return bytes(self._advance(self._read(None if size is None or size < 0 else size)))
+
     def readall(self) -> bytes:
-        return bytes(self._advance(self._read(None)))
+        return self.read()
 
     def readinto(self, buffer: Any) -> int:
         view = memoryview(buffer).cast("B")
