@@ -27,7 +27,9 @@ def add_options(parser):
     parser.add_argument("ways", nargs="*", metavar="WAY", help=f"any of {', '.join(WAYS)} (default: all)")
     parser.add_argument("--mbit", type=float, default=20, help="the household's uplink")
     parser.add_argument("--files", type=int, default=64)
-    parser.add_argument("--bytes", type=int, nargs="+", default=[1_200_000], help="sizes, which the files take in turn")
+    parser.add_argument(
+        "--bytes", type=int, nargs="+", default=[1_000_000, 1_200_000], help="sizes, which the files take in turn"
+    )
 
 
 def measure(options):

@@ -37,5 +37,5 @@ def _confused_with(folder: Path, name: str, others: list[str]) -> str | None:
     """Only the disk knows its rules, which may differ from folder to folder. So the name is tried out there."""
     existing = next(above for above in (folder, *folder.parents) if above.is_dir())
     with TemporaryDirectory(prefix=".tenfold-", dir=existing) as trial:
-        Path(trial, name).touch()
+        Path(trial, name).mkdir()  # A file might still count as open when it is removed, as on FUSE.
         return next((other for other in others if os.path.lexists(Path(trial, other))), None)
