@@ -260,8 +260,10 @@ class Copy:
             self._skipped.append((source, error))
         except TenfoldError as error:
             self._failure = error
-            if self._copied or len(self._levels) > 1:
-                error.args = (f"{shown(source.label)}: {error}; some others were copied, and repeating skips those",)
-                if self._changes_grid and isinstance(error, UnavailableError):
-                    raise OutcomeUnknownError(str(error)) from error
-            raise
+            if not (self._copied or len(self._levels) > 1):
+                raise
+            # Files that shared a save also share its error, so that is not changed.
+            unknown = self._changes_grid and isinstance(error, UnavailableError)
+            told = TenfoldError(f"{shown(source.label)}: {error}; some others were copied, and repeating skips those")
+            told.exit_code = OutcomeUnknownError.exit_code if unknown else error.exit_code
+            raise told from error
