@@ -14,6 +14,8 @@ NAMES = ["n", "n.bak", "n~", "n.tmp", "log", "log.1"]
 FOLDERS = ["d", "e"]
 WEIGHTS = {"write": 6, "append": 4, "overwrite": 2, "truncate": 1, "read": 2, "list": 1}
 WEIGHTS |= {"rename": 8, "link": 3, "unlink": 2, "mkdir": 2, "rmdir": 1}
+WEIGHTS |= {"hold": 3, "use_held": 2}
+"""The last two are for drivers that can keep a file open."""
 PAUSE_S = 1.2
 """Longer than a device puts off its background work."""
 
@@ -102,6 +104,8 @@ def _arguments(rng, kind, tree):
             return rng.choice([old(files), usually(new(NAMES))]), data
         case "overwrite":
             return old(files), place, data
+        case "use_held":
+            return place, data
         case "truncate":
             return old(files), place
         case "rename" if rng.random() < 0.2:

@@ -2,9 +2,7 @@
 
 import fcntl
 import os
-import signal
 import sqlite3
-import time
 from contextlib import closing
 
 import pytest
@@ -85,38 +83,43 @@ def test_times_move(here, there, script, modifies):
         assert (after.st_mtime_ns > before.st_mtime_ns) == modifies
 
 
-def test_sqlite_uses_two_files_for_all_its_journals(here, root):
-    caps = set()
+def test_a_journals_cap_never_shows_a_later_file(here, root):
+    journals = []
     with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
         database.execute("CREATE TABLE t(n)")
-        for number in range(10):
+        for number in range(6):
             database.executescript(f"BEGIN; INSERT INTO t VALUES({number})")
-            caps.add((journal := (root / "db-journal").open()).cap)
+            journals.append((root / "db-journal").open())
             database.execute("COMMIT" if number % 2 else "ROLLBACK")
             assert os.listdir(here.path) == ["db"]
-        assert database.execute("SELECT sum(n) FROM t").fetchall() == [(25,)]
-    assert len(caps) <= 2
-    os.unlink(here / "db")
-    wait_for(lambda: is_deleted(journal))
+        assert database.execute("SELECT sum(n) FROM t").fetchall() == [(9,)]
+        wait_for(lambda: all(map(is_deleted, journals)))
 
 
-def test_df_shows_usage_and_a_killed_mount_leaves_none_behind(make_grid, start_mount):
-    def used_bytes(mount):
-        space = os.statvfs(mount.path)
-        return (space.f_blocks - space.f_bfree) * space.f_frsize
+def test_a_lock_does_not_hide_a_file_for_its_names_ending(here, root):
+    with open(here / "db", "w") as locked:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        (root / "db-journal").create(b"text")
+        assert (here / "db-journal").read_text() == "text"
 
-    servers = make_grid()
-    servers.cli("alias", "create", "home")
-    mount, other = (start_mount(servers.home, "home:") for _ in range(2))
-    before = used_bytes(other)
-    sh("head -c 5M /dev/urandom > file; cp file copy; sqlite3 db 'CREATE TABLE t(n)'; touch late", mount.path)
-    wait_for(lambda: 10 << 20 < used_bytes(other) - before < 11 << 20)
-    with open(mount / "late") as late:
-        os.unlink(other / "late")
-        time.sleep(1)
-        with pytest.raises(OSError):
-            fcntl.flock(late, fcntl.LOCK_EX)
-    sh("rm db; sleep 1; rm file copy", mount.path)
-    mount.stop(signal.SIGKILL)
-    servers.cli("tidy")
-    wait_for(lambda: used_bytes(other) - before <= 4096)
+
+@pytest.mark.parametrize("script", ["rsync -a {}/ .", "cp -r {}/. .", "tar cC {} . | tar x"])
+def test_two_directories_that_differ_only_in_their_form_are_reported(here, tmp_path, script):
+    for name, inside in ((COMPOSED, "composed"), (DECOMPOSED, "decomposed")):
+        (tmp_path / "source" / name).mkdir(parents=True)
+        (tmp_path / "source" / name / inside).write_text(inside)
+    assert "File exists" in sh(f"! ({script.format(tmp_path / 'source')})", here.path)
+    (name,) = os.listdir(here.path)
+    assert len(os.listdir(here / name)) == 1
+
+
+def test_a_directory_can_be_filled_by_the_other_form_of_its_name(here):
+    sh(f"mkdir {DECOMPOSED}; touch {DECOMPOSED}/a; touch {COMPOSED}/b; echo c > {COMPOSED}/c", here.path)
+    assert sorted(os.listdir(here / COMPOSED)) == ["a", "b", "c"]
+
+
+def test_equal_symlinks_are_different_files_and_keep_their_inodes(here, there):
+    sh("mkdir a b; ln -s target a/link; ln -s target b/link", here.path)
+    first, second = ((there / name).lstat().st_ino for name in ("a/link", "b/link"))
+    sh("mv a/link b/link; mv b/link b/moved", here.path)
+    assert second != first == (here / "b/moved").lstat().st_ino == (there / "b/moved").lstat().st_ino

@@ -2,9 +2,11 @@
 
 import os
 import random
+import subprocess
 
 import pytest
 
+from tests.live_grid import wait_for
 from tests.mount.mounting import needs_fuse, sh
 
 pytestmark = needs_fuse
@@ -59,3 +61,33 @@ def test_tar_cp_mv_and_rm(here, there, root):
     sh("mkdir -p a/b; seq 100000 > a/b/n; tar cf a.tar a; mv a/b moved; rmdir a; tar xf a.tar; cp -a a c", here.path)
     sh("cmp moved/n c/b/n; cmp a/b/n <(seq 100000); rm -r a c moved a.tar", there.path)
     assert root.entries() == []
+
+
+def test_tail_follows_a_log_through_rotation_and_an_editors_save_on_another_device(here, there, tmp_path):
+    (here / "log").write_text("one\n")
+    steps = {
+        "two": "echo two >> log",
+        "three": "mv log log.1; echo three > log",
+        "four": "sed -i s/three/four/ log",
+        "five": "sed -i s/four/five/ log",
+        "six": "echo six >> log",
+    }
+    with (out := tmp_path / "out").open("w") as sink:
+        command = ["tail", "-F", "-s", "0.1", "--max-unchanged-stats=1", there / "log"]
+        with subprocess.Popen(command, stdout=sink, stderr=subprocess.DEVNULL) as tail:
+            try:
+                for word, script in {"one": ":", **steps}.items():
+                    sh(script, here.path)
+                    wait_for(lambda word=word: word in out.read_text())
+            finally:
+                tail.terminate()
+    assert out.read_text().split() == ["one", *steps]
+
+
+def test_vim_warns_of_a_change_that_another_device_saved_after_it_read_the_file(here, there):
+    """Both have closed the file after reading it, so it is vim that has to notice."""
+    (here / "note").write_text("old\n")
+    commands = [f"call system('echo theirs > \"{there.path}/note\"; sleep 1')", "s/old/mine/", "w", "q!"]
+    command = ["vim", "-u", "NONE", "-i", "NONE", "-N", "-n", *(f"+{line}" for line in commands), here / "note"]
+    vim = subprocess.run(command, input=b"n\n\n", capture_output=True, timeout=60)
+    assert b"changed since reading it" in vim.stdout and (here / "note").read_text() == "theirs\n"

@@ -287,6 +287,13 @@ def read_only(start_mount, shared_grid, root):
     return start_mount(shared_grid.home, root.cap().read_cap())
 
 
+def test_a_read_only_mount_shows_a_file_as_soon_as_it_is_created(here, read_only):
+    with open(here / "new", "wb") as file:
+        assert os.listdir(read_only.path) == ["new"] and (read_only / "new").read_bytes() == b""
+        file.write(b"text")
+    assert (read_only / "new").read_bytes() == b"text"
+
+
 def test_a_read_only_mount_never_shows_a_half_written_database_without_its_journal(here, read_only, root):
     """The reader takes SQLite's own steps, with the writer's rollback at the worst moment."""
     make_database(here)

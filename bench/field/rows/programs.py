@@ -24,10 +24,6 @@ QUIET_S = 2.5
 """Longer than a mount believes anything without asking."""
 
 
-ALONE_S = 60
-"""For this long after another device has changed a directory, a mount has to ask about each name that it lacks."""
-
-
 def row(function):
     ROWS[function.__name__.replace("_", "-")] = function
     return function
@@ -272,14 +268,12 @@ def git(desk, folder):
     desk.copy_in(source, work := folder / "work")
     sh("git status --porcelain; sleep 1; git status --porcelain", work)
     check = 'test -z "$(git status --porcelain)"'
-    shared = desk.timed(sh, check, work)
-    time.sleep(ALONE_S)
     status = desk.timed(sh, check, work)
     sh("echo more >> $(git ls-files | tail -1)", work)
     commit = desk.timed(sh, "git commit -qam two", work)
     desk.made.slow(False)
     assert sh("git fsck --strict; git rev-list --count HEAD", desk.elsewhere(work)) == "2\n"
-    return {"files": count, "status": status, "status_just_after_another_device": shared, "commit": commit}
+    return {"files": count, "status": status, "commit": commit}
 
 
 @row

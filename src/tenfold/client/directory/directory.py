@@ -20,6 +20,7 @@ from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Rows
+from tenfold.client.directory.session import new_token
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
@@ -140,6 +141,7 @@ class Directory(Upkeep):
     ) -> Entry:
         mtime_ns = self._now_ns() if mtime_ns is None else mtime_ns
         entry = Entry(name, Kind.SYMLINK, DEFAULT_MODES[Kind.SYMLINK], target=target, mtime_ns=mtime_ns)
+        entry = entry.but(token=new_token(self.session))
         await self.add(entry, replace=replace, wait=wait)
         return entry
 
@@ -157,8 +159,8 @@ class Directory(Upkeep):
         if isinstance(cap, WriteCap) and not (cap.directory and await moving.contains(self.session, cap, self.cap)):
             return await moving.link(source, source_name, self, name)
         cap = await lasting_cap(self.session, entry) or entry.cap
-        entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0, token=0)
-        entry = entry.but(given=False, borrowed_key=b"", digest=b"")
+        entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0)
+        entry = entry.but(token=0 if cap else new_token(self.session), given=False, borrowed_key=b"", digest=b"")
         await self.add(entry)
         return entry
 
@@ -221,6 +223,8 @@ class Directory(Upkeep):
 
         try:
             _, displaced = await move()
+        except moving.SameFile:
+            return None
         except EntryExistsError:
             # One directory may take the place of another that is empty.
             displaced = await target.get(new_name) if replace else None

@@ -71,7 +71,7 @@ class Entry(msgspec.Struct, frozen=True):
     register: int = 0
     """If the file may have other names, this picks the file that lists them. See `register.py`."""
     token: int = 0
-    """What stands for this name in that list."""
+    """What stands for this name in that list. For a symlink, what tells it from equal ones."""
     borrowed_key: bytes = b""
     """Left by 0.2.0: the read key of another file, under which some of this one is sealed. See `mending.py`."""
     digest: bytes = b""

@@ -45,6 +45,10 @@ class Terms(NamedTuple):
     in_use: InUse
 
 
+class SameFile(Exception):
+    """The two names are hard links of one file. As in POSIX, both stay."""
+
+
 class Moved(NamedTuple):
     entry: Entry
     displaced: Entry | None
@@ -69,6 +73,9 @@ async def await_pointers(directory: Upkeep, entry: Entry) -> None:
 async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
     """Also returns what the same edit must discard."""
     old = await rows.check(entry, replace=terms.replace)
+    repeated = old and old.mover and old.mover == old.token  # A move that was cut off has left both names.
+    if old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry) and not repeated:
+        raise SameFile
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
         old = await rows.put(entry, replace=terms.replace)
         return Moved(entry, old), old
@@ -108,7 +115,7 @@ class Move:
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
         stamped, token = await _stamp(source, self._name)
-        entry = stamped.but(name=self._new_name, token=token)
+        entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
         if entry.kind is Kind.DIRECTORY and trail:
             with preparing():
                 await _clear_the_way(trail, destination, stamped)

@@ -44,7 +44,9 @@ STALLED_UPLOAD_S = 86_400
 
 
 class Upkeep:
-    def __init__(self, session: Session, cap: Cap) -> None:
+    def __init__(self, session: Session, cap: Cap, *, shows_unmade: bool = False) -> None:
+        """Without the write cap, a name whose file is not made yet is left out, unless the caller can show it empty."""
+        self._shows_unmade = shows_unmade
         self.session = session
         self.cap = cap
         self._table = Table(session, cap)
@@ -233,7 +235,7 @@ class Upkeep:
                 return None
             if not file.last_seen and (entry.cap in self._chores.new_keys or await presence(file) is Presence.ABSENT):
                 if not writable:
-                    return None
+                    return entry if self._shows_unmade else None
                 await self.fill(entry)
         except TenfoldError:
             return entry  # One file that is out of reach must not hide the directory.

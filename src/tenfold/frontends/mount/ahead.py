@@ -111,6 +111,8 @@ class Ahead:
         self.entries: _Recent[tuple[Cap, str], Entry | None] = _Recent()
         """By directory and key. None marks a name that has changed since, so that no older answer can stand."""
         self.stats: _Recent[Cap, Stat] = _Recent()
+        self.changed: _Recent[Cap, None] = _Recent()
+        """Files with several names that this mount has changed. What was heard of them before is out of date."""
         self._grid = grid
         self._asked: _Recent[Cap, None] = _Recent()
         """The files that have been asked about ahead, and that no program has come to yet."""

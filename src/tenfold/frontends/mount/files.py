@@ -14,6 +14,8 @@ from collections.abc import AsyncIterator, Coroutine
 from typing import Any
 
 from tenfold.base.waiting import abandon
+from tenfold.client.directory.entry import State
+from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import TenfoldError
 from tenfold.frontends.mount.clock import now
@@ -52,7 +54,9 @@ class Files:
         repeated = caller is not None and self._comes_back(caller, node)
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self.opened.using(node) as shared, shared.turn:
-            if not (node.view and (repeated or node.removed)):
+            if await _is_unmade(node, shared):
+                node.view = node.view or View(self._grid, shared.file, None)
+            elif not (node.view and (repeated or node.removed)):
                 # The version whose size the kernel has just been told.
                 snapshot = shared.file.latest if (repeated or checked) and shared.file.last_seen == node.stat else None
                 if not snapshot or snapshot.header.deleted:
@@ -184,6 +188,7 @@ class Files:
             log.warning("cannot save %r: %s", self._name(node), error)
             raise os_error(errno_of(error)) from None
         node.note(view.saved)
+        self._nodes.note_changed(node.entry)
         node.incomplete, node.measured_at = False, now()
         shared.newest = view.base if view.is_plain else None
 
@@ -245,3 +250,8 @@ class Files:
 
     def _name(self, node: Node) -> str:
         return "/".join([above.entry.name for above in node.upwards()][-2::-1])
+
+
+async def _is_unmade(node: Node, shared: OpenFile) -> bool:
+    """Whether another device has named the file but not yet saved it, and this one may not make it."""
+    return node.entry.state is State.NEW and not node.writable and await presence(shared.file) is Presence.ABSENT

@@ -16,7 +16,6 @@ from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
-from tenfold.format.caps import Cap
 from tenfold.frontends.mount.clock import now
 
 TERM_S = 15.0
@@ -45,8 +44,6 @@ class Lease:
         self.lost = False
         self.rivals: list[bytes] = []
         """While another device has it: that one's token, and the tokens that it waits for."""
-        self.missing: set[tuple[Cap, str]] = set()
-        """The journals that are known not to exist, by directory and name. Others could change that only with this."""
         self.undisturbed = False
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
@@ -64,10 +61,6 @@ class Lease:
     @property
     def held(self) -> bool:
         return self._renewing is not None
-
-    @property
-    def trusted(self) -> bool:
-        return self.held and not self.lost and now() - self._renewed_at <= _TRUSTED_S
 
     @property
     def seems_abandoned(self) -> bool:
@@ -129,7 +122,6 @@ class Lease:
         if self._renewing:
             self._renewing.cancel()
             self._renewing = self.given_back = None
-            self.missing.clear()
             with contextlib.suppress(TenfoldError):
                 self.given_back = await self._file.commit(give_back)
                 self.token = self._new_token()

@@ -21,7 +21,6 @@ from tenfold.frontends.mount.deadlocks import Waits
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle, OpenFile
-from tenfold.frontends.mount.journals import Journals, journals_of
 from tenfold.frontends.mount.lease import TERM_S, Lease
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
@@ -35,11 +34,10 @@ _MAX_POLL_S = 0.25
 
 
 class Locking:
-    def __init__(self, nodes: Nodes, files: Files, journals: Journals, channel: Channel) -> None:
+    def __init__(self, nodes: Nodes, files: Files, channel: Channel) -> None:
         self.companions = Companions(channel)
         self._nodes = nodes
         self._files = files
-        self._journals = journals
         self._channel = channel
         self._lingering: dict[OpenFile, asyncio.TimerHandle] = {}
         self._changed = asyncio.Event()
@@ -129,7 +127,7 @@ class Locking:
                 return False
             self._files.leased.add(handle.shared)
             await asyncio.gather(*early, return_exceptions=True)
-            missing = await (early[0] if early and lease.undisturbed else self._look_around(handle))
+            await (early[0] if early and lease.undisturbed else self._look_around(handle))
         except FAILURES as error:
             self._files.leased.discard(handle.shared)
             await lease.give_back()
@@ -138,27 +136,23 @@ class Locking:
             raise
         finally:
             abandon(early)
-        for name in missing:
-            self._journals.note(handle.node.parent or handle.node, name, missing=True)
         return True
 
-    async def _look_around(self, handle: Handle) -> list[str]:
-        """Asks for the file's version and for its name. Returns those of its journals that do not exist."""
-        shared, folder, names = handle.shared, handle.node.parent, journals_of(handle.node.entry.name)
+    async def _look_around(self, handle: Handle) -> None:
+        """Asks for the file's version, and doubts what is known of the files beside it."""
+        shared, folder = handle.shared, handle.node.parent
 
         async def find_version() -> None:
             async with shared.turn:
                 shared.newest = await shared.current()
 
-        async def find_names() -> list[str]:
+        async def find_name() -> None:
             if folder:
                 folder.doubted_at = now()
                 with contextlib.suppress(*FAILURES):
-                    *journals, _ = await self._nodes.find_each(folder, [*names, handle.node.entry.name])
-                    return [name for name, found in zip(names, journals, strict=True) if not found]
-            return []
+                    await self._nodes.find(folder, handle.node.entry.name)
 
-        return (await asyncio.gather(find_version(), find_names()))[1]
+        await asyncio.gather(find_version(), find_name())
 
     async def _catch_up(self, handle: Handle, *, ask: bool) -> None:
         shared, view = handle.shared, handle.view

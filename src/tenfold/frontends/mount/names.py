@@ -11,16 +11,14 @@ from tenfold.client.directory.path import GridPath
 from tenfold.frontends.mount.clock import NEVER
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
-from tenfold.frontends.mount.journals import Journals
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 
 
 class Names:
-    def __init__(self, nodes: Nodes, files: Files, journals: Journals) -> None:
+    def __init__(self, nodes: Nodes, files: Files) -> None:
         self._nodes = nodes
         self._files = files
-        self._journals = journals
 
     # ---- Adding ----
 
@@ -29,11 +27,8 @@ class Names:
         while True:
             try:
                 async with self._changing((parent, name)):
-                    entry = await self._journals.reuse(parent, name, mode)
-                    entry = entry or await self._nodes.directory(parent).add_empty(name, Kind.FILE, mode)
-                    node = self._added(parent, entry)
-                    node.made_here = True
-                    return node, True
+                    entry = await self._nodes.directory(parent).add_empty(name, Kind.FILE, mode)
+                    return self._added(parent, entry), True
             except EntryExistsError:
                 if exclusive:
                     raise
@@ -59,10 +54,8 @@ class Names:
             home = self._nodes.directory(source.parent)
             entry = await self._nodes.directory(parent).link(name, home, source.entry.name)
             node = self._nodes.attach(parent, entry, source.kind)
-        source.entry = source.entry.but(register=entry.register)
-        source.names += entry.counted
-        source.named_at, source.made_here = NEVER, False
-        node.inode = source.inode
+        source.entry, source.named_at = source.entry.but(register=entry.register), NEVER
+        self._nodes.note_changed(source.entry)
         await self._nodes.measure(node)
         return node
 
@@ -70,10 +63,7 @@ class Names:
 
     async def remove(self, parent: Node, name: str, caller: int) -> None:
         node = parent.children.get(fold(name))
-        if node and node.named_by == caller and node.entry.name != name:
-            raise os_error(errno.EEXIST)  # As `tar` does before it unpacks the name's other Unicode form.
         directory = self._nodes.directory(parent)
-        reusable = bool(node and self._journals.is_reusable(node) and not self._files.opened.is_open(node.entry))
         link = node.entry if node and node.kind is not node.entry.kind else None
         if link and await self._nodes.kind_shown(parent, link) is Kind.DIRECTORY:
             parent.children.pop(fold(name), None)
@@ -83,17 +73,13 @@ class Names:
                 name,
                 recursive=bool(link),
                 seen=node.entry if node and node.entry.kind is Kind.DIRECTORY else None,
-                in_use=lambda entry: reusable or self._files.opened.is_open(entry),
+                in_use=self._files.opened.is_open,
                 program=caller,
                 wait=bool(node and node.entry.register),  # Its other names must show the new count.
             )
             self._drop(parent, name)
-        self._journals.note(parent, name, missing=True)
-        self._journals.drop_those_of(parent, name)
-        if node and reusable and entry.sole_name and entry.cap == node.cap:
-            self._journals.keep(parent, entry)
-        else:
-            self._files.opened.free(entry)
+        self._nodes.note_changed(entry)
+        self._files.opened.free(entry)
 
     async def rename(
         self, parent: Node, name: str, new_parent: Node, new_name: str, caller: int, *, replace: bool
@@ -115,13 +101,16 @@ class Names:
                 in_use=self._files.opened.is_open,
                 trail=self._path(new_parent).trail,
                 program=caller,
+                wait=bool(old and old.entry.register),
             )
+            if node and old and not displaced and node.entry.names_same(old.entry):
+                return  # They are two names of one file, and both stay.
             node = parent.children.pop(fold(name), None)
             self._drop(new_parent, new_name)
             if node:
                 node.parent, node.key, node.entry = new_parent, fold(new_name), node.entry.but(name=new_name)
                 new_parent.children[node.key] = node
-        self._journals.drop_those_of(parent, name)
+        self._nodes.note_changed(displaced)
         self._files.opened.free(displaced)
 
     # ---- Attributes ----
@@ -172,7 +161,6 @@ class Names:
             for folder in folders:
                 await stack.enter_async_context(folder.turn)
             for folder, name in places:
-                self._journals.note(folder, name, missing=False)
                 stack.callback(self._nodes.outdate, folder, name)
             await stack.enter_async_context(self._files.guarded(*folders))
             yield

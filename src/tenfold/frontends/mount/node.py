@@ -46,15 +46,11 @@ class Node:
     lookups: int = 0
     checked_for: int = 0
     """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""
-    spelling: str = ""
-    """The Unicode form of its name by which it was last looked up."""
-    named_by: int = 0
-    """The thread that gave it its name, if that was through this mount."""
     named_at: float = NEVER
     measured_at: float = NEVER
+    counted_at: float = NEVER
     doubted_at: float = NEVER
     """Nothing that was heard of a directory's children before this is believed."""
-    made_here: bool = False
     cached_version: str = ""
     """The version whose pages the kernel may still have."""
     removed: bool = False
@@ -83,6 +79,11 @@ class Node:
     def is_due(self) -> bool:
         return not self.removed and not self.believes(self.measured_at)
 
+    def stands_for(self, entry: Entry, kind: Kind) -> bool:
+        return (
+            self.kind is kind and self.entry.names_same(entry) and (bool(entry.cap) or self.entry.token == entry.token)
+        )
+
     def believes(self, heard_at: float) -> bool:
         return now() - heard_at < FRESH_S and not (self.parent and heard_at < self.parent.doubted_at)
 
@@ -109,10 +110,12 @@ class Node:
             del self.parent.children[self.key]
 
 
-def inode_number(entry: Entry, kind: Kind) -> int:
-    """The same on every device and in every mount."""
+def inode_number(entry: Entry, kind: Kind, folder: Node | None) -> int:
+    """The same on every device and in every mount. Symlinks that 0.2.0 made have no token, and go by their place."""
     if entry.cap and kind is not Kind.SYMLINK:
         identity = entry.cap.index
+    elif entry.token and not entry.cap:
+        identity = entry.token.to_bytes(8)
     else:
-        identity = hashlib.sha256(f"{entry.name}/{entry.target}".encode()).digest()
+        identity = hashlib.sha256((folder.cap.index if folder else b"") + entry.name.encode()).digest()
     return int.from_bytes(identity[:8]) >> 1 or 1

@@ -10,7 +10,7 @@ from functools import partial
 from tenfold.base.tasks import Tasks
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
@@ -29,7 +29,7 @@ class Nodes:
         self.grid = grid
         self.ahead = Ahead(grid)
         top = Entry.for_cap("", cap)
-        self.root = Node(ROOT_ID, top, None, "", top.kind, inode_number(top, top.kind))
+        self.root = Node(ROOT_ID, top, None, "", top.kind, inode_number(top, top.kind, None))
         self._known = {ROOT_ID: self.root}
         self._ids = itertools.count(ROOT_ID + 1)
         self._refreshing: Tasks[tuple[Node, str]] = Tasks()
@@ -58,14 +58,17 @@ class Nodes:
                 node.detach()
 
     def directory(self, folder: Node) -> Directory:
-        return self.grid.directory(folder.cap)
+        return Directory(self.grid, folder.cap, shows_unmade=True)
 
     def attach(self, parent: Node, entry: Entry, kind: Kind | None = None, key: str = "") -> Node:
         """The node for an entry that the grid has just shown."""
         key, kind = key or fold(entry.name), kind or entry.kind
         node = parent.children.get(key)
-        if not (node and node.entry.names_same(entry) and node.kind is kind):
-            node = parent.children[key] = Node(next(self._ids), entry, parent, key, kind, inode_number(entry, kind))
+        if not (node and node.stands_for(entry, kind)):
+            inode = inode_number(entry, kind, parent)
+            node = parent.children[key] = Node(next(self._ids), entry, parent, key, kind, inode)
+        if node.entry.register != entry.register:
+            node.counted_at, node.measured_at, node.names = NEVER, NEVER, 1
         retimed, node.entry, node.named_at = node.entry.sequence != entry.sequence, entry, now()
         if retimed and node.is_outdated(node.stat):
             node.measured_at = NEVER
@@ -74,7 +77,7 @@ class Nodes:
     def successor(self, old: Node, stat: Stat) -> Node:
         """A new node for the same file, which takes over the name."""
         node = Node(next(self._ids), old.entry, old.parent, old.key, old.kind, old.inode, stat, old.names)
-        node.named_at, node.measured_at, node.made_here = old.named_at, now(), old.made_here
+        node.named_at, node.measured_at = old.named_at, now()
         if old.parent and old.attached:
             old.parent.children[old.key] = node
         return node
@@ -100,7 +103,7 @@ class Nodes:
             node, measured = await asyncio.gather(self.find(parent, name), self._measure_quietly(known))
             checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
         if node:
-            node.checked_for, node.spelling, parent.last_used = caller * checked, name, name
+            node.checked_for, parent.last_used = caller * checked, name
             if node.kind is Kind.FILE:
                 self.ahead.note_look(parent.cap, node.cap)
         return node
@@ -113,30 +116,26 @@ class Nodes:
             await self._refreshing.wait((node, "time"))
 
     async def find(self, parent: Node, name: str) -> Node | None:
-        return (await self.find_each(parent, [name]))[0]
-
-    async def find_each(self, parent: Node, names: list[str]) -> list[Node | None]:
         """Asks the grid."""
-        linked = [name.removeprefix(BEHIND_LINK) for name in names if name.startswith(BEHIND_LINK)]
+        names = list(dict.fromkeys([name, name.removeprefix(BEHIND_LINK)]))
         async with parent.turn:
             asked_at = now()
             try:
-                found = dict(zip(names + linked, await self.directory(parent).get_each(names + linked), strict=True))
+                found = await self.directory(parent).get_each(names)
             except NotFoundError:
                 parent.detach()
                 raise os_error(errno.ESTALE) from None
+            entry, behind, key = found[0], found[-1], fold(name)
             self.note_last_seen(parent)
-            for name in names:
-                behind = found[name.removeprefix(BEHIND_LINK)]
-                self.ahead.entries.note((parent.cap, fold(name)), asked_at, found[name])
-                if entry := found[name]:
-                    self.attach(parent, entry, await self.kind_shown(parent, entry)).named_at = asked_at
-                elif behind and behind.kind is Kind.DIRECTORY:
-                    self.attach(parent, behind, key=fold(name)).named_at = asked_at
-                else:
-                    parent.children.pop(fold(name), None)
-                    self.outdate(parent, name)
-            return [parent.children.get(fold(name)) for name in names]
+            self.ahead.entries.note((parent.cap, key), asked_at, entry)
+            if entry:
+                self.attach(parent, entry, await self.kind_shown(parent, entry)).named_at = asked_at
+            elif behind and behind.kind is Kind.DIRECTORY:
+                self.attach(parent, behind, key=key).named_at = asked_at
+            else:
+                parent.children.pop(key, None)
+                self.outdate(parent, name)
+            return parent.children.get(key)
 
     async def listing(self, folder: Node) -> list[tuple[str, Kind, int]]:
         """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
@@ -146,11 +145,16 @@ class Nodes:
         self.ahead.note_listing(folder.cap, asked_at, entries)
         self.note_last_seen(folder)
         folder.listed = [fold(entry.name) for entry in entries]
-        listing = []
+        listing, others = [], dict(folder.children)
         for key, entry in zip(folder.listed, entries, strict=True):
-            kind, known = await self.kind_shown(folder, entry), folder.children.get(key)
-            same = known and known.kind is kind and known.entry.names_same(entry)
-            listing.append((entry.name, kind, known.inode if known and same else inode_number(entry, kind)))
+            kind = await self.kind_shown(folder, entry)
+            if known := others.pop(key, None):
+                same = known.stands_for(entry, kind)
+                known.named_at = known.named_at if same and known.entry == entry else NEVER
+            listing.append((entry.name, kind, known.inode if known and same else inode_number(entry, kind, folder)))
+        for key, gone in others.items():  # A program must not be told later of a name that it has seen to be gone.
+            gone.named_at = NEVER
+            self.outdate(folder, key)
         return listing
 
     async def kind_shown(self, parent: Node, entry: Entry) -> Kind:
@@ -164,6 +168,11 @@ class Nodes:
         """What was foreseen of a name no longer holds."""
         self.ahead.entries.note((parent.cap, fold(name)), now(), None)
 
+    def note_changed(self, entry: Entry | None) -> None:
+        """This mount has changed a file, or its number of names. Its other names must show that at once."""
+        if entry and entry.cap and entry.register:
+            self.ahead.changed.note(entry.cap, now(), None)
+
     async def _foreseen(self, parent: Node, key: str) -> Node | None:
         seen = self.ahead.entries.get((parent.cap, key))
         if not (seen and seen.value and seen.at > parent.doubted_at) or seen.value.register or parent.turn.locked():
@@ -175,7 +184,16 @@ class Nodes:
     # ---- Sizes and times ----
 
     async def measure(self, node: Node) -> bool:
-        """Brings the size and time of a file that is not open up to date. Says whether that took the grid."""
+        """Brings the size, time and count of names up to date. Says whether the size took the grid.
+
+        An open file has the size and time of its view.
+        """
+        changed = self.ahead.changed.get(node.entry.cap) if node.entry.cap else None
+        if changed and node.counted_at < changed.at:
+            node.counted_at = node.measured_at = NEVER
+        if node.view and node.entry.register and not node.believes(node.counted_at):
+            with contextlib.suppress(TenfoldError):
+                node.counted_at, node.names = now(), await self._count_names(node.entry)
         if asks := self._must_ask(node):
             self._refresh_below(node)
             await self._ask_about(node)
@@ -213,7 +231,7 @@ class Nodes:
         if node.stat is before:  # Even a lower number counts: the higher one may have been a save that failed.
             node.stat = stat
         node.note(stat)
-        node.measured_at, node.names = asked_at, names
+        node.measured_at, node.counted_at, node.names = asked_at, asked_at, names
 
     def note_last_seen(self, node: Node) -> None:
         """Takes the size and time from a read or a save that has just ended."""
@@ -232,7 +250,13 @@ class Nodes:
             return NOTHING
 
     async def _count_names(self, entry: Entry) -> int:
-        return max(1, len(await Register(self.grid, entry).tokens())) if _is_counted(entry) else 1
+        """A name that was removed while it is open here stays in the register until it is closed."""
+        if not _is_counted(entry):
+            return 1
+        held = [hold.row for hold in self.grid.chores.holds.values() if hold.row.cap == entry.cap]
+        removed = {row.token for row in held if row.state is State.HELD}
+        tokens = {*await Register(self.grid, entry).tokens()} - removed
+        return len(tokens) if entry.token in removed else max(1, len(tokens))
 
 
 def _trail(folder: Node, key: str) -> Iterator[Place]:

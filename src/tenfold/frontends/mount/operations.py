@@ -15,7 +15,6 @@ from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle
-from tenfold.frontends.mount.journals import Journals
 from tenfold.frontends.mount.kernel import Feature, Op
 from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.names import Names
@@ -23,6 +22,7 @@ from tenfold.frontends.mount.node import BEHIND_LINK, KERNEL_S, Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.ranges import Lock
 from tenfold.frontends.mount.space import Space
+from tenfold.frontends.mount.spellings import Spellings, has_two_forms
 
 _BILLION = 10**9
 
@@ -36,8 +36,11 @@ def _name(body: bytes, start: int = 0) -> str:
 
 
 def _cached_ns(node: Node) -> int:
-    """A file's name and size may have to be doubted at any moment, so only this process remembers them."""
-    return int(KERNEL_S * _BILLION) if node.kind is Kind.DIRECTORY else 0
+    """A file's name and size may have to be doubted at any moment, so only this process remembers them.
+
+    It must also see in which form each program spells a name.
+    """
+    return int(KERNEL_S * _BILLION) if node.kind is Kind.DIRECTORY and not has_two_forms(node.entry.name) else 0
 
 
 class Operations:
@@ -46,9 +49,9 @@ class Operations:
         self.space = Space(nodes.grid.peers)
         self._nodes = nodes
         self._channel = channel
-        self._journals = Journals(nodes, self.files)
-        self._locking = Locking(nodes, self.files, self._journals, channel)
-        self._names = Names(nodes, self.files, self._journals)
+        self._spellings = Spellings()
+        self._locking = Locking(nodes, self.files, channel)
+        self._names = Names(nodes, self.files)
         self._companions = self._locking.companions
         self._listings: dict[int, list[tuple[str, Kind, int]]] = {}
         self._listing_ids = itertools.count(1)
@@ -63,8 +66,7 @@ class Operations:
     async def lookup(self, request: Request) -> Reply:
         folder, (name,) = self._nodes[request.node], _texts(request.body)
         clean_name(name.removeprefix(BEHIND_LINK) or name)
-        if self._journals.is_missing(folder, name):
-            raise os_error(errno.ENOENT)
+        self._spellings.note_lookup(request.caller, folder, name)
         async with self._companions.looking(folder, name):
             node = await self._nodes.look_up(folder, name, request.caller)
         if not node:
@@ -73,9 +75,8 @@ class Operations:
 
     async def getattr(self, request: Request) -> Reply:
         node = self._nodes[request.node]
-        if not node.view:
-            await self._nodes.measure(node)
-        elif not self._companions.is_frozen(node):
+        await self._nodes.measure(node)
+        if node.view and not self._companions.is_frozen(node):
             await self.files.follow(node)
         return kernel.ATTRIBUTES_OUT.pack(_cached_ns(node)) + self._attributes(node)
 
@@ -103,28 +104,28 @@ class Operations:
 
     async def symlink(self, request: Request) -> Reply:
         name, target = _texts(request.body)
-        return self._entry(await self._names.symlink(self._nodes[request.node], clean_name(name), target))
+        return self._entry(await self._names.symlink(*self._place(request, clean_name(name)), target))
 
     async def mknod(self, request: Request) -> Reply:
         (mode,) = kernel.MKNOD_IN.unpack_from(request.body)
         if not stat.S_ISREG(mode):
             raise os_error(errno.EPERM)
         name = _name(request.body, kernel.MKNOD_IN.size)
-        return self._entry(await self._names.make_empty(self._nodes[request.node], name, Kind.FILE, mode & MODE_BITS))
+        return self._entry(await self._names.make_empty(*self._place(request, name), Kind.FILE, mode & MODE_BITS))
 
     async def mkdir(self, request: Request) -> Reply:
         (mode,) = kernel.MKDIR_IN.unpack_from(request.body)
         name = _name(request.body, kernel.MKDIR_IN.size)
-        return self._entry(
-            await self._names.make_empty(self._nodes[request.node], name, Kind.DIRECTORY, mode & MODE_BITS)
-        )
+        return self._entry(await self._names.make_empty(*self._place(request, name), Kind.DIRECTORY, mode & MODE_BITS))
 
     async def link(self, request: Request) -> Reply:
         source, name = self._nodes[kernel.NUMBER.unpack_from(request.body)[0]], _name(request.body, kernel.NUMBER.size)
-        return self._entry(await self._names.link(source, self._nodes[request.node], name))
+        return self._entry(await self._names.link(source, *self._place(request, name)))
 
     async def unlink(self, request: Request) -> None:
-        await self._names.remove(self._nodes[request.node], _name(request.body), request.caller)
+        place = self._place(request, _name(request.body))  # `tar` removes a name before it unpacks the other form.
+        await self._names.remove(*place, request.caller)
+        self._spellings.forget(*place)
 
     async def rename(self, request: Request) -> None:
         (parent,) = kernel.NUMBER.unpack_from(request.body)
@@ -174,18 +175,17 @@ class Operations:
     async def open(self, request: Request) -> Reply:
         (flags,) = kernel.WORD.unpack_from(request.body)
         node = self._nodes[request.node]
-        if flags & os.O_TRUNC and node.named_by == request.caller and node.spelling != node.entry.name:
-            raise os_error(errno.EEXIST)  # It is copying two names that differ only in their Unicode form.
+        if flags & os.O_TRUNC:
+            self._spellings.check_change(request.caller, node.parent, node.entry.name)
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)
         return await self._opened(handle, flags)
 
     async def create(self, request: Request) -> Reply:
         flags, mode = kernel.CREATE_IN.unpack_from(request.body)
-        place = self._nodes[request.node], _name(request.body, kernel.CREATE_IN.size), mode & MODE_BITS
-        node, is_new = await self._names.create(*place, exclusive=bool(flags & os.O_EXCL))
+        place = self._place(request, _name(request.body, kernel.CREATE_IN.size))
+        node, is_new = await self._names.create(*place, mode & MODE_BITS, exclusive=bool(flags & os.O_EXCL))
         if is_new:
-            node.named_by, node.spelling = request.caller, node.entry.name
             flags |= os.O_TRUNC
         handle = await (self.files.open_new(node, flags) if is_new else self.files.open(node, flags, None))
         opened = await self._opened(handle, flags)
@@ -263,9 +263,15 @@ class Operations:
 
     async def _rename(self, request: Request, parent: int, start: int, *, replace: bool) -> None:
         name, new_name = map(clean_name, _texts(request.body, start))
-        await self._names.rename(
-            self._nodes[request.node], name, self._nodes[parent], new_name, request.caller, replace=replace
-        )
+        source, target = (self._nodes[request.node], name), (self._nodes[parent], new_name)
+        self._spellings.check_change(request.caller, *target)
+        await self._names.rename(*source, *target, request.caller, replace=replace)
+        self._spellings.forget(*source)
+
+    def _place(self, request: Request, name: str) -> tuple[Node, str]:
+        """A name that the request is about to add or remove."""
+        self._spellings.check_change(request.caller, folder := self._nodes[request.node], name)
+        return folder, name
 
     def _entry(self, node: Node) -> bytes:
         self._nodes.tell_kernel(node)

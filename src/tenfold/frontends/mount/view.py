@@ -75,7 +75,7 @@ class View:
     """Callers take turns, except to read."""
 
     def __init__(self, grid: Grid, file: File, base: Snapshot | None, make: Make | None = None) -> None:
-        """A new file has no base. It counts as changed, and is made by its first save."""
+        """A new file has no base. With `make`, it counts as changed, and is made by its first save."""
         self.file = file
         self._make = make
         self.failure: Exception | None = None
@@ -86,7 +86,7 @@ class View:
         self._pin = ExitStack()
         self._changes = Changes(0, None)
         self.move_to(base, just_opened=True)
-        if not base:
+        if make and not base:
             self._note_change(appended=True)
 
     def move_to(self, base: Snapshot | None, *, just_opened: bool = False) -> None:
