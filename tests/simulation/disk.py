@@ -214,6 +214,13 @@ class SimDisk:
         if room < len(data):
             raise OSError(errno.ENOSPC, "No space left on device")
 
+    def write_cached(self, name, offset, data):
+        drive = self._hardware
+        quick = self._loop.alive and name in drive.files and drive.hung_until < self._loop.scheduler.now
+        if quick := quick and drive.random.random() < drive.cached:
+            self.write(name, offset, data)
+        return quick
+
     def truncate(self, name, size):
         self._file(name).truncate(size)
         self._drive.changed()

@@ -49,7 +49,8 @@ async def test_holders_have_the_notice_of_a_save_whose_writer_dies_as_it_returns
     stat = await file.append(b"A")
     file.device.pause()
     await asyncio.sleep(0.5)
-    assert [(await server.state(file.cap.index)).floor().id.hex() for server in holders] == [stat.version] * 10
+    hand = Hand(world, file)
+    assert [(await hand.look(server)).floor().id.hex() for server in holders] == [stat.version] * 10
 
 
 @simulated()

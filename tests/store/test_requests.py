@@ -239,6 +239,19 @@ def test_the_least_urgent_work_is_not_starved_by_other_background_work():
     simulate(scenario)
 
 
+def test_a_small_save_syncs_one_block_of_the_log_and_adds_one_after_it():
+    async def scenario(machine):
+        store, file = await cold_store(machine, chunks=2048)
+        for at in 5, 900:
+            before = b"".join(data for name, data in machine.drive.snapshot().items() if name.startswith("log"))
+            await machine.run(file.edit(store, 2048, runs=[(at, 1)]))
+            await machine.run(store.durable(file.index))
+        after = b"".join(data for name, data in machine.drive.snapshot().items() if name.startswith("log"))
+        assert sum(before[at : at + 4096] != after[at : at + 4096] for at in range(0, len(before), 4096)) == 2
+
+    simulate(scenario)
+
+
 def test_a_lazy_change_causes_no_sync_and_is_not_waited_for_but_does_reach_the_disk():
     async def work(store, file, drive):
         state = await store.load(file.index)
@@ -246,7 +259,9 @@ def test_a_lazy_change_causes_no_sync_and_is_not_waited_for_but_does_reach_the_d
         await store.durable(file.index)
         await asyncio.sleep(0.5)
         assert not drive.counts and store.durable_change < store.change_number
-        await store.durable_after(store.change_number - 1)
+        synced = asyncio.Event()
+        store.on_sync(synced.set)
+        await synced.wait()
 
     async def scenario(machine):
         store, file = await cold_store(machine, chunks=20)

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from tenfold.format import tree
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS, RECORD_BYTES, SEGMENT_CHUNKS
-from tenfold.format.refusal import Refusal
 from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.store.packs import Pack, Packs
 from tenfold.store.trees import Block, descend
@@ -30,8 +29,8 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return Run(first, records, self.leaves[start * HASH_BYTES : stop * HASH_BYTES])
 
     def check(self, chunks: int) -> None:
-        lengths = self.count * RECORD_BYTES, self.count * HASH_BYTES
-        if (len(self.records), len(self.leaves)) != lengths or not 0 <= self.first <= chunks - self.count:
+        count, extra = divmod(len(self.leaves), HASH_BYTES)
+        if extra or len(self.records) != count * RECORD_BYTES or not 0 <= self.first <= chunks - count:
             raise ValueError("a run must have one leaf for each whole record, and lie inside the file")
 
     def lay_out(self, packs: Packs, pack: Pack) -> dict[Node, Block]:
@@ -94,24 +93,11 @@ class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def check(self) -> None:
         for run in self.runs:
             run.check(self.chunks)
-        for first, count in (*self.holes, *[(extent.first, extent.count) for extent in self.extents]):
+        spans = [(extent.first, extent.count) for extent in self.extents] if self.extents else ()
+        for first, count in (*self.holes, *spans):
             if not 0 <= first <= first + count <= self.chunks:
                 raise ValueError("holes and extents must lie inside the file")
         if self.chunks > MAX_CHUNKS:
             raise ValueError("a file cannot be that large")
         if self.grafts and any(node not in self.kept for _, node in self.grafts):
             raise ValueError("only a kept node can be grafted")
-
-    def hashes(self, blocks: dict[Node, Block]) -> dict[Node, bytes]:
-        """Of the new blocks, holes and kept nodes, and of every node above them."""
-        hashes = self.kept.copy()
-        for node, block in blocks.items():
-            hashes[node] = block.hash
-        for first, count in self.holes:
-            hashes |= dict.fromkeys(tree.cover(first, count), EMPTY)
-        try:
-            if self.chunks:
-                tree.fold(hashes, self.chunks)
-        except Refusal as refusal:
-            raise ValueError(f"a delta must cover the whole file: {refusal}") from None
-        return hashes if self.chunks else {}

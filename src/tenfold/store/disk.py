@@ -52,6 +52,9 @@ class Disk(Protocol):
     def write(self, name: str, offset: int, *pieces: bytes) -> None:
         """One after another. Creates the file if need be. ENOSPC may leave a part written."""
 
+    def write_cached(self, name: str, offset: int, data: bytes) -> bool:
+        """Overwrites a few bytes of a file that is in use, if that has lately needed no waiting. Never raises."""
+
     def truncate(self, name: str, size: int) -> None:
         """Shortens a file."""
 
@@ -154,6 +157,17 @@ class FolderDisk:
             if start < stop:
                 _writeback.start(descriptor.number, start, stop - start)
         self._note_wait(started)
+
+    def write_cached(self, name: str, offset: int, data: bytes) -> bool:
+        descriptor, started = self._open.get(name), time.monotonic()
+        if descriptor is None or started < self._wary_until:
+            return False
+        try:
+            return os.pwrite(descriptor.number, data, offset) == len(data)
+        except OSError:
+            return False
+        finally:
+            self._note_wait(started)
 
     def truncate(self, name: str, size: int) -> None:
         descriptor = self._descriptor(name)

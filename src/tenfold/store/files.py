@@ -8,7 +8,7 @@ from collections import OrderedDict, deque
 
 import msgspec
 
-from tenfold.format.tree import EMPTY, Node, height
+from tenfold.format.tree import EMPTY, Node, cover, height
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store import trees
 from tenfold.store.delta import Delta
@@ -97,15 +97,18 @@ class File:
         others = self.versions.values() if pinned else ()
         return held + [other for other in others if other.superseded_at is not None and other.copy.header.id in pinned]
 
-    def sources(self, state: FileState, delta: Delta | None) -> list[CopyKey]:
-        """The copies that a new state is made from."""
-        new = (delta.version, delta.share) if delta else None
-        keys = [key for key in map(key_of, state.copies) if key != new]
+    def can_replay(self, state: FileState, delta: Delta | None) -> bool:
+        """Whether recovery would have the copies that a new state is made from. Raises KeyError if one is gone."""
+        versions, replayable = self.versions, True
+        for copy in state.copies:
+            if not (delta and copy.header.id == delta.version and copy.share == delta.share):
+                replayable &= versions[copy.header.id, copy.share].replayable
         if delta and delta.base:
-            keys.append((delta.base, delta.share))
-        if delta and delta.grafts:
-            keys += [(other, delta.share) for other, _ in delta.grafts]
-        return keys
+            replayable &= versions[delta.base, delta.share].replayable
+        if delta:
+            for other, _ in delta.grafts:
+                replayable &= versions[other, delta.share].replayable
+        return replayable
 
     def _subtree(self, version_id: bytes | None, share: int, level: int, index: int) -> Tree:
         version = self.versions.get((version_id or b"", share))
@@ -113,19 +116,19 @@ class File:
 
     def derive(self, copy: Copy, delta: Delta, blocks: dict[Node, Block]) -> Version:
         """The version that a delta makes, given its chunks as they have been laid out."""
-        hashes, top = delta.hashes(blocks), height(delta.chunks)
         tiles: dict[Node, Tree | bytes] = {**delta.kept, **blocks}
+        for first, count in delta.holes:
+            tiles |= dict.fromkeys(cover(first, count))
+        base, top = self.versions.get((delta.base or b"", delta.share)), height(delta.chunks)
+        packs = base.packs if base else frozenset()
         for other, node in delta.grafts:
             tiles[node] = trees.with_hash(self._subtree(other, delta.share, *node), delta.kept[node])
-        base = self.versions.get((delta.base or b"", delta.share))
-        tree = trees.build(trees.descend(*base.rooted, top, 0) if base else None, top, hashes, tiles)
-        packs = base.packs if base else frozenset()
-        for other, _ in delta.grafts:
             packs |= source.packs if (source := self.versions.get((other, delta.share))) else packs
         for block in blocks.values():
             if block.records >> OFFSET_BITS not in packs:
                 packs |= {block.records >> OFFSET_BITS}
-        return Version(copy, tree, packs)
+        old = trees.descend(*base.rooted, top, 0) if base else None
+        return Version(copy, trees.build(old, top, delta.chunks, tiles), packs)
 
 
 class Files:
@@ -198,16 +201,18 @@ class Files:
 
     def change(self, file: File, number: int, state: FileState, made: Version | None, now: float) -> None:
         """A copy for which there is no version gets one with nothing in it. Only a damaged log brings that about."""
-        versions, held = file.versions, {key_of(copy): copy for copy in state.copies}
-        leaving = [key for copy in file.state.copies if (key := key_of(copy)) not in held]
+        versions = file.versions
+        leaving: dict[CopyKey, None] = {}
+        for copy in file.state.copies:
+            leaving[copy.header.id, copy.share] = None
         if made:
-            versions[key := key_of(made.copy)] = made
-            if key not in held and key not in leaving:
-                leaving.append(key)
-        for key, copy in held.items():
-            if key not in versions:
-                versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
-            version = versions[key]
+            key = key_of(made.copy)
+            versions[key], leaving[key] = made, None
+        for copy in state.copies:
+            key = copy.header.id, copy.share
+            leaving.pop(key, None)
+            if not (version := versions.get(key)):
+                version = versions[key] = Version(copy, trees.with_hash(None, copy.header.root), frozenset())
             version.copy, version.superseded_at, version.replayable = copy, None, True
         for key in leaving:
             versions[key].superseded_at = now

@@ -173,7 +173,9 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
     if fields:
         version, share, chunks, base, runs, _, holes = fields[:7]
         delta = Delta(version, share, chunks, base, _apart(runs), (), list(map(tuple, holes)))
-    if not all(key in file.versions for key in file.sources(state, delta)):
+    try:
+        file.can_replay(state, delta)
+    except KeyError:
         return False
     if delta:
         # The old log had no kept hashes, and let runs lie over holes.

@@ -1,8 +1,11 @@
 """The log that acknowledgements wait for: one write and one sync for each group of saves.
 
 Two files take turns and are overwritten in place, so a sync has no file size to commit. A frame takes whole blocks:
-first the records, which prove themselves, and then both mirrors of everything else. Frames are numbered from a random
-start that members cannot know, so their data cannot pass for a frame.
+first its cells, and then the records, which prove themselves. For one small save that is one block.
+
+Once it is synced, a *trailer* is written after it, which reaches the disk with the next frame. That has the cells
+again, against rot, and a mark which shows that the frame was finished. Frames are numbered from a random start that
+members cannot know, so their data cannot pass for a frame.
 """
 
 import zlib
@@ -16,6 +19,7 @@ from tenfold.store.arm import Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.disk import QUICK_SYNC_S
 from tenfold.store.frames import Label
+from tenfold.store.manifest import FORMAT
 from tenfold.store.volume import Volume
 
 LOG_NAMES = ("log-a", "log-b")
@@ -33,8 +37,10 @@ class _Closed(NamedTuple):
     change: int
     file: int
     offset: int
+    trailer_at: int
     end: int
-    pieces: list[bytes]
+    body: bytes
+    mirror: bytes
 
 
 def logged_bytes(item_bytes: int, record_bytes: int) -> int:
@@ -42,11 +48,10 @@ def logged_bytes(item_bytes: int, record_bytes: int) -> int:
     return item_bytes * 17 // 8 + 256 + record_bytes
 
 
-def layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int, int]:
-    """Within a frame, where each mirror starts and where the frame ends."""
-    first = round_up(record_bytes, CELL_BYTES)
-    second = first + max(mirror_bytes, BLOCK_BYTES)
-    return first, second, round_up(second + mirror_bytes, BLOCK_BYTES)
+def layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int]:
+    """Within a frame, where its trailer starts and ends."""
+    trailer_at = round_up(mirror_bytes + record_bytes, BLOCK_BYTES)
+    return trailer_at, trailer_at + round_up(mirror_bytes + CELL_BYTES, BLOCK_BYTES)
 
 
 class Log:
@@ -56,7 +61,8 @@ class Log:
         """Of each file."""
         self.sizes = [volume.size(name) for name in LOG_NAMES]
         self.synced = volume.watermark(0)
-        self.synced_change = volume.watermark(0)
+        self.synced_change = 0
+        self.on_sync: Callable[[], None] = lambda: None
         self.change = 0
         """The store's change number, which every frame records."""
         self.checkpoint = 0
@@ -138,13 +144,12 @@ class Log:
         if not self._open_bytes:
             return
         records = b"".join(self._records)
-        own = self._file, self.checkpoint, len(records), zlib.crc32(records)
-        label = Label(self._offset, self.change, self._meta, own)
-        mirror = frames.encode(self._number, label, self._items)
-        first, second, end = layout(len(records), len(mirror))
-        gaps = first - len(records), second - first - len(mirror), end - second - len(mirror)
-        pieces = [records, bytes(gaps[0]), mirror, bytes(gaps[1]), mirror, bytes(gaps[2])]
-        self._frames.append(_Closed(self._number, self.change, self._file, self._offset, self._offset + end, pieces))
+        own = self._file, self.checkpoint, len(records), zlib.crc32(records), FORMAT
+        mirror = frames.encode(self._number, Label(self._offset, self.change, self._meta, own), self._items)
+        trailer_at, end = layout(len(records), len(mirror))
+        places = self._offset, self._offset + trailer_at, self._offset + end
+        body = (mirror + records).ljust(trailer_at, b"\0")
+        self._frames.append(_Closed(self._number, self.change, self._file, *places, body, mirror))
         self._offset += end
         self._number += 1
         self._items, self._meta, self._records, self.record_bytes, self._open_bytes = [], {}, [], 0, 0
@@ -182,7 +187,7 @@ class Log:
                 volume.arm.member_at = volume.loop.time()
                 self._advance()
                 # After the waiters have replied, and before the next commit.
-                volume.loop.call_soon(volume.write_now, self._mark_end, frame.file, frame.end, frame.number + 1)
+                volume.loop.call_soon(volume.write_now, self._write_trailer, frame)
                 return
         if not volume.failure:
             volume.spawn(self._write_in_turn())
@@ -208,25 +213,32 @@ class Log:
             self._close_frame()
         if not self._volume.blocking:
             self._volume.log_due = self._volume.loop.time() + 2 * QUICK_SYNC_S
-        return partial(self._grow_write_and_mark, self._frames[0])
+        return partial(self._grow_and_write, self._frames[0])
 
     def _advance(self) -> None:
         frame = self._frames.popleft()
         self.synced.advance(frame.number)
-        self.synced_change.advance(frame.change)
+        self.synced_change = frame.change
+        self.on_sync()
 
-    def _grow_write_and_mark(self, frame: _Closed) -> None:
+    def _grow_and_write(self, frame: _Closed) -> None:
         end = frame.end + BLOCK_BYTES
         if end > self.sizes[frame.file]:
             # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
             growth = min(end, MAX_GROWTH_BYTES) * (256 + frame.number % 256) // 512
             self._grow(frame.file, round_up(max(end, min(end + growth, self.limit_bytes)), BLOCK_BYTES))
         self._write_frame(frame)
-        self._mark_end(frame.file, frame.end, frame.number + 1)
+        self._write_trailer(frame)
 
     def _write_frame(self, frame: _Closed) -> None:
-        self._volume.disk.write(LOG_NAMES[frame.file], frame.offset, *frame.pieces)
+        self._volume.disk.write(LOG_NAMES[frame.file], frame.offset, frame.body)
         self._volume.sync(LOG_NAMES[frame.file])
+
+    def _write_trailer(self, frame: _Closed) -> None:
+        trailer = frame.mirror + frames.mark(frame.number + 1)
+        self._volume.disk.write(
+            LOG_NAMES[frame.file], frame.trailer_at, trailer.ljust(frame.end - frame.trailer_at, b"\0")
+        )
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:
         # A whole block: to change a part of one that is not cached, the kernel would first have to read it.

@@ -9,7 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.store import cells, frames
-from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES
+from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.frames import Frame, Label
 from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, layout
 from tenfold.store.volume import READ_BYTES, Volume
@@ -38,10 +38,12 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         frame = found.pop(number)
         if number < start or not (label := frame.label()):
             continue
-        file, checkpoint, record_bytes, checksum = label.own
-        end = label.offset + layout(record_bytes, frame.mirror_bytes(label))[2]
+        file, checkpoint, record_bytes, checksum, *has_format = label.own
+        mirror_bytes = frame.mirror_bytes(label)
+        length = layout(record_bytes, mirror_bytes)[1] if has_format else _format2_bytes(record_bytes, mirror_bytes)
+        end = label.offset + length
         whole &= end + BLOCK_BYTES <= log.sizes[file]
-        records = await volume.read(LOG_NAMES[file], label.offset, record_bytes)
+        records = await volume.read(LOG_NAMES[file], label.offset + (mirror_bytes if has_format else 0), record_bytes)
         if number < last or (frame.whole and zlib.crc32(records) == checksum):
             whole &= number == following
             replayed.append(Replayed(label, list(frame.items(label)), records, file, end))
@@ -54,6 +56,11 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         files = (replayed[0].file, replayed[-1].file) if replayed else (0, 0)
         await log.resume(following, *files, replayed[-1].end if replayed else 0)
     return replayed, whole
+
+
+def _format2_bytes(record_bytes: int, mirror_bytes: int) -> int:
+    """Its frames had the records and then both mirrors, a block or more apart, and no trailer."""
+    return round_up(round_up(record_bytes, CELL_BYTES) + max(mirror_bytes, BLOCK_BYTES) + mirror_bytes, BLOCK_BYTES)
 
 
 async def _scan(volume: Volume, log: Log, start: int) -> tuple[dict[int, Frame], int, list[Sector]]:

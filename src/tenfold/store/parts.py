@@ -11,7 +11,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.errors import CrampedError
-from tenfold.store.files import MAX_SUPERSEDED, File, Files, Version
+from tenfold.store.files import FILE_BYTES, MAX_SUPERSEDED, File, Files, Version
 from tenfold.store.graves import Graves
 from tenfold.store.heads import Heads
 from tenfold.store.log import MAX_GROWTH_BYTES, Log, logged_bytes
@@ -41,6 +41,7 @@ class Saved(msgspec.Struct, array_like=True, gc=False):
     needs: int
     """It builds on what only this checkpoint holds. If that never finished, it was never acknowledged."""
     state: msgspec.Raw
+    """Headers that the file had already are named by their ids."""
     delta: Delta | None
     """Its runs have no records. Those follow each other in the frame's records, from `records_at`."""
     records_at: int
@@ -168,12 +169,15 @@ class Parts:
 
     def save(self, file: File, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
         log, number = self.log, self.log.change + 1
-        loggable = not (delta and delta.extents)
-        for key in file.sources(state, delta):
-            loggable &= file.versions[key].replayable
-        records = [run.records for run in delta.runs] if delta else []
-        bare = delta and replace(delta, runs=[Run(run.first, b"", run.leaves) for run in delta.runs], extents=())
-        item = _encode(Saved(number, file.needs, msgspec.Raw(state.encode()), bare, log.record_bytes))
+        loggable = file.can_replay(state, delta) and not (delta and delta.extents)
+        records, runs = [], []
+        for run in delta.runs if delta else ():
+            records.append(run.records)
+            runs.append(Run(run.first, b"", run.leaves))
+        bare = delta and replace(delta, runs=runs, extents=())
+        # Recovery reads no grave, so it has the state before this one only if that is in a row.
+        change = state.encode(file.state if file.index in self.heads.rows else None)
+        item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
         size = logged_bytes(len(item), sum(map(len, records)))
         if delta and (delta.runs or not (delta.extents or file.state.copies)):
             self.require_room(size)
@@ -193,7 +197,7 @@ class Parts:
         made = self._derive(file, state, delta) if delta else None
         if made and not self.volume.blocking:
             made.check_root()
-        self._changed(2 * size if file.changed_in != files.next_checkpoint else 0)
+        self._changed(2 * max(size, file.size - FILE_BYTES) if file.changed_in != files.next_checkpoint else 0)
         if len(state.copies) < len(file.state.copies):
             self.freed_bytes += max(0, _chunks(file.state) - _chunks(state)) * RECORD_BYTES
         files.change(file, number, state, made, now)

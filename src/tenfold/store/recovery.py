@@ -83,7 +83,7 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     for frame in frames:
         _replay(parts, frame, finished, lost, gapped)
     parts.heads.arrange()
-    log.synced_change.advance(log.change)
+    log.synced_change = log.change
     if not whole:
         if catalog.number or not new:
             part = "catalog" if log_whole or not finished else "log"
@@ -152,11 +152,12 @@ def _replay(parts: Parts, frame: Replayed, finished: int, lost: set[bytes], gapp
             runs.append(Run(run.first, frame.records[at : at + run.count * RECORD_BYTES], run.leaves))
             at += run.count * RECORD_BYTES
         delta = delta and replace(delta, runs=runs)
-        file, state = parts.files.get(index), FileState.decode(bytes(saved.state))
+        file = parts.files.get(index)
+        state, is_whole = file.state.changed_to(bytes(saved.state))
         parts.apply(
             file, saved.change, _over_gap(file.state, state, delta) if index in gapped else state, delta, len(item)
         )
-        lost.discard(index)
+        lost.discard(index) if is_whole else lost.add(index)
     parts.log.change = max(parts.log.change, frame.label.change)
 
 

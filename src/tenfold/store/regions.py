@@ -5,14 +5,13 @@ are enough of them to be worth reading the old one. So saves cost no read of the
 """
 
 import bisect
-import itertools
 from collections.abc import Callable
 
 from tenfold.store import trees
 from tenfold.store.files import File, Files, Version
 from tenfold.store.maps import Loaded, Maps, beneath
 from tenfold.store.packs import OFFSET_BITS, Packs, joined
-from tenfold.store.trees import Block, Fork, Map, Mapped, Rooted, Tree
+from tenfold.store.trees import Block, Fork, Map, Mapped, Rooted, Tip, Tree
 from tenfold.store.volume import JOB_BYTES
 
 REGION_LEVEL = 13
@@ -36,8 +35,10 @@ def regions_of(file: File) -> list[int]:
     return sorted(found)
 
 
-def _stored_chunks(found: list[Rooted]) -> int:
-    return sum(1 << level for tip, level, _ in trees.tips(found) if isinstance(tip, Block) and tip.records)
+def _older_chunks(found: list[Rooted]) -> int:
+    """How many are stored for the other trees, in blocks that the last one lacks."""
+    older = trees.tips(found[::-1])[len(trees.tips(found[-1:])) :] if len(found) > 1 else []
+    return sum(1 << level for tip, level, _ in older if isinstance(tip, Block) and tip.records)
 
 
 class Region:
@@ -78,7 +79,8 @@ class Region:
         """Returns the maps that are still pointed to."""
         left: dict[Map, None] = {}
 
-        def expand(tip: Block | Mapped, level: int, index: int) -> Tree:
+        def expand(found: Tip) -> Tree:
+            tip, level, index = found
             if isinstance(tip, Mapped):
                 if tip.map.place in loaded:
                     return beneath(tip, level, index, loaded)
@@ -89,10 +91,7 @@ class Region:
         return list(left)
 
     def fold(self, maps: Maps) -> None:
-        chunks = max(self._chunks)
-        if len(self.trees) > 1:
-            chunks += _stored_chunks(self.trees) - _stored_chunks(self.trees[-1:])
-        map_ = maps.append(self.trees, chunks)
+        map_ = maps.append(self.trees, max(self._chunks) + _older_chunks(self.trees))
         tips = [(tree and Mapped(tree.hash, map_, at), level) for at, (tree, level) in enumerate(self.trees)]
         self.put(list(tips), {map_.place >> OFFSET_BITS})
 
@@ -132,7 +131,7 @@ class Regions:
             return nodes + 1 if is_loose else 0
         region = await self._unfolded(index, number, lambda map_: True, list(maps))
         self._maps.worn -= {map_.place for map_ in maps}
-        if any(itertools.islice(trees.tips(region.trees), ROW_NODES // 2, None)):
+        if len(trees.tips(region.trees)) > ROW_NODES // 2:
             region.fold(self._maps)
         return 0
 
@@ -159,7 +158,8 @@ class Regions:
             at = bisect.bisect(starts, place) - 1
             return moved[at] + place - starts[at] if at >= 0 and place < sum(spans[at]) else place
 
-        def shift(tip: Block | Mapped, level: int, index: int) -> Tree:
+        def shift(found: Tip) -> Tree:
+            tip, level, _ = found
             if isinstance(tip, Block) and any(place >> OFFSET_BITS in victims for place, _ in tip.ranges(level)):
                 return Block(tip.hash, *map(new_place, (tip.records, tip.leaves, tip.mirror)))
             return tip

@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Self
 
@@ -123,7 +123,7 @@ class Store:
     @property
     def durable_change(self) -> int:
         """A number below which `change_number` will never fall, unless the folder is replaced by an older one."""
-        return self._parts.log.synced_change.value
+        return self._parts.log.synced_change
 
     def changes(self, since: int, limit: int) -> list[tuple[int, bytes, bytes]]:
         """The files whose last change has a higher number, oldest first: that number, the index and the summary."""
@@ -175,9 +175,9 @@ class Store:
         self._volume.check()
         await self._reach(self._parts.log.newest, self._parts.needed_checkpoint)
 
-    async def durable_after(self, number: int) -> None:
-        """Wait until `durable_change` is above a number. Causes no sync."""
-        await self._parts.log.synced_change.reach(number + 1)
+    def on_sync(self, callback: Callable[[], None]) -> None:
+        """Have it called whenever `durable_change` may have risen, before anyone who waited for that goes on."""
+        self._parts.log.on_sync = callback
 
     async def _reach(self, frame: int, checkpoint: int) -> None:
         await self._parts.log.reach(frame)

@@ -11,7 +11,7 @@ A node's hash is always the proved one. In an incomplete copy, what lies beneath
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable
 from typing import Any, TypeAlias
 
 import msgspec
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
 from tenfold.format.tree import EMPTY, Node
+from tenfold.store import _trees
 from tenfold.store.packs import OFFSET_BITS, Range, joined
 
 _UNKNOWN = b""
@@ -39,9 +40,12 @@ class Block(msgspec.Struct, frozen=True, eq=False, gc=False):
         return [(self.records, RECORD_BYTES << level), *leaves] if self.records else []
 
     def part(self, hashed: bytes, level: int, first: int) -> "Block":
-        """The block for a node that starts this many chunks into it."""
-        leaves, mirror = (level and place and place + first * HASH_BYTES for place in (self.leaves, self.mirror))
-        return Block(hashed, self.records + first * RECORD_BYTES, leaves, mirror)
+        if not (level and self.records):
+            return Block(hashed, self.records and self.records + first * RECORD_BYTES)
+        skipped = first * HASH_BYTES
+        return Block(
+            hashed, self.records + first * RECORD_BYTES, self.leaves + skipped, self.mirror and self.mirror + skipped
+        )
 
 
 class Map(msgspec.Struct, frozen=True, eq=False, array_like=True, gc=False):
@@ -73,18 +77,17 @@ class Fork(msgspec.Struct, frozen=True, eq=False, gc=False):
 Tree: TypeAlias = Fork | Block | Mapped | None
 Rooted: TypeAlias = tuple[Tree, int]
 """A tree and the level of its top."""
+Tip: TypeAlias = tuple[Block | Mapped, int, int]
+"""With its level and index."""
 
 
-def halves(tree: Tree, level: int) -> tuple[Tree, Tree]:
-    """The children of a node. Those of a tip have no hashes yet."""
-    if isinstance(tree, Fork):
-        return tree.left, tree.right
+def part(tree: Tree, hashed: bytes, level: int, first: int) -> Tree:
+    """A node with this hash that starts this many chunks into a tip. A fork can only stand for itself."""
     if isinstance(tree, Mapped):
-        half = Mapped(_UNKNOWN, tree.map, tree.tree)
-        return half, half
-    if tree is None or not tree.records:
-        return None, None
-    return tree.part(_UNKNOWN, level - 1, 0), tree.part(_UNKNOWN, level - 1, 1 << level - 1)
+        return Mapped(hashed, tree.map, tree.tree)
+    if isinstance(tree, Fork):
+        return Fork(hashed, tree.left, tree.right)
+    return tree.part(hashed, level, first) if tree else Block(hashed)
 
 
 def with_hash(tree: Tree, hashed: bytes) -> Tree:
@@ -103,35 +106,18 @@ def descend(tree: Tree, top: int, level: int, index: int) -> Tree:
         return None if index else tree
     if index >> top - level:
         return None
-    for above in range(top, level, -1):
-        pair = (tree.left, tree.right) if type(tree) is Fork else halves(tree, above)
-        tree = pair[index >> above - level - 1 & 1]
-    return tree
+    while top > level and type(tree) is Fork:
+        top -= 1
+        tree = tree.right if index >> top - level & 1 else tree.left
+    if top == level:
+        return tree
+    is_stored = isinstance(tree, Mapped) or (isinstance(tree, Block) and tree.records)
+    return part(tree, _UNKNOWN, level, (index << level) % (1 << top)) if is_stored else None
 
 
-def build(base: Tree, top: int, hashes: Mapping[Node, bytes], tiles: Mapping[Node, Tree | bytes]) -> Tree:
+def build(base: Tree, top: int, chunks: int, tiles: dict[Node, Tree | bytes]) -> Tree:
     """A tree that ends in these tiles. One that is only a hash keeps what `base`, of the same height, has there."""
-
-    def node(old: Tree, key: Node) -> Tree:
-        tile = tiles.get(key)
-        if isinstance(tile, bytes):
-            return with_hash(old, tile)
-        hashed = hashes.get(key, EMPTY)
-        if hashed == EMPTY:
-            return None
-        if tile:
-            return tile
-        level, index = key
-        left, right = (old.left, old.right) if type(old) is Fork else halves(old, level)
-        left_key, right_key = (level - 1, 2 * index), (level - 1, 2 * index + 1)
-        # Most of the children are kept as they are, and are not worth a call.
-        if not left or left.hash != tiles.get(left_key):
-            left = node(left, left_key)
-        if not right or right.hash != tiles.get(right_key):
-            right = node(right, right_key)
-        return Fork(hashed, left, right)
-
-    return node(base, (top, 0))
+    return _trees.build(Fork, part, base, top, chunks, tiles)
 
 
 def with_subtree(tree: Tree, top: int, level: int, index: int, subtree: Tree) -> Tree:
@@ -144,34 +130,23 @@ def with_subtree(tree: Tree, top: int, level: int, index: int, subtree: Tree) ->
     return Fork(tree.hash, with_subtree(tree.left, top - 1, level, index, subtree), tree.right)
 
 
-def with_tips(trees: list[Rooted], change: Callable[[Block | Mapped, int, int], Tree]) -> list[Rooted]:
-    """Swap each tip, given with its level and index. What the trees shared, they still share."""
+def with_tips(trees: list[Rooted], change: Callable[[Tip], Tree]) -> list[Rooted]:
+    """Swap each tip. What the trees shared, they still share."""
+
+    def joined_again(fork: Fork, left: Tree, right: Tree) -> Tree:
+        return fork if left is fork.left and right is fork.right else Fork(fork.hash, left, right)
+
     done: dict[Tree, Tree] = {None: None}
-
-    def node(tree: Tree, level: int, index: int) -> Tree:
-        if tree not in done:
-            if isinstance(tree, Fork):
-                left, right = node(tree.left, level - 1, 2 * index), node(tree.right, level - 1, 2 * index + 1)
-                done[tree] = tree if left is tree.left and right is tree.right else Fork(tree.hash, left, right)
-            elif tree:
-                done[tree] = change(tree, level, index)
-        return done[tree]
-
-    return [(node(tree, top, 0), top) for tree, top in trees]
+    return [(_trees.fold(Fork, done, change, joined_again, tree, top), top) for tree, top in trees]
 
 
-def tips(trees: list[Rooted]) -> Iterator[tuple[Block | Mapped, int, int]]:
-    """Each once, from left to right, with its level and index."""
-    seen: set[Tree] = {None}
-    stack = [(tree, top, 0) for tree, top in trees]
-    while stack:
-        tree, level, index = stack.pop()
-        if tree not in seen:
-            seen.add(tree)
-            if isinstance(tree, Fork):
-                stack += (tree.right, level - 1, 2 * index + 1), (tree.left, level - 1, 2 * index)
-            elif tree:
-                yield tree, level, index
+def tips(trees: list[Rooted]) -> list[Tip]:
+    """Each once, from left to right."""
+    found: list[Tip] = []
+    done: dict[Tree, None] = {None: None}
+    for tree, top in trees:
+        _trees.fold(Fork, done, found.append, None, tree, top)
+    return found
 
 
 class _Flat(msgspec.Struct, array_like=True):
@@ -191,28 +166,34 @@ def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
     numbers: dict[Tree, int] = {None: 0}
     nodes: list[Any] = []
     maps: dict[Map, int] = {}
-    ranges: list[Range] = []
+    records: list[Range] = []
+    used: Counter[int] = Counter()
 
-    def add(tree: Tree, level: int) -> int:
-        if tree in numbers:
-            return numbers[tree]
-        if isinstance(tree, Fork):
-            nodes.append((add(tree.left, level - 1), add(tree.right, level - 1), tree.hash))
-        elif isinstance(tree, Block):
-            nodes.append((tree.hash, tree.records, tree.leaves, tree.mirror)[: 4 if tree.mirror else 3])
-            ranges.extend(tree.ranges(level))
-        elif tree:
-            nodes.append((tree.hash, maps.setdefault(tree.map, len(maps)), ~tree.tree))
-        numbers[tree] = len(nodes)
+    def add_fork(fork: Fork, left: int, right: int) -> int:
+        nodes.append((left, right, fork.hash))
         return len(nodes)
 
-    tops = [(add(tree, top), top) for tree, top in trees]
-    used: Counter[int] = Counter()
+    def add_tip(found: Tip) -> int:
+        tip, level, _ = found
+        if isinstance(tip, Mapped):
+            nodes.append((tip.hash, maps.setdefault(tip.map, len(maps)), ~tip.tree))
+            return len(nodes)
+        nodes.append(
+            (tip.hash, tip.records, tip.leaves, tip.mirror) if tip.mirror else (tip.hash, tip.records, tip.leaves)
+        )
+        records.append((tip.records, RECORD_BYTES << level))
+        if tip.leaves:
+            used[tip.leaves >> OFFSET_BITS] += HASH_BYTES << level
+            used[tip.mirror >> OFFSET_BITS] += HASH_BYTES << level
+        return len(nodes)
+
+    tops = [(_trees.fold(Fork, numbers, add_tip, add_fork, tree, top), top) for tree, top in trees]
     # One version may have a block whole, and another a part of it.
-    for place, length in joined(ranges, 0, 0) if len(trees) > 1 else ranges:
+    for place, length in joined(records, 0, 0) if len(trees) > 1 else records:
         used[place >> OFFSET_BITS] += length
     for map_ in maps:
         used.update(map_.used)
+    del used[0]
     return _encode(_Flat(tops, nodes, list(maps))), len(nodes), used
 
 

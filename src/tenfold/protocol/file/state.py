@@ -1,14 +1,13 @@
 """What one server knows about one file. `accept.py` has the rules that change it."""
 
-from collections.abc import Iterator
-from typing import Self
+from collections.abc import Callable, Iterator
 
 import msgspec
 
 from tenfold.format import tree
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
-from tenfold.format.statements import NO_VERSION, Claim, Header, Notice, Version, parse_statement
+from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Version, parse_statement
 from tenfold.format.tree import Span
 
 FILE_OVERHEAD_BYTES = 2048
@@ -115,24 +114,51 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
             charges[owner] = charges.get(owner, 0) + chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
         return charges
 
-    def encode(self) -> bytes:
-        copies = [(copy.header.raw, copy.share, copy.added_chunks) for copy in self.copies]
+    def encode(self, before: "FileState | None" = None) -> bytes:
+        """Copies that the state `before` has too get only their ids. `changed_to` undoes that."""
+        copies, missing = [], []
+        for copy in self.copies:
+            header = copy.header
+            copies.append(
+                (
+                    header.id if before and before.copy(header.id, copy.share) else header.raw,
+                    copy.share,
+                    copy.added_chunks,
+                )
+            )
+            missing.append(copy.missing)
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
-        doubts = [header.raw for header in self.doubts]
-        missing = [copy.missing for copy in self.copies]
+        doubts = [header.raw for header in self.doubts] if self.doubts else []
         return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, missing if any(missing) else []))
 
     @classmethod
-    def decode(cls, raw: bytes) -> Self:
+    def decode(cls, raw: bytes) -> "FileState":
         """Undo `encode`. The caller vouches for the bytes: no signature is checked."""
+        return _restored(_decode(raw), lambda header, share: Header.parse(header))
+
+    def changed_to(self, raw: bytes) -> tuple["FileState", bool]:
+        """A state that was encoded after this one, and whether this has all the headers that it left out."""
+
+        def header_of(header: bytes, share: int) -> Header | None:
+            return self.find(header, share) if len(header) == len(NO_ID) else Header.parse(header)
+
         stored = _decode(raw)
-        notice = parse_statement(stored.notice) if stored.notice else None
-        copies = zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True)
-        return cls(
-            tuple(Copy(Header.parse(header), share, added, missing) for (header, share, added), missing in copies),
-            tuple(Header.parse(header) for header in stored.doubts),
-            Claim.parse(stored.claim) if stored.claim else None,
-            None if isinstance(notice, Claim) else notice,
-            stored.high,
-            stored.receipt,
-        )
+        state = _restored(stored, header_of)
+        return state, len(state.copies) == len(stored.copies)
+
+
+def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None]) -> FileState:
+    notice = parse_statement(stored.notice) if stored.notice else None
+    copies = zip(stored.copies, stored.missing or [()] * len(stored.copies), strict=True)
+    return FileState(
+        tuple(
+            Copy(header, share, added, gaps)
+            for (raw, share, added), gaps in copies
+            if (header := header_of(raw, share))
+        ),
+        tuple(Header.parse(header) for header in stored.doubts),
+        Claim.parse(stored.claim) if stored.claim else None,
+        None if isinstance(notice, Claim) else notice,
+        stored.high,
+        stored.receipt,
+    )

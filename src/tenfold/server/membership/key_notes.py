@@ -100,15 +100,23 @@ class KeyNotes:
     async def write(self) -> None:
         """Afterwards it outlives the process, but not yet a power cut. Only one call at a time."""
         disk, offset, frames = self._disk, self._written_bytes, self._unwritten
-        record = _frame(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
+        record = self._record()
         self._written_bytes, self._unwritten = self._log_bytes, []
 
         def write() -> None:
             if frames:
                 disk.write(_LOG, offset, *frames)
-            disk.write(_RECORD, 0, record.ljust(_RECORD_BYTES, b"\0"))
+            disk.write(_RECORD, 0, record)
 
         await disk.run(write)
+
+    def write_at_once(self) -> bool:
+        """The same without a thread, if there is only the record to write and the page cache takes it."""
+        return not self._unwritten and self._disk.write_cached(_RECORD, 0, self._record())
+
+    def _record(self) -> bytes:
+        record = _frame(_Record(self.progress, self.missing, self._synced_bytes)) if self.progress else b""
+        return record.ljust(_RECORD_BYTES, b"\0")
 
     async def trim(self) -> None:
         """Cut off what is not part of the log, and make sure that both files exist. Call it after `write`."""

@@ -22,10 +22,10 @@ from tenfold.store.store import DiskFullError, Store, StoreError
 
 log = logging.getLogger(__name__)
 
-WRITE_GAP_S = (0.01, 0.1)
-"""The key folder lags by the first, or by the second once changes have come without a pause for about a second."""
-SYNC_GAP_S = 5.0
-"""How much more it may lag after a power cut. No save waits for either."""
+WRITE_GAP_S = 0.01
+"""The key folder is written before each acknowledgement. While that would mean waiting, it lags by about this much."""
+SYNC_GAP_S = 30.0
+"""How much it may lag after a power cut. No save waits for that."""
 NEIGHBOURS_GAP_S = 60.0
 _VIEWS, _NEIGHBOURS = b"progress", b"progress/neighbours"
 _PAGE = 1024
@@ -51,7 +51,8 @@ class RollbackGuard:
         if raw := store.get_meta(_NEIGHBOURS):
             self._neighbours = msgspec.msgpack.decode(raw, type=dict[bytes, SignedPoint])
         self._view_changed, self._unwritten, self._unsynced = asyncio.Event(), asyncio.Event(), asyncio.Event()
-        self._heard = asyncio.Event()
+        self._heard, self._files_changed = asyncio.Event(), asyncio.Event()
+        self._noted_change = self._logged_to = self._found.files.changes
         self._writing = asyncio.Lock()
 
     # ---- At the start ----
@@ -134,25 +135,42 @@ class RollbackGuard:
     async def run(self) -> None:
         """Call it after `begin_run`."""
         with suppress(StoreError):
-            change = self._store.change_number
+            self._logged_to = self._store.change_number
             await self._log_groups()
-            followers = self._follow_files(change), self._follow_views(), self._keep_neighbours(), self._keep_notes()
-            await together(followers, len(followers))
+            self._store.on_sync(self._note_sync)
+            self._files_changed.set()
+            followers = self._follow_files(), self._follow_views(), self._keep_neighbours(), self._keep_notes()
+            try:
+                await together(followers, len(followers))
+            finally:
+                self._store.on_sync(lambda: None)
 
-    async def _follow_files(self, logged: int) -> None:
-        store, change = self._store, self._found.files.changes
-        gap_s = WRITE_GAP_S[0]
+    def _note_sync(self) -> None:
+        """One write to the page cache costs far less than waking a task and a thread."""
+        notes, change = self._notes, self._store.durable_change
+        if change <= self._noted_change or not notes.progress:
+            return
+        if not (self._is_logging or self._writing.locked()):
+            notes.progress = Progress(Point(self._views.run, change), notes.progress.views)
+            if notes.write_at_once():
+                self._noted_change, self._logged_to = change, max(self._logged_to, change)
+                self._unsynced.set()
+                return
+        self._files_changed.set()
+
+    async def _follow_files(self) -> None:
+        store = self._store
         while True:
-            await self._store.durable_after(change)
-            change = self._store.durable_change
-            while self._is_logging and (page := self._store.changes(logged, _PAGE)):
-                for _, index, _ in page:
-                    self._log(index, await store.load(index))
-                logged = page[-1][0]
-            logged = max(logged, change)
-            self._note(files=Point(self._views.run, change))
-            await asyncio.sleep(gap_s)
-            gap_s = min(1.1 * gap_s, WRITE_GAP_S[1]) if store.durable_change > change else WRITE_GAP_S[0]
+            await self._files_changed.wait()
+            self._files_changed.clear()
+            if (change := store.durable_change) > self._noted_change:
+                while self._is_logging and (page := store.changes(self._logged_to, _PAGE)):
+                    for _, index, _ in page:
+                        self._log(index, store.head(index))
+                    self._logged_to = page[-1][0]
+                self._noted_change, self._logged_to = change, max(self._logged_to, change)
+                self._note(files=Point(self._views.run, change))
+                await asyncio.sleep(WRITE_GAP_S)
 
     async def _follow_views(self) -> None:
         while True:

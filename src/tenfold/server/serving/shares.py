@@ -13,7 +13,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import MAX_CHUNKS
 from tenfold.format.deed import verify_deed
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Header
+from tenfold.format.statements import Header, Notice
 from tenfold.format.tree import Node, Span
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import compute
@@ -22,6 +22,7 @@ from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.server.serving import rot
+from tenfold.server.serving.notices import Notices, can_wait
 from tenfold.store.errors import CrampedError, DamagedError, DiskFullError
 from tenfold.store.store import Delta, Store
 
@@ -67,6 +68,8 @@ class Shares:
         self.needs: asyncio.Queue[Need] = asyncio.Queue()
         self.rotten_chunks = 0
         """How many have been found since the start."""
+        self.notices = Notices(self._believe)
+        """Whoever tells of a file's state, or compares it, settles its notice first."""
         self._mark = mark
         self._waiters: dict[bytes, dict[asyncio.Future[None], None]] = {}
 
@@ -82,9 +85,9 @@ class Shares:
 
     def check_header(self, state: FileState, header: Header) -> None:
         """Whether a share of this version could be kept. A deed that the file already has is not checked again."""
-        if not any(copy.header.id == header.id for copy in state.copies):
+        if accept.is_stale(state, header) and not any(copy.header.id == header.id for copy in state.copies):
             accept.check_newer(state, header)
-        if not (state.head and state.head.deed == header.deed):
+        if not (state.copies and state.copies[-1].header.deed == header.deed):
             verify_deed(header.deed, header.index, self.peers.groups.roster.cooperative)
 
     async def change(self, index: bytes, rule: Rule, answer: Callable[[FileState, FileState], Awaitable[T]]) -> T:
@@ -92,15 +95,15 @@ class Shares:
 
         `answer` gets the states before and after, and starts before anything else can happen to the file.
         """
-        reply = await answer(*await self._apply(index, rule, lazy=False))
+        reply = await answer(*await self._apply(index, rule))
         await self.store.durable(index)
         return reply
 
-    async def learn(self, index: bytes, rule: Rule, *, lazy: bool = False) -> FileState:
-        """The same where nobody is owed one. Later answers about the file wait for the disk, unless this is `lazy`."""
-        return (await self._apply(index, rule, lazy=lazy))[1]
+    async def learn(self, index: bytes, rule: Rule) -> FileState:
+        """The same where nobody is owed one. Later answers about the file wait for the disk."""
+        return (await self._apply(index, rule))[1]
 
-    async def _apply(self, index: bytes, rule: Rule, *, lazy: bool) -> tuple[FileState, FileState]:
+    async def _apply(self, index: bytes, rule: Rule) -> tuple[FileState, FileState]:
         old = await self.store.load(index)
         step = rule(old)
         new, delta = step if isinstance(step, tuple) else (step, None)
@@ -108,13 +111,34 @@ class Shares:
             if delta and not (old.copies and old.copies[-1].share == delta.share):
                 self._mark(index, delta.share)
             try:
-                self.store.save(index, new, delta, lazy=lazy)
+                self._save(index, new, delta, lazy=False)
             except CrampedError as error:
                 await self.store.make_room(error)
-                return await self._apply(index, rule, lazy=lazy)
-            for waiter in self._waiters.pop(index, ()):
-                _wake(waiter)
+                return await self._apply(index, rule)
         return old, new
+
+    async def take_notice(self, notice: Notice) -> None:
+        """It has not been verified."""
+        state = await self.store.load(notice.index)
+        if notice.saved <= state.floor() and notice.saved <= state.high:
+            return
+        if can_wait(state, notice) and notice.index not in self._waiters:
+            self.notices.hold(notice, self._loop)
+        else:
+            self._believe(notice)
+            if state.high < notice.saved:
+                self.needs.put_nowait(Need(notice.index))
+
+    def _believe(self, notice: Notice) -> None:
+        self.peers.verified(notice.raw)
+        old = self.store.head(notice.index)
+        if (old.copies or old.doubts) and (new := accept.with_notice(old, notice)) is not old:
+            self._save(notice.index, new, None, lazy=True)
+
+    def _save(self, index: bytes, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
+        self.store.save(index, state, delta, lazy=lazy)
+        for waiter in self._waiters.pop(index, ()):
+            _wake(waiter)
 
     async def changed(self, index: bytes, timeout_s: float) -> None:
         """Wait until the file's state changes, or the time runs out."""

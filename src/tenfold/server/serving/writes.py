@@ -30,7 +30,7 @@ from tenfold.protocol.wire.messages import (
 from tenfold.server.serving.bases import Admit, Bases
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.reads import Reads, StandingOf
-from tenfold.server.serving.shares import Need, Rule, Shares, Step
+from tenfold.server.serving.shares import Rule, Shares, Step
 from tenfold.server.serving.staging import Staging
 from tenfold.server.serving.turns import Turns, is_at_rest
 from tenfold.server.serving.uploads import Uploads
@@ -60,6 +60,7 @@ class Writes:
         if peer.admission.role != Role.MEMBER:
             raise Refusal(Reason.NOT_ADMITTED, "only members claim")
         index = claim.index
+        self._shares.notices.settle(index)
         state = await self._store.load(index)
         if not (state.copies or state.doubts or state.claim):
             self._allow_blind_claim(peer.admission.key)
@@ -128,21 +129,17 @@ class Writes:
         return Resumed(inherited[:MAX_SPANS]) if inherited else Done()
 
     async def announce(self, peer: Connection, request: Announce) -> Done:
-        notice = Notice.expect(self._shares.peers.verified(request.notice))
-
-        def noticed(state: FileState) -> FileState:
-            return accept.with_notice(state, notice) if state.copies or state.doubts else state
-
-        if (await self._shares.learn(notice.index, noticed, lazy=True)).high < notice.saved:
-            self._shares.needs.put_nowait(Need(notice.index))
+        await self._shares.take_notice(Notice.parse(request.notice))
         return Done()
 
     def close(self) -> None:
         self.uploads.close()
+        self._shares.notices.close()
 
     async def _store_version(self, peer: Connection, request: Write | Commit) -> Message:
         header, share = self._shares.header(request.header), request.share
         index = header.index
+        self._shares.notices.settle(index, header.saved)
         keeps_turn = isinstance(request, Write) and request.more
 
         async def answer(_: FileState, state: FileState) -> Stored:

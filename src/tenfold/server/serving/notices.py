@@ -1,0 +1,54 @@
+"""Notices whose signatures have not been checked yet, and mostly never need to be.
+
+After a small edit, a notice only lets this server drop the chunk or two that the edit replaced. The next version's
+header says the same under a signature that is checked anyway, and it usually follows within seconds. So such a notice
+waits until somebody asks about the file, or a few seconds have passed. Until then it counts for nothing, exactly as if
+it were still on its way.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from tenfold.format.chunks import SEGMENT_CHUNKS
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import NO_VERSION, Notice, Version
+from tenfold.protocol.file.state import FileState
+from tenfold.store.errors import DiskFullError, StoreError
+
+WAIT_S = 5.0
+
+
+def can_wait(state: FileState, notice: Notice) -> bool:
+    """Whether it is about the newest version held, and would free only what one small edit has replaced."""
+    if not state.copies or state.doubts or len(state.copies) > 2:
+        return False
+    oldest, head = state.copies[0], state.copies[-1]
+    small = oldest is head or (head.added_chunks <= SEGMENT_CHUNKS and head.header.chunks >= oldest.header.chunks)
+    return small and head.header.version == notice.saved and not head.header.deleted
+
+
+class Notices:
+    """`believe` checks a notice and applies it."""
+
+    def __init__(self, believe: Callable[[Notice], None]) -> None:
+        self._believe = believe
+        self._waiting: dict[bytes, tuple[Notice, asyncio.TimerHandle]] = {}
+
+    def hold(self, notice: Notice, loop: asyncio.AbstractEventLoop) -> None:
+        """Any member could forge one, so it must not displace another unchecked."""
+        self.settle(notice.index)
+        self._waiting[notice.index] = notice, loop.call_later(WAIT_S, self.settle, notice.index)
+
+    def settle(self, index: bytes, implied: Version = NO_VERSION) -> None:
+        """Check a file's notice now, unless it says no more than that `implied` is saved."""
+        if waiting := self._waiting.pop(index, None):
+            notice, timer = waiting
+            timer.cancel()
+            if notice.saved > implied:
+                with suppress(Refusal, DiskFullError, StoreError):
+                    self._believe(notice)
+
+    def close(self) -> None:
+        for index in list(self._waiting):
+            self.settle(index)

@@ -1,0 +1,136 @@
+/* The walks behind trees.py that visit every fork of a path or a tree. What a tip is stays in Python. */
+
+#include "../format/_hash.h"
+
+enum { MAX_LEVEL = 40 };
+
+static PyObject *hash_name, *left_name, *right_name;
+
+static int is_fork(PyObject *tree, PyObject *fork) { return (PyObject *)Py_TYPE(tree) == fork; }
+
+static int check_level(int level) {
+    return (level >= 0 && level <= MAX_LEVEL) || (PyErr_SetString(PyExc_ValueError, "no file has such a tree"), 0);
+}
+
+static int copy_hash(u8 *out, PyObject *hashed) {
+    if (PyBytes_Check(hashed) && PyBytes_Size(hashed) == HASH) return memcpy(out, PyBytes_AsString(hashed), HASH), 1;
+    return PyErr_Format(PyExc_ValueError, "a hash has %d bytes", HASH), 0;
+}
+
+/* A tree's hash, which for a hole is zeros. */
+static int hash_of(u8 *out, PyObject *tree) {
+    if (tree == Py_None) return memset(out, 0, HASH), 1;
+    PyObject *hashed = PyObject_GetAttr(tree, hash_name);
+    int good = hashed && copy_hash(out, hashed);
+    Py_XDECREF(hashed);
+    return good;
+}
+
+/* ---- build ---- */
+
+typedef struct {
+    PyObject *fork, *part, *tiles;
+    long long chunks;
+} Building;
+
+/* `old` is the base's subtree for this node, or else its tip of level `old_level` that the node lies under. */
+static PyObject *built(const Building *b, u8 *out, PyObject *old, int old_level, int level, long long index) {
+    if (index << level >= b->chunks) return memset(out, 0, HASH), Py_NewRef(Py_None);
+    PyObject *key = Py_BuildValue("iL", level, index);
+    PyObject *tile = key ? PyDict_GetItemWithError(b->tiles, key) : NULL;
+    Py_XDECREF(key);
+    if (tile) {
+        int kept = PyBytes_Check(tile);
+        if (!(kept ? copy_hash(out, tile) : hash_of(out, tile))) return NULL;
+        if (is_zero(out, HASH)) return Py_NewRef(Py_None);
+        if (!kept) return Py_NewRef(tile);
+        if (old_level == level && old != Py_None) {
+            PyObject *hashed = PyObject_GetAttr(old, hash_name);
+            int same = hashed ? PyObject_RichCompareBool(hashed, tile, Py_EQ) : -1;
+            Py_XDECREF(hashed);
+            if (same) return same < 0 ? NULL : Py_NewRef(old);
+        }
+        return PyObject_CallFunction(b->part, "OOiL", old, tile, level, (index << level) % (1LL << old_level));
+    }
+    if (PyErr_Occurred()) return NULL;
+    if (!level) return PyErr_Format(PyExc_ValueError, "a delta must cover the whole file: %lld is missing", index);
+    u8 pair[2 * HASH];
+    PyObject *halves[2] = {NULL, NULL}, *tree = NULL;
+    for (int side = 0, split = is_fork(old, b->fork); side < 2 && (!side || halves[0]); side++) {
+        PyObject *half = split ? PyObject_GetAttr(old, side ? right_name : left_name) : Py_NewRef(old);
+        int half_level = split ? level - 1 : old_level;
+        if (half) halves[side] = built(b, pair + side * HASH, half, half_level, level - 1, 2 * index + side);
+        Py_XDECREF(half);
+    }
+    if (halves[1]) {
+        parent(out, pair);
+        PyObject *hashed = PyBytes_FromStringAndSize((const char *)out, HASH);
+        if (hashed && is_zero(out, HASH))
+            tree = Py_NewRef(Py_None);
+        else if (hashed)
+            tree = PyObject_CallFunctionObjArgs(b->fork, hashed, halves[0], halves[1], NULL);
+        Py_XDECREF(hashed);
+    }
+    Py_XDECREF(halves[0]);
+    Py_XDECREF(halves[1]);
+    return tree;
+}
+
+static PyObject *build(PyObject *module, PyObject *args) {
+    Building b;
+    PyObject *base;
+    int top;
+    u8 root[HASH];
+    if (!PyArg_ParseTuple(args, "OOOiLO!", &b.fork, &b.part, &base, &top, &b.chunks, &PyDict_Type, &b.tiles))
+        return NULL;
+    return check_level(top) ? built(&b, root, base, top, top, 0) : NULL;
+}
+
+/* ---- fold ---- */
+
+typedef struct {
+    PyObject *fork, *done, *at_tip, *at_fork;
+} Folding;
+
+static PyObject *folded(const Folding *f, PyObject *tree, int level, long long index) {
+    PyObject *value = PyDict_GetItemWithError(f->done, tree);
+    if (value || PyErr_Occurred() || !check_level(level)) return Py_XNewRef(value);
+    if (is_fork(tree, f->fork)) {
+        PyObject *halves[2] = {NULL, NULL};
+        for (int side = 0; side < 2 && (!side || halves[0]); side++) {
+            PyObject *half = PyObject_GetAttr(tree, side ? right_name : left_name);
+            if (half) halves[side] = folded(f, half, level - 1, 2 * index + side);
+            Py_XDECREF(half);
+        }
+        if (halves[1])
+            value = f->at_fork == Py_None ? Py_NewRef(Py_None)
+                                          : PyObject_CallFunctionObjArgs(f->at_fork, tree, halves[0], halves[1], NULL);
+        Py_XDECREF(halves[0]);
+        Py_XDECREF(halves[1]);
+    } else {
+        PyObject *found = Py_BuildValue("OiL", tree, level, index);
+        if (found) value = PyObject_CallFunctionObjArgs(f->at_tip, found, NULL);
+        Py_XDECREF(found);
+    }
+    if (value && PyDict_SetItem(f->done, tree, value) < 0) Py_CLEAR(value);
+    return value;
+}
+
+static PyObject *fold(PyObject *module, PyObject *args) {
+    Folding f;
+    PyObject *tree;
+    int top;
+    if (!PyArg_ParseTuple(args, "OO!OOOi", &f.fork, &PyDict_Type, &f.done, &f.at_tip, &f.at_fork, &tree, &top))
+        return NULL;
+    return folded(&f, tree, top, 0);
+}
+
+static PyMethodDef methods[] = {{"build", build, METH_VARARGS, NULL}, {"fold", fold, METH_VARARGS, NULL}, {NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_trees", NULL, -1, methods};
+
+PyMODINIT_FUNC PyInit__trees(void) {
+    hash_name = PyUnicode_InternFromString("hash");
+    left_name = PyUnicode_InternFromString("left");
+    right_name = PyUnicode_InternFromString("right");
+    return hash_name && left_name && right_name ? PyModule_Create(&definition) : NULL;
+}

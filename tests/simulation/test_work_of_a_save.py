@@ -1,0 +1,65 @@
+"""What one small save costs a holder, and that doing less has weakened nothing."""
+
+import asyncio
+
+from tenfold.format.statements import Notice
+from tenfold.protocol.membership.rollback import Memory
+from tenfold.protocol.wire.messages import Announce, Look
+from tests.simulation.by_hand import Hand
+from tests.simulation.world import simulated
+
+
+async def settled_file(world):
+    file = await world.device().create(bytes(40_000))
+    await file.write(0, b"first")
+    await asyncio.sleep(20)
+    return file, world.holders(file)[0]
+
+
+@simulated()
+async def test_a_run_of_saves_takes_one_sync_and_one_change_of_state_each(world):
+    file, holder = await settled_file(world)
+    store = holder.server.store
+    for _ in range(2):  # The log of an idle store is short, and each time that it grows costs a sync.
+        changes, syncs = store.change_number, holder.drive.counts["sync"]
+        for step in range(3):
+            await file.write(step, b"x")
+            await asyncio.sleep(0.9)
+    assert store.change_number - changes == 3 and holder.drive.counts["sync"] - syncs <= 4
+    await asyncio.sleep(6)
+    assert len((await holder.state(file.cap.index)).copies) == 1, "the last notice is checked in the end"
+
+
+@simulated()
+async def test_a_forged_notice_is_never_believed_and_cannot_displace_the_true_one(world):
+    file, holder = await settled_file(world)
+    hand, held = Hand(world, file), world.hold(Announce, sources=[file.device])
+    await file.write(0, b"second")
+    await asyncio.sleep(0.1)
+    true = Notice.sign(file.cap.signer, (await holder.state(file.cap.index)).head.version).raw
+    forged = true[:-1] + bytes([true[-1] ^ 1])
+    for sent, believed in ([forged], False), ([forged, true, forged], True):
+        for notice in sent:
+            await hand.ask(holder, Announce(notice))
+        report = await hand.ask(holder, Look(0, file.cap.index))
+        assert (report.notice == true, len(report.copies)) == (believed, 2 - believed) and report.notice != forged
+    held.lift()
+
+
+@simulated(seeds=range(3))
+async def test_a_backup_is_found_old_however_soon_after_the_next_save_its_server_is_killed(world):
+    file, holder = await settled_file(world)
+    holder.key_drive.cached = 1
+    await file.write(0, b"backed up")
+    await asyncio.sleep(0.02)
+    backup, store = holder.snapshot(), holder.server.store
+    number, saving = store.change_number, file.write(0, b"newer")
+    while store.durable_change <= number:
+        await asyncio.sleep(0.00001)
+    holder.restore(backup)
+    await saving
+    for other in world.servers:
+        other.kill()
+    holder.start()
+    await world.until(lambda: holder.server)
+    assert holder.server.membership.seat(file.cap.index).memory is Memory.NOTHING
