@@ -1,9 +1,11 @@
 """One retirement renews every group that the server sat on, so each renewal must be cheap, and they must not rush."""
 
 import asyncio
+from collections import Counter
 
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
+from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Poll
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
@@ -44,3 +46,22 @@ async def test_slow_turns_leave_seven_witnesses(world):
         assert sum(server.standing(file).witness for server in holders) >= WRITE_QUORUM
         assert world.clock() < deadline_s
         await asyncio.sleep(0.02)
+
+
+@simulated(servers=14, group_bits=3, converges=False)
+async def test_after_a_revocation_the_groups_renew_in_turn_and_within_a_home_uplink(world):
+    await asyncio.sleep(5)
+    gone, *others = world.servers
+    gone.bury()
+    await asyncio.sleep(10)
+    sent = Counter()
+    world.hold(Poll, where=lambda poll: sent.update({int(world.clock() / 5): len(messages.encode(poll))}))
+    world.amend(revoked=(gone.key,))
+    await world.add_servers(1, wait=False)
+
+    def is_renewed():
+        seats = (seat for server in others for seat in server.server.membership.held())
+        return all(holder.generation for seat in seats for holder in seat.view.holders)
+
+    await world.until(is_renewed, 90)
+    assert max(sent.values()) / 5 / len(others) < 50_000

@@ -43,6 +43,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
     A server may record the view and then restart on an older disk. So it counts only if it answers two rounds
     without a restart between them: then all that count held the view at one moment.
     """
+    is_new = not seat.view.includes(view)
     seat.rise(seat.view.merged(view))
     barred = seat.local.book.roster.barred
     boots: dict[bytes, int] = {}
@@ -64,13 +65,19 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
         return is_published(answers) and seat.is_polled(answers) and (not wanted or wanted(holding(answers)))
 
     holds: dict[bytes, bool] = {}
-    answers = await seat.poll(is_recorded, push=True)
+    # A view has kilobytes of certificates, so one that most may have already is sent only if they turn out to lack it.
+    answers = {} if is_new else await seat.poll(lambda answers: quorum.is_recorded(seat.view, answers, barred))
+    if not is_recorded(answers):
+        holds = {}
+        answers = await seat.poll(is_recorded, push=True)
     for attempt in range(MAX_ROUNDS):
         if not is_recorded(answers):
             break
         boots, holds = {key: seen.boot for key, seen in holding(answers).items()}, {}
         patience_s = OTHER_HOLDERS_S if wanted else 0.0
-        answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=seat.view.servers)
+        # A holder whose slot another has bid for is most likely away.
+        awaited = set(seat.view.servers).intersection(seat.view.bidders)
+        answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=awaited)
         if is_published(answers):
             seat.inform()
             return holding(answers)

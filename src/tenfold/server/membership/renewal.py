@@ -1,23 +1,36 @@
 """Moving a group to a new generation, which takes the power from retired and revoked keys. See `certificates.py`."""
 
+import asyncio
 import math
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.polls import Answers
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership import quorum
+from tenfold.protocol.membership.placement import Group
 from tenfold.server.membership import joining
 from tenfold.server.membership.seat import Seat
 
 TURN_S = 3.0
 """How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
 PACE_S = 1.0
-"""Each slot begins this long after the one before. A turn costs 30 polls, and a retirement renews many groups."""
+"""Each slot begins this long after the one before. A turn costs 30 polls."""
+GROUP_S = 10.0
+"""A revocation renews nearly every group. They begin in turn, so that a server has about this long for each."""
+
+
+def delay_s(group: Group, servers: int) -> float:
+    """Neighbouring groups have the same servers, so the order is that of the prefixes read backwards."""
+    place = int(f"{group.prefix:0{group.bits}b}"[::-1], 2) / (1 << group.bits)
+    return place * GROUP_S * max(0.0, (TOTAL_SHARES << group.bits) / servers - 1)
 
 
 class Renewal:
     def __init__(self, seat: Seat) -> None:
         self._seat = seat
         self._due_since = math.inf
+        self._generation = 0
+        self._begins_at = -math.inf
 
     async def attend(self, answers: Answers) -> tuple[float, bool]:
         """Act on a poll. Returns the longest rest before the next, and whether something may happen sooner.
@@ -26,6 +39,12 @@ class Renewal:
         """
         seat, now = self._seat, self._seat.local.host.now()
         view, generation = seat.view, seat.generation
+        if generation > max(self._generation, min(holder.generation for holder in view.holders)):
+            wait_s = delay_s(seat.group, len(seat.local.book.roster.placement.servers))
+            self._generation, self._begins_at = generation, now + wait_s
+            asyncio.get_running_loop().call_later(wait_s, seat.wake.set)
+        if now < self._begins_at:
+            return math.inf, False
         witnesses = sorted(seen.kept for seen in quorum.holders_among(view, answers).values() if seen.witness)
         due = [slot for slot in witnesses if view.holders[slot].generation < generation]
         # The council is the first witness's to renew, but that may be a liar too.
