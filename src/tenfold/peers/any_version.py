@@ -7,14 +7,12 @@ repair has brought them together, no three servers may have a chunk under the cu
 import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.tree import Span
-from tenfold.peers.diff import Side, difference
-from tenfold.peers.gathering import FetchError
+from tenfold.peers.diff import Side, common
 from tenfold.peers.known_tree import KnownTree
 from tenfold.protocol.file.reading import Source
 
@@ -31,16 +29,16 @@ class AnyVersion:
     """The first of the `versions` is the one that is wanted."""
 
     def __init__(self, versions: Sequence["Fetcher"], known: KnownTree) -> None:
-        self._wanted, *self._others = versions[:MAX_VERSIONS]
+        self._versions = versions[:MAX_VERSIONS]
         self._gaps: dict[tuple[Fetcher, Source], list[Span]] = defaultdict(list)
         for version in versions:
             version.known = known
 
     async def gather(self, span: Span) -> list[Piece] | None:
         """Consecutive pieces that make up the span, or None if some chunk has fewer than three shares in reach."""
-        if not self._others:
+        if len(self._versions) < 2:
             return None
-        same = await self._same(span)
+        same = dict(zip(self._versions, await common([*map(Side.of, self._versions)], [span]), strict=True))
         pieces: list[Piece] = []
         first, stop = span[0], sum(span)
         while first < stop:
@@ -49,24 +47,6 @@ class AnyVersion:
             first += found[0]
             pieces.append(found[1])
         return pieces
-
-    async def _same(self, span: Span) -> dict["Fetcher", list[Span]]:
-        """Where each version is the same as the wanted one.
-
-        A server knows only the hashes of what it has. So a version is also compared with those in between.
-        """
-        same = {self._wanted: [span]}
-        for other in self._others:
-            found: list[Span] = []
-            for known, spans in same.items():
-                if within := tree.clip(tree.subtract(spans, found), 0, other.header.chunks):
-                    with suppress(FetchError):
-                        # Both ways, since a hole is never among the differences.
-                        within = tree.subtract(within, await difference(Side.of(known), Side.of(other), within))
-                        within = tree.subtract(within, await difference(Side.of(other), Side.of(known), within))
-                        found = tree.merge([*found, *within])
-            same[other] = found
-        return same
 
     async def _first_piece(self, span: Span, same: dict["Fetcher", list[Span]]) -> tuple[int, Piece] | None:
         """The longest start of the span that three sources are thought to have, and its number of chunks."""

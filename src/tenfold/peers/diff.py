@@ -71,6 +71,25 @@ async def difference(new: Side, old: Side | None, within: Sequence[Span]) -> lis
     return tree.intersect(tree.clip(tree.merge([*differing, *map(tree.span_of, unopened)]), 0, chunks), within)
 
 
+async def common(versions: Sequence[Side], within: Sequence[Span]) -> list[list[Span]]:
+    """For each version, the chunks `within` that it is shown to have in common with the first.
+
+    A server knows only the hashes of what it has. So each version is also compared with those listed before it.
+    """
+    same = [list(within)]
+    for other in versions[1:]:
+        found: list[Span] = []
+        for known, spans in zip(versions, same, strict=False):
+            if left := tree.clip(tree.subtract(spans, found), 0, other.header.chunks):
+                with suppress(FetchError):
+                    # Both ways, since a hole is never among the differences.
+                    left = tree.subtract(left, await difference(known, other, left))
+                    left = tree.subtract(left, await difference(other, known, left))
+                    found = tree.merge([*found, *left])
+        same.append(found)
+    return same
+
+
 def _below(node: Node, step: int, chunks: int) -> list[Node]:
     level = (node[0] - 1) // step * step
     first, count = tree.span_of(node)

@@ -10,7 +10,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import HASH_BYTES, SEGMENT_CHUNKS
 from tenfold.format.statements import Header
 from tenfold.format.tree import EMPTY, Node, Span
-from tenfold.peers.diff import Side, difference, unsaved_chunks
+from tenfold.peers.diff import Side, common, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.protocol.file import accept
@@ -28,7 +28,8 @@ _PORTIONS_AT_ONCE = 6
 _PIN_AFTER_S = 1.0
 """A superseded version stays readable for a few seconds anyway."""
 _MAX_SOURCES = 16
-_MAX_ROUNDS = 8
+_MAX_ROUNDS = 64
+"""Of putting records into the copies of a busy file. A write during a round makes another that lacks them."""
 
 
 class Turn(Protocol):
@@ -121,14 +122,11 @@ class Pull:
         try:
             lost = await self._fetch(fetcher, await self._plan(fetcher, wanted))
             if lost and others:
-                same = []
-                for other in others:
-                    with suppress(FetchError):
-                        same.append((other, await difference(self._side(fetcher), self._side(other), lost)))
+                _, *same = await common([*map(self._side, (fetcher, *others))], lost)
                 self._patch.learn(fetcher.header, fetcher.nodes)
-                # A hole is not among the differences, whatever another version has there.
-                lost = tree.subtract(lost, (await self._fit(fetcher.header, lost)).filled)
-                lost = await self._fetch(fetcher, lost, same)
+                lost = tree.subtract(lost, (await self._fit(fetcher.header, lost)).filled)  # It may have found holes.
+                differing = [(other, tree.subtract(lost, spans)) for other, spans in zip(others, same, strict=True)]
+                lost = await self._fetch(fetcher, lost, differing)
             for span in lost:
                 await self._salvage(fetcher, span)
         except Exception:
