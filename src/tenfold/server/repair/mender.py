@@ -28,6 +28,9 @@ MEND_S = 5.0
 """How long a server works on a Mend before it answers that it is still at it."""
 _PRESSING_S = 120.0
 """A member whose save needed this server will try again, long after that write has stopped waiting."""
+_UNHEARD_S = 60.0
+"""Nothing announces that holders which are present answer again. So their silence never lengthens a job's rest beyond
+that of one that has failed for this long."""
 _UPLOAD_QUIET_S = 3.0
 _IN_FLIGHT_TRIES = 2
 """A version that few servers have may be on its way to the rest, so it gets this many more looks."""
@@ -189,6 +192,8 @@ class Mender:
             return bool(news) or len(inquiry.answers) >= WRITE_QUORUM
 
         await inquiry.take(self._others(seat.holders), enough)
+        if len(inquiry.answers) < NEEDED_SHARES <= len(self._others(seat.holders)):
+            job.failing_since = max(job.failing_since, self._now() - _UNHEARD_S)
         if job.spare or job.failures or not (job.is_awaited(self._now()) or newest_is_recoverable()):
             await inquiry.take(self._others([*seat.former, *seat.stand_ins]), lambda: enough() and not job.spare)
         if job.spare or not (enough() and newest_is_recoverable()):
