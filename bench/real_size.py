@@ -13,7 +13,7 @@ import math
 import random
 import statistics
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -26,7 +26,7 @@ from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.balance import balanced
 from tenfold.protocol.membership.placement import RINGS, Group
 from tenfold.protocol.membership.roster import Roster, ServerEntry
-from tenfold.protocol.membership.view import View
+from tenfold.protocol.membership.view import Tenure, Term, View
 from tenfold.protocol.wire.group_messages import Seen
 from tenfold.server.membership.heartbeat import ABSENT_TICKS, TICK_S
 from tenfold.server.repair import service
@@ -46,7 +46,9 @@ class Task:
     sources: list[bytes]
     """The servers that have a share of this sample. All its tasks have the same list."""
     left_bytes: float
-    """From each of three sources."""
+    """From each of three sources, or from the one `decoder` that has rebuilt this share along with its own."""
+    decoder: bytes | None = None
+    followers: list["Task"] = field(default_factory=list)
 
 
 class Cooperative:
@@ -69,19 +71,24 @@ class Cooperative:
         figures |= {"most": used[-1], "share_of_servers_over_full": sum(part > 1 for part in used) / len(used)}
         return {name: round(value, 3) for name, value in figures.items()}
 
-    def stand_ins(self, group: Group, lost: set[bytes], slots: Counter[bytes]) -> dict[int, bytes]:
-        """`slots` counts each server's groups."""
-        view, council = self.views[group], self.roster.placement.council(group)
-        answers = {
-            server.key: replace(
-                _PRESENT, room=succession.room(server.capacity_bytes / self.share_bytes - slots[server.key])
-            )
-            for server in council
-            if server.key not in lost
-        }
-        vacant = [slot for slot, key in enumerate(view.servers) if key in lost]
-        changes = succession.plan(view, council, answers, vacant, {}) if vacant else []
-        return {change.slot: change.server for change in changes}
+    def replace_lost(self, lost: set[bytes], rng: random.Random) -> dict[Group, View]:
+        """Each group's holders once its vacancies are filled, and stand-ins that took too much have been relieved."""
+        views = dict(rng.sample(list(self.views.items()), len(self.views)))
+        slots = Counter(key for view in views.values() for key in view.servers)
+        moved = True
+        while moved:
+            moved = False
+            for group, view in views.items():
+                council = self.roster.placement.council(group)
+                rooms = {server.key: server.capacity_bytes / self.share_bytes - slots[server.key] for server in council}
+                answers = {key: replace(_PRESENT, room=succession.room(rooms[key])) for key in rooms if key not in lost}
+                vacant = [slot for slot, key in enumerate(view.servers) if key in lost]
+                if TOTAL_SHARES - len(vacant) >= NEEDED_SHARES:
+                    for slot, key, _ in succession.plan(view, council, answers, vacant, {}):
+                        slots.update({key: 1, view.servers[slot]: -1})
+                        tenure, moved = Tenure(view.holders[slot].number + 1, key), True
+                        views[group] = views[group].with_bid(slot, Term(tenure)).with_holder(slot, tenure)
+        return views
 
 
 class Storm:
@@ -89,16 +96,18 @@ class Storm:
         self.samples: list[list[bytes]] = []
         self.holders: list[bytes] = []
         self.moved_bytes = 0.0
+        self.most_kept_bytes = 0.0
+        """The most that one decoder has had to keep for others."""
+        self._kept: dict[bytes, float] = defaultdict(float)
         self._queues: dict[bytes, list[Task]] = defaultdict(list)
         self._options = options
         self._by_rank = order in ORDERS[::2]
         self._weight = grid.files_per_group / options.samples
         rng = random.Random(options.seed)
-        slots = Counter(key for view in grid.views.values() for key in view.servers)
-        for group, view in rng.sample(list(grid.views.items()), len(grid.views)):
-            live = [key for key in view.servers if key not in lost]
-            stand_ins = grid.stand_ins(group, lost, slots) if len(live) >= NEEDED_SHARES else {}
-            slots.update(stand_ins.values())
+        for group, view in grid.replace_lost(lost, rng).items():
+            before = grid.views[group].servers
+            live = [key for key in before if key not in lost]
+            stand_ins = {slot: key for slot, key in enumerate(view.servers) if key != before[slot]}
             self.holders += [*live, *stand_ins.values()]
             away = TOTAL_SHARES - len(live)
             start_s = max(NOTICED_S, succession.grace_s(away) + 2 * service.TICK_S) + danger.patience_s(away)
@@ -106,9 +115,15 @@ class Storm:
             for _ in range(options.samples):
                 index, sources = rng.randbytes(32), live.copy()
                 self.samples.append(sources)
-                for slot, key in stand_ins.items():
-                    rank = danger.rank(index, slot, len(live), stand_ins if order.startswith("danger") else ())
-                    task = Task(rank * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
+                rebuilding = stand_ins if order.startswith("danger") else ()
+                ranks = {key: danger.rank(index, slot, len(live), rebuilding) for slot, key in stand_ins.items()}
+                first = None
+                for key in sorted(ranks, key=ranks.__getitem__):
+                    task = Task(ranks[key] * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
+                    if first and options.decode_once:
+                        task.start_s, task.decoder = math.inf, first[0]
+                        first[1].followers.append(task)
+                    first = first or (key, task)
                     self._queues[key].append(task)
         for queue in self._queues.values():
             queue.sort(key=lambda task: task.rank)
@@ -128,7 +143,7 @@ class Storm:
     def _step(self, now_s: float, step_s: float) -> None:
         """Sources serve the lowest rank first, and equal ranks in turn. Each request goes to the three least busy."""
         up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * step_s)
-        down = dict.fromkeys(self._queues, self._options.downlink * step_s / NEEDED_SHARES)
+        down = dict.fromkeys(self._queues, self._options.downlink * step_s)
         portion = self._options.uplink * step_s / _TURNS
         turns = [(0, 0, key) for key in self._queues]
         heapq.heapify(turns)
@@ -142,18 +157,26 @@ class Storm:
             if self._by_rank and task.rank != rank:
                 heapq.heappush(turns, (task.rank, turn, key))
                 continue
-            sources = heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
-            amount = min(portion, task.left_bytes, down[key], up[sources[-1]])
+            sources = (
+                [task.decoder] if task.decoder else heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
+            )
+            amount = min(portion, task.left_bytes, down[key] / len(sources), up[sources[-1]])
             if amount < 1e-6:
                 continue
             for source in sources:
                 up[source] -= amount
-            down[key] -= amount
+            down[key] -= len(sources) * amount
             task.left_bytes -= amount
-            self.moved_bytes += NEEDED_SHARES * amount
+            if task.decoder:
+                self._kept[task.decoder] -= amount
+            self.moved_bytes += len(sources) * amount
             if task.left_bytes < 1e-3:
                 del queue[at]
                 task.sources.append(key)
+                for follower in task.followers:
+                    follower.start_s = now_s
+                    self._kept[key] += follower.left_bytes
+                self.most_kept_bytes = max(self.most_kept_bytes, self._kept[key])
             heapq.heappush(turns, (rank, turn + 1, key))
 
 
@@ -171,6 +194,7 @@ def storm(grid: Cooperative, lost: set[bytes], order: str, options: argparse.Nam
         "hours_until_all_have": {shares: round(at_s / 3600, 2) for shares, at_s in reached.items()},
         "file_hours_below_seven": round(blocked * options.step / 3600),
         "moved_bytes": round(model.moved_bytes),
+        "most_kept_for_others_bytes": round(model.most_kept_bytes),
         "fill_after": grid.fill(model.holders),
         "files_by_shares_at_s": {at_s: model.files(timeline[at_s]) for at_s in shown if at_s in timeline},
     }
@@ -233,6 +257,7 @@ def main() -> None:
     add("--downlink", type=parse_rate, default=12_500_000)
     add("--lost", type=int, nargs="+", help="servers' numbers; by default a random 15%%")
     add("--orders", nargs="+", choices=ORDERS, default=ORDERS[:1])
+    add("--decode-once", action="store_true", help="not in the product: one stand-in rebuilds for a file's others")
     add("--samples", type=int, default=32, help="for each group")
     add("--step", type=float, default=900.0, help="seconds")
     add("--until", type=float, default=math.inf, help="seconds")

@@ -63,3 +63,10 @@ def test_a_server_with_an_empty_disk_does_not_take_the_slot_of_one_that_is_away(
 def test_a_vacancy_is_filled_even_if_that_takes_a_server_from_its_own_slot():
     found = changes(holders=[10, *range(1, 10)], vacant=[5], away=[11, 12, 13], leaving={10: True})
     assert found == [Change(5, KEYS[0], True)]
+
+
+def test_a_stand_in_that_has_taken_too_much_is_relieved_only_by_one_with_room():
+    holders = [10, *range(1, 10)]
+    assert changes(holders, away=[0], room={10: -1, 11: 0, 12: 1, 13: 0}) == [Change(0, KEYS[12], False)]
+    assert changes(holders, away=[0], room={10: -1, 11: 0, 12: 0, 13: 0}, kept={11: 0}) == []
+    assert changes(room={0: -1}) == []

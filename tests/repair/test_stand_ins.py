@@ -221,3 +221,33 @@ async def test_repair_gives_spare_copies_to_newcomers_that_have_bid_and_cannot_b
     await world.add_servers(4, wait=False)
     await asyncio.sleep(1)
     assert (await repair(world, file)).shares == 10
+
+
+@simulated(servers=12)
+async def test_a_server_that_was_off_copies_what_changed_from_its_stand_in_without_rebuilding_it(world):
+    file = await world.device().create(world.random.randbytes(4 * SIZE))
+    await restored(world, file)
+    server = world.holders(file)[0]
+    traffic = Traffic(world)
+    server.kill()
+    await asyncio.sleep(180)
+    await file.stat()  # The device learns of the stand-in.
+    for chunk in range(0, 200, 20):
+        await file.write(chunk * 4 * KIB, b"edit")
+        await asyncio.sleep(30)
+    server.start()
+    await ten_copies(world, file)
+    assert traffic.records_in == {server: 10 * RECORD_BYTES}
+
+
+@simulated(servers=14, group_bits=0)
+async def test_a_stand_in_whose_disk_cannot_take_the_shares_is_relieved(world):
+    file = await world.device().create(world.random.randbytes(SIZE))
+    await restored(world, file)
+    for server in world.holders(file)[:2]:
+        server.kill()
+    await asyncio.sleep(20)
+    cramped = world.holders(file)[0]
+    cramped.drive.fill(0)
+    await world.until(lambda: cramped not in world.holders(file), 120)
+    await file.write(0, b"saved")

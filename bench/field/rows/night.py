@@ -12,7 +12,7 @@ AFTER_S = 40
 def add_options(parser):
     outage.add_options(parser, files=600)
     parser.add_argument("--off", type=int, default=1, help="servers; two in one group lose their votes at once")
-    parser.add_argument("--minutes", type=float, default=20, help="a lone server loses its votes after 15")
+    parser.add_argument("--minutes", type=float, default=20, help="a lone server loses its votes after 2")
     parser.set_defaults(rate=0.5)
 
 

@@ -4,6 +4,7 @@ A slot is a share number, so a server that changes its slot must fetch every sha
 servers therefore has a *home* slot. A stand-in holds it while that server is away, and the server comes back to it.
 """
 
+import math
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -13,11 +14,12 @@ from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.group_messages import AMPLE_ROOM, Seen
 
-GRACE_S = (900.0, 900.0)
-"""How long a holder may stay away, by the number that are away.
+GRACE_S = 120.0
+"""How long a lone holder may stay away, which is enough for a reboot.
 
 Nine holders can still leave out their two slowest. With fewer, every slow line or lost packet delays a save, so nobody
-waits. That moves only the votes: `danger.patience_s` says when the shares follow.
+waits. That moves only the votes: `danger.patience_s` says when the shares follow. A stand-in gets its share of each
+change from the writer, so the returning server can copy that, for a third of the bytes that rebuilding it would take.
 """
 
 
@@ -29,12 +31,15 @@ class Change(NamedTuple):
 
 
 def grace_s(away: int) -> float:
-    return GRACE_S[away] if away < len(GRACE_S) else 0.0
+    return GRACE_S if away <= 1 else 0.0
 
 
 def room(groups: float) -> int:
-    """Where all have ample room, the council's order decides, as it will when the absent holder is revoked."""
-    return max(0, int(min(groups, AMPLE_ROOM)))
+    """Where all have ample room, the council's order decides, as it will when the absent holder is revoked.
+
+    Below zero, the server has taken more slots than its disk can fill.
+    """
+    return math.floor(max(-1, min(groups, AMPLE_ROOM)))
 
 
 def in_turn(view: View, prefix: int) -> tuple[bytes, ...]:
@@ -60,11 +65,17 @@ def plan(
     `remembered` has the slot that each preferred server held last.
     """
     staying = {key for slot, key in enumerate(view.servers) if slot not in vacant}
+    first_ten = _keys(council[:TOTAL_SHARES])
+    # A stand-in that was the last resort of one group makes room by handing its other groups to those that have some.
     leaving = {key for key, seen in answers.items() if seen.leaving}
-    cramped = {key for key, seen in answers.items() if seen.room <= 0 and seen.aim == seen.kept == NO_SLOT} - staying
+    leaving |= {key for key in staying if key in answers and answers[key].room < 0 and key not in first_ten}
+    expected = {
+        key for key, seen in answers.items() if seen.aim != NO_SLOT or (key in first_ten and seen.kept != NO_SLOT)
+    }
+    cramped = {key for key, seen in answers.items() if seen.room <= 0} - expected - staying
     willing = [server for server in council if server.key not in leaving and (vacant or server.key not in cramped)]
     free = {key: answers[key] for key in _keys(willing) if key in answers and key not in view.servers}
-    preferred = [key for key in _keys(council[:TOTAL_SHARES]) if key not in leaving | cramped]
+    preferred = [key for key in first_ten if key not in leaving | cramped]
     returning = {slot: key for slot, key in _homes(view, preferred, free, vacant, remembered).items() if key in free}
     stand_ins = [server for server in willing if server.key not in preferred and server.key in (*staying, *free)]
     # Those that hold a slot go first, since a move would copy every share. Then those on their way in, then by room.

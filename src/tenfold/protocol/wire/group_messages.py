@@ -47,7 +47,7 @@ class Seen(Message):
     """The slot that it is copying or joining for."""
     leaving: bool = False
     room: int = AMPLE_ROOM
-    """How many more groups would fit on its disk, once it has all the shares of its present ones."""
+    """How many more groups would fit on its disk, once it has all the shares of its present ones, or -1."""
     memory: Memory = Memory.UNPROVEN
     since: Era = 0
     """As in `Standing`."""

@@ -86,4 +86,4 @@ async def _may_take(seat: Seat, asker: bytes, slot: int, is_absent: Callable[[by
     if is_absent(incumbent):  # Its heartbeats have been tried already.
         return True
     seen = await local.ask(incumbent, Poll(seat.group, local.book.roster.serial, view.mark), Seen, PROBE_S)
-    return not seen or seen.leaving or (view.servers.count(incumbent) > 1 and seen.kept != slot)
+    return not seen or seen.leaving or seen.room < 0 or (view.servers.count(incumbent) > 1 and seen.kept != slot)
