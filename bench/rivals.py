@@ -17,18 +17,19 @@ from contents import Write, check_ledger
 from figures import summary
 
 import tenfold
-from tenfold.net.tls import TlsChannel
+from tenfold.net.call import Call
 
 
 def delay_frames(delay_s: float) -> None:
-    send = TlsChannel.send
-    queue: list[tuple[TlsChannel, int, bytes]] = []
+    send = Call.send
+    queue: list[tuple] = []
 
-    def later(channel: TlsChannel, number: int, body: bytes) -> None:
-        queue.append((channel, number, body))
+    def later(*arguments: object) -> bool:
+        queue.append(arguments)
         asyncio.get_running_loop().call_later(delay_s, lambda: send(*queue.pop(0)))
+        return True
 
-    TlsChannel.send = later
+    Call.send = later
 
 
 async def append_until(home: str, cap: str, start: float, stop: float) -> list[Write]:

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from tenfold.grid import ports
 from tests.live_grid import LiveGrid
 
 
@@ -23,3 +24,11 @@ def shared_grid(tmp_path_factory):
     with LiveGrid(tmp_path_factory.mktemp("shared") / "grid") as grid:
         yield grid
     shutil.rmtree(grid.folder)
+
+
+@pytest.fixture
+def port(tmp_path):
+    """One that is free for both TCP and UDP, and that the kernel does not hand out."""
+    reserved = ports.reserve_new(tmp_path, 1)
+    yield reserved[0]
+    ports.release(tmp_path, reserved)

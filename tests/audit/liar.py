@@ -34,6 +34,7 @@ class Liar:
     """Tells each of its lies with the probability `often`, to members and servers alike.
 
     pretend: acknowledges a write without storing it
+    miss: never gets a write, as if the network had lost it. That is no lie
     disown: stores a write, and says that it refused it
     deny: says that it never had the file, and grants any claim
     replay: gives one of its earlier answers, and grants any claim
@@ -53,6 +54,8 @@ class Liar:
         async def handle(peer, request):
             if isinstance(request, messages.Write | messages.Commit) and self.tells("pretend"):
                 return Stored(self.server.membership.standing(Header.parse(request.header).index, request.stamp), True)
+            if isinstance(request, messages.Write | messages.Announce) and self.tells("miss"):
+                await asyncio.Future()
             if isinstance(request, messages.Announce) and self.tells("deaf", "pretend"):
                 return Done()
             return self.falsify(request, await handler(peer, request))

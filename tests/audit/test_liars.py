@@ -32,6 +32,7 @@ def test_a_save_survives_liars_while_most_who_stored_it_are_down(tmp_path, liars
         hung, lying, honest = [0, 1, 2], range(3, 3 + liars), range(3 + liars, 10)
         grid.corrupt(lying, ["pretend", "freeze"])
         grid.corrupt(honest, ["deaf"])
+        grid.corrupt(hung, ["miss"])  # Or they would find the write waiting for them when they wake.
         grid.wait_until_ready()
         assert grid.check(cap)["shares"] >= 10 - liars  # This is the answer that the liars will repeat.
         grid.pause(*hung)

@@ -19,19 +19,18 @@ sent, offered, awaited, ended, dial = Counter(), Counter(), set(), set(), Host.d
 class Meter:
     def __init__(self, host, server, receiver):
         self._key, self._receiver = server.key, receiver
-        self.on_open, self.on_close = receiver.on_open, receiver.on_close
         self._channel = dial(host, server, self)
 
     def __getattr__(self, name):
-        return getattr(self._channel, name)
+        return getattr(self._receiver if hasattr(self._receiver, name) else self._channel, name)
 
-    def on_frame(self, number, body):
+    def on_frame(self, number, body, replayable):
         awaited.discard((self._key, number))
-        self._receiver.on_frame(number, body)
+        self._receiver.on_frame(number, body, replayable)
         self._note_stall()
 
-    def send(self, number, body):
-        request = number and messages.decode_request(body)
+    def send(self, number, body, *options):
+        request = messages.decode_request(body)
         if isinstance(request, messages.Commit):
             ended.add(self._key)
             awaited.add((self._key, number))
@@ -39,11 +38,12 @@ class Meter:
             offered[self._key] += len(request.records)
             if offered[self._key] > limit and self._key in list(offered)[:servers]:
                 ended.add(self._key)
-                return self._note_stall()
+                self._note_stall()
+                return True
             awaited.add((self._key, number))
         sent[self._key] += len(body)
         (folder / "sent").write_text(str(sent.total()))
-        self._channel.send(number, body)
+        return self._channel.send(number, body, *options)
 
     def _note_stall(self):
         if not awaited and len(ended) == 10:

@@ -1,4 +1,4 @@
-"""A real client whose traffic is altered inside TLS, which is how it would see servers that lie."""
+"""A real client whose traffic is altered before it is sealed, which is how it would see servers that lie."""
 
 import contextlib
 
@@ -10,26 +10,22 @@ from tenfold.protocol.wire import messages
 
 
 class _Middle:
-    def __init__(self, host, number, server, receiver):
-        self._host, self._number, self._receiver, self._requests = host, number, receiver, {}
-        self.on_close = receiver.on_close
+    """Both the caller and the channel, between the real ones."""
+
+    def __init__(self, host, number, server, caller):
+        self._host, self._number, self._caller, self._requests = host, number, caller, {}
         self._channel = Host.dial(host, server, self)
 
     def __getattr__(self, name):
-        return getattr(self._channel, name)
+        return getattr(self._caller if hasattr(self._caller, name) else self._channel, name)
 
-    def send(self, number, body):
-        if number:
-            request = self._requests[number] = messages.decode_request(body)
-            body = _bytes(self._host.on_request(self._number, request), body)
-        self._channel.send(number, body)
+    def send(self, number, body, *options):
+        request = self._requests[number] = messages.decode_request(body)
+        return self._channel.send(number, _bytes(self._host.on_request(self._number, request), body), *options)
 
-    def on_open(self, round_trip_s):
-        self._receiver.on_open(round_trip_s)
-
-    def on_frame(self, number, body):
+    def on_frame(self, number, body, replayable):
         reply = self._host.on_reply(self._number, self._requests.pop(number, None), messages.decode_reply(body))
-        self._receiver.on_frame(number, _bytes(reply, body))
+        self._caller.on_frame(number, _bytes(reply, body), replayable)
 
 
 def _bytes(message, unchanged):

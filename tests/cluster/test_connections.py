@@ -1,9 +1,7 @@
-"""Only TLS 1.3, only to the key in the roster, and only from those whom the cooperative admitted."""
+"""Only sealed, only to the key in the roster, and only from those whom the cooperative admitted."""
 
 import asyncio
 import contextlib
-import ssl
-import struct
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +11,7 @@ from tenfold.config.cooperative import Cooperative
 from tenfold.config.device import create_device
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
+from tenfold.net import packets, tcp
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.net.names import split_address
@@ -28,44 +27,29 @@ from tenfold.protocol.wire.messages import (
     Report,
     Watch,
 )
-from tests.cluster.wire import frame, greeted, next_frame, tls_stream
+from tests.cluster.wire import frame, greeted, next_frame, opened
+from tests.net.test_frames import Echo
 
 STRANGER = Signer(b"s" * 32)
 LOOK = Look(0, bytes(32))
 
 
-async def test_tls_1_2_is_refused(raw):
-    server = raw.device.roster.servers[0]
-    async with tls_stream(server) as (_, writer):
-        assert writer.get_extra_info("ssl_object").version() == "TLSv1.3"
-    with pytest.raises((ssl.SSLError, ConnectionError)):
-        async with tls_stream(server, ssl.TLSVersion.TLSv1_2):
-            pass
-
-
 async def test_plain_text_gets_no_answer(raw):
     reader, writer = await asyncio.open_connection(*split_address(raw.device.roster.servers[0].address))
-    writer.write(frame(1, LOOK))
+    writer.write(b"GET / HTTP/1.1\r\n\r\n")
     with contextlib.closing(writer), contextlib.suppress(ConnectionError):
         assert await reader.read() == b""
 
 
-async def test_nothing_is_sent_to_a_server_with_the_wrong_key(raw, unused_tcp_port):
+async def test_a_server_with_the_wrong_key_learns_nothing(raw, port):
     heard = []
 
-    class Listener:
-        def __init__(self, channel):
-            self.channel = channel
+    class Listener(Echo):
+        def __init__(self, channel, hello, binding):
+            heard.append(hello)
+            self.on_frame = lambda number, body: channel.send(number, messages.encode(messages.Done()))
 
-        def on_frame(self, number, body):
-            heard.append(number)
-            if number:
-                self.channel.send(number, messages.encode(messages.Done()))
-
-        def on_close(self):
-            pass
-
-    entry = replace(raw.device.roster.servers[0], address=f"127.0.0.1:{unused_tcp_port}")
+    entry = replace(raw.device.roster.servers[0], address=f"127.0.0.1:{port}")
     with contextlib.closing(await Host().listen(entry.address, Identity(STRANGER, raw.identity.admission), Listener)):
         with contextlib.closing(Link(Host(), raw.identity, entry)) as link:
             assert await link.ask(LOOK, 60) is None
@@ -79,24 +63,39 @@ async def test_nothing_is_sent_to_a_server_with_the_wrong_key(raw, unused_tcp_po
     ["device key", "own pass", "another's pass", "replayed hello", "no hello", "earlier protocol", "later protocol"],
 )
 async def test_a_stranger_is_turned_away_and_served_nothing(raw, trick):
-    server, elsewhere = raw.device.roster.servers[:2]
     admission, member = raw.identity.admission.raw, raw.identity.signer
     own_pass = Pass.issue(STRANGER, Role.MEMBER, STRANGER.key).raw
-    forged = (STRANGER.key, member.sign("hello", server.key))
-    first, reason = {
-        "device key": (Hello(PROTOCOL, admission, member.sign("hello", server.key), forged), "not-admitted"),
-        "own pass": (Hello(PROTOCOL, own_pass, STRANGER.sign("hello", server.key)), "not-admitted"),
-        "another's pass": (Hello(PROTOCOL, admission, STRANGER.sign("hello", server.key)), "not-admitted"),
-        "replayed hello": (Hello(PROTOCOL, admission, member.sign("hello", elsewhere.key)), "not-admitted"),
-        "no hello": (LOOK, "malformed"),
-        "earlier protocol": (Hello(1, admission, member.sign("hello", server.key)), "unknown-format"),
-        "later protocol": (Hello(PROTOCOL + 1, admission, member.sign("hello", server.key)), "unknown-format"),
-    }[trick]
-    async with tls_stream(server) as (reader, writer):
-        writer.write(frame(0, first) + frame(1, LOOK))
-        number, reply = await next_frame(reader)
+
+    def greeting(binding):
+        own, strange = member.sign("hello", binding), STRANGER.sign("hello", binding)
+        first = {
+            "device key": Hello(PROTOCOL, admission, own, (STRANGER.key, own)),
+            "own pass": Hello(PROTOCOL, own_pass, strange),
+            "another's pass": Hello(PROTOCOL, admission, strange),
+            "replayed hello": Hello(PROTOCOL, admission, member.sign("hello", bytes(32))),
+            "no hello": LOOK,
+            "earlier protocol": Hello(2, admission, own, None, 2),
+            "later protocol": Hello(PROTOCOL + 2, admission, own, None, PROTOCOL + 1),
+        }
+        return messages.encode(first[trick])
+
+    async with opened(raw.device.roster.servers[0], greeting) as session:
+        session.write(frame(1, LOOK))
+        number, reply = await session.reply()
+        reason = "unknown-format" if "protocol" in trick else "malformed" if trick == "no hello" else "not-admitted"
         assert (number, reply.reason) == (0, reason)
-        assert await next_frame(reader) is None
+        assert await session.reply() is None
+
+
+async def test_a_later_release_that_still_speaks_this_protocol_is_served_and_refused_only_what_is_new(raw):
+    def greeting(binding):
+        signature = raw.identity.signer.sign("hello", binding)
+        return messages.encode(["Hello", PROTOCOL + 1, raw.identity.admission.raw, signature, None, PROTOCOL, "more"])
+
+    async with opened(raw.device.roster.servers[0], greeting) as session:
+        assert int.from_bytes((await session.packet()).body) == PROTOCOL
+        session.write(frame(1, messages.encode(["New"])) + frame(2, LOOK))
+        assert [type((await session.reply())[1]) for _ in range(2)] == [Refused, Report]
 
 
 async def test_a_revoked_member_is_shut_out_even_on_open_connections(make_grid, tmp_path):
@@ -115,10 +114,12 @@ async def test_a_revoked_member_is_shut_out_even_on_open_connections(make_grid, 
 
 
 @pytest.mark.parametrize("length", [MAX_FRAME_BYTES + 1, 2**32 - 1])
-async def test_a_frame_over_the_limit_ends_the_connection_before_its_body_is_sent(raw, length):
-    async with greeted(raw.identity, raw.device.roster.servers[0]) as (reader, writer):
-        writer.write(struct.pack(">II", length, 1))
-        assert await next_frame(reader) is None
+async def test_a_request_or_a_packet_over_the_limit_is_refused_before_its_body_is_sent(raw, length):
+    async with greeted(raw.identity, raw.device.roster.servers[0]) as (session, _):
+        session.say(packets.PIECE, 1, 0, bytes(packets.UNIT_BYTES), length)
+        assert await session.reply() == (1, None)
+        session.writer.write((tcp.MAX_PACKET_BYTES + 1).to_bytes(4))
+        assert await session.reply() is None
 
 
 async def test_requests_past_the_limit_are_refused_while_others_are_served(raw):

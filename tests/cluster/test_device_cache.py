@@ -181,10 +181,10 @@ class DeafHost(Host):
     def dial(self, server, receiver):
         on_frame = receiver.on_frame
 
-        def take(number, body):
+        def take(number, body, replayable):
             reply = messages.decode_reply(body)
             stale = isinstance(reply, messages.Refused) and reply.reason == Reason.STALE
-            on_frame(number, messages.encode(messages.Refused(Reason.FAILED)) if stale else body)
+            on_frame(number, messages.encode(messages.Refused(Reason.FAILED)) if stale else body, replayable)
 
         receiver.on_frame = take
         return super().dial(server, receiver)

@@ -1,15 +1,14 @@
 """One member cannot use up what a server has for all."""
 
-import asyncio
 import contextlib
-import ssl
-import struct
 
-from tenfold.net import tls
+from tenfold.net import packets
 from tenfold.net.host import Host
-from tenfold.protocol.membership.roster import Identity
+from tenfold.net.listener import Listener
+from tenfold.protocol.membership.roster import ServerEntry
 from tenfold.server.limits.pool import Pool
-from tests.cluster.test_connections import STRANGER
+from tests.cluster.wire import opened
+from tests.net.test_frames import SERVER, Echo
 
 
 def test_one_key_gets_half_and_all_together_get_the_limit():
@@ -23,32 +22,17 @@ def test_one_key_gets_half_and_all_together_get_the_limit():
     assert pool.has_room(b"a")
 
 
-async def test_half_sent_frames_are_cut_off_oldest_first(monkeypatch, unused_tcp_port):
-    monkeypatch.setattr(tls, "MAX_UNFINISHED_BYTES", 250_000)
-    frames = asyncio.Queue()
-
-    class Receiver:
-        def __init__(self, channel):
-            pass
-
-        def on_frame(self, number, body):
-            frames.put_nowait((number, len(body)))
-
-        def on_close(self):
-            frames.put_nowait("closed")
-
-    context = ssl.create_default_context()
-    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
-    with contextlib.closing(await Host().listen(f"127.0.0.1:{unused_tcp_port}", Identity(STRANGER, None), Receiver)):
-        writers = []
-        for number in range(3):
-            _, writer = await asyncio.open_connection("127.0.0.1", unused_tcp_port, ssl=context)
-            writer.write(struct.pack(">II", 0, 9) + struct.pack(">II", 100_000, number))
-            assert await frames.get() == (9, 0)
-            writers.append(writer)
-        assert await frames.get() == "closed"
-        for number in 1, 2:
-            writers[number].write(bytes(100_000))
-            assert await frames.get() == (number, 100_000)
-        for writer in writers:
-            writer.close()
+async def test_half_sent_requests_are_dropped_oldest_first(port):
+    server, half = ServerEntry(SERVER.key, f"127.0.0.1:{port}", 0, ""), 80 * packets.UNIT_BYTES
+    with contextlib.closing(Listener(SERVER, Echo, Host().uplink, unfinished_bytes=330_000)) as listener:
+        await listener.listen(server.address)
+        async with opened(server, lambda binding: b"anyone") as session:
+            assert (await session.packet()).kind == packets.WELCOME
+            for number in 1, 2, 3, 4:
+                session.say(packets.PIECE, number, 0, bytes(half), half + 1, mark=number)
+                assert (await session.packet()).kind == packets.ECHO
+            for number, kind in (4, packets.PIECE), (1, packets.HAVE):
+                session.say(packets.PIECE, number, 0, b"!", half + 1, first=80)
+                while (packet := await session.packet()).number != number:
+                    pass
+                assert packet.kind == kind

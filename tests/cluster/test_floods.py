@@ -6,10 +6,7 @@ import re
 import time
 from pathlib import Path
 
-import pytest
-
 import tenfold
-from tenfold.net.bulk import BULK
 from tenfold.peers.fetch import INLINE_CHUNKS
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, MAX_RUN_CHUNKS, Fetch
@@ -36,8 +33,7 @@ async def test_small_requests_for_large_replies_take_little_memory_even_if_nobod
         assert peak_mib(grid.servers[raw.number(built.cap, 0)].pid) < 150
 
 
-@pytest.mark.parametrize("kind", [0, BULK])
-async def test_replies_that_lie_unread_on_many_connections_take_bounded_memory(make_grid, kind):
+async def test_replies_that_lie_unread_on_many_connections_take_bounded_memory(make_grid):
     grid = make_grid()
     with raw_member(grid) as raw:
         built = await raw.store(raw.build(range(INLINE_CHUNKS)))
@@ -46,7 +42,7 @@ async def test_replies_that_lie_unread_on_many_connections_take_bounded_memory(m
         async with contextlib.AsyncExitStack() as stack:
             for _ in range(32):
                 _, deaf = await stack.enter_async_context(greeted(raw.identity, server))
-                deaf.write(b"".join(frame(kind | number, fetch) for number in range(1, 331)))
+                deaf.write(b"".join(frame(number, fetch) for number in range(1, 331)))
                 async with greeted(raw.identity, server) as (reader, writer):
                     writer.write(frame(1, fetch))
                     assert (await next_frame(reader))[1].records == built.records(0)

@@ -11,7 +11,7 @@ import pytest
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Notice
-from tenfold.protocol.wire import messages, tunnel_messages
+from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Announce, Fetch, GetHashes, Look, Pin, Propose, Refused, Watch, Withdraw
 from tests.cluster.raw import raw_member
 from tests.cluster.tampering import tampered
@@ -103,7 +103,7 @@ async def test_the_decoders_refuse_or_decode_in_little_memory(raw):
     tracemalloc.start()
     try:
         for body in bodies:
-            for decode in tunnel_messages.decode_first, messages.decode_request, messages.decode_reply:
+            for decode in messages.Decoder(messages.Hello), messages.decode_request, messages.decode_reply:
                 with contextlib.suppress(Refusal):
                     assert isinstance(decode(body), messages.Message)
         assert tracemalloc.get_traced_memory()[1] < 1 << 20

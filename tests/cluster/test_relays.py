@@ -11,16 +11,14 @@ from msgspec.structs import replace
 from tenfold.client.api.grid import Grid
 from tenfold.config.device import load_device
 from tenfold.format.crypto import Signer
-from tenfold.net.connector import Route
-from tenfold.net.hello import hello
 from tenfold.net.host import Host
+from tenfold.net.tcp import Stream
+from tenfold.net.ways import proved_stream
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.tunnel_messages import Carried, Onward
 from tenfold.server.serving import relay
-from tests.cluster.wire import frame, next_frame, tls_stream
-from tests.net.test_frames import Inbox
+from tests.net.test_frames import Echo, Inbox
 
 
 class CutOff(Host):
@@ -38,10 +36,11 @@ class CutOff(Host):
 async def cut_off(request, shared_grid):
     """A client that cannot reach four of the ten servers, and its peers."""
     device = load_device(shared_grid.home)
-    with socket.socket() as nowhere:
+    with socket.socket() as nowhere, socket.socket(type=socket.SOCK_DGRAM) as deaf:
         nowhere.bind(("127.0.0.1", 0))
         if request.param == "unanswered":
             nowhere.listen()
+            deaf.bind(nowhere.getsockname())
         host = CutOff(list(device.roster.by_key)[:4], f"127.0.0.1:{nowhere.getsockname()[1]}")
         peers = Peers(host, device.identity, device.roster, device.roster_raw)
         async with contextlib.AsyncExitStack() as stack:
@@ -55,37 +54,30 @@ async def test_saves_small_and_large_are_confirmed_with_four_holders_out_of_reac
     file = await grid.create(content)
     await file.append(b"more")
     assert await (await other.open(file.cap)).read() == await file.read() == content + b"more"
-    assert Route.RELAYED in {peers.link(key).route for key in peers.host.keys}
+    assert any(peers.link(key).relayed for key in peers.host.keys)
 
 
-async def test_the_relay_is_left_once_the_direct_way_works(cut_off, monkeypatch):
-    monkeypatch.setattr("tenfold.net.link.REVIEW_S", 2)
+async def test_the_relay_is_left_once_the_direct_way_works(cut_off):
     grid, peers = cut_off
     file = await grid.create(b"a")
-    link = next(peers.link(key) for key in peers.host.keys if peers.link(key).route is Route.RELAYED)
+    link = next(peers.link(key) for key in peers.host.keys if peers.link(key).relayed)
     peers.host.keys = []
     async with asyncio.timeout(120):
-        while link.route is not Route.DIRECT:
+        while link.relayed or not link.connected:
             await file.append(b"a")
             await asyncio.sleep(0.5)
 
 
-@pytest.mark.parametrize(
-    ("asking", "reason"), [(lambda hello: Onward(hello, bytes(32)), "not-admitted"), (Carried, "malformed")]
-)
-async def test_a_member_cannot_go_outside_the_roster_or_act_as_a_relay(raw, asking, reason):
-    server = raw.device.roster.servers[0]
-    async with tls_stream(server) as (reader, writer):
-        writer.write(frame(0, asking(hello(raw.identity, server.key))))
-        number, reply = await next_frame(reader)
-        assert (number, reply.reason) == (0, reason)
+async def test_a_member_cannot_go_outside_the_roster(raw):
+    with pytest.raises(ConnectionRefusedError):
+        await proved_stream(raw.device.roster.servers[0], raw.identity, bytes(32))
 
 
 async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(raw):
     through, target = raw.device.roster.servers[8:]
 
     async def tunnel(stack):
-        channel = Host().dial_through(through, raw.identity, target.key, inbox := Inbox())
+        channel = Host().dial_through(through, target.key, inbox := Inbox(raw.identity))
         stack.callback(channel.close)
         return await inbox.get()
 
@@ -98,28 +90,22 @@ async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(raw):
                 await asyncio.sleep(0.05)
 
 
-async def test_nothing_is_passed_to_an_address_where_the_key_is_not_proved(raw, unused_tcp_port):
+async def test_nothing_is_passed_to_an_address_where_the_key_is_not_proved(raw, port):
     """Or a server that names some other machine as its address could have relays talk to that."""
     heard = []
 
-    class Impostor(Inbox):
-        def on_frame(self, number, body):
-            heard.append(body)
-
-    class Device(Inbox):
-        def limit_frames(self, max_bytes):
-            pass
+    class Device(Stream):
+        def send(self, packet):
+            heard.append(packet)
 
         def close(self):
-            self.put_nowait("closed")
+            closed.set()
 
-    entry = ServerEntry(bytes(32), f"127.0.0.1:{unused_tcp_port}", 0, "")
+    closed, entry = asyncio.Event(), ServerEntry(raw.identity.signer.key, f"127.0.0.1:{port}", 0, "")
     impostor = Identity(Signer(bytes(32)), None)
-    with contextlib.closing(await Host().listen(entry.address, impostor, lambda _: Impostor())):
-        passage = relay.Relay(Host(), raw.identity, lambda _: entry).open(b"member", device := Device(), entry.key)
-        passage.on_frame(1, messages.encode(messages.Done()))
-        assert await device.get() == "closed"
-        passage.on_close()
+    with contextlib.closing(await Host().listen(entry.address, impostor, lambda *got: heard.append(got) or Echo(*got))):
+        relay.Relay(Host(), raw.identity, lambda _: entry).open(b"member", bool, entry.key, Device(), b"joined")
+        await closed.wait()
     assert not heard
 
 
@@ -148,4 +134,4 @@ async def test_no_relay_is_asked_while_seven_holders_answer(cut_off):
     file = await grid.create(b"a")
     await asyncio.sleep(1)
     await file.read()
-    assert [peers.link(key).route for key in peers.host.keys] == [None] * 3
+    assert not any(peers.link(key).connected for key in peers.host.keys)

@@ -172,7 +172,8 @@ async def test_a_header(world, count):
 
 def test_a_device_that_speaks_a_later_protocol(shared_grid):
     cap = shared_grid.cli("put", "-").text
-    with mock.patch("tenfold.protocol.wire.messages.PROTOCOL", 3), connect_blocking(shared_grid.home) as grid:
+    later = mock.patch.multiple("tenfold.net.hello", PROTOCOL=99, OLDEST_PROTOCOL=99)
+    with later, connect_blocking(shared_grid.home) as grid:
         for call in grid.open(cap).read, grid.create:
             with pytest.raises(RefusedError, match="run a release of Tenfold that does not understand"):
                 call()

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 import tenfold
-from tenfold.net.tls import TlsChannel
+from tenfold.net.call import Call
 from tests.live_grid import tenfold as run
 
 
@@ -45,14 +45,14 @@ def sending(monkeypatch):
 
     @contextlib.contextmanager
     def sending():
-        sent, send = SimpleNamespace(bytes=0), TlsChannel.send
+        sent, send = SimpleNamespace(bytes=0), Call.send
 
-        def counted(channel, number, body):
+        def counted(channel, number, body, *options):
             sent.bytes += len(body)
-            send(channel, number, body)
+            return send(channel, number, body, *options)
 
         with monkeypatch.context() as patch:
-            patch.setattr(TlsChannel, "send", counted)
+            patch.setattr(Call, "send", counted)
             yield sent
 
     return sending

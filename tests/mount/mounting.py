@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 import tenfold
-from tests.live_grid import TENFOLD
+from tests.mount.counted import COUNTED, datagram_bytes
 
 needs_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="this user cannot open /dev/fuse")
 
@@ -27,7 +27,7 @@ class Mount:
         self.path = path
         self._log = tempfile.TemporaryFile()  # noqa: SIM115
         path.mkdir(exist_ok=True)
-        command = ["setpriv", "--pdeathsig", "KILL", *TENFOLD, "mount", str(place), path, "--home", home]
+        command = ["setpriv", "--pdeathsig", "KILL", *COUNTED, "mount", str(place), path, "--home", home]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=self._log)
         assert self.process.stdout.readline().startswith(b"Mounted on"), self.log
 
@@ -55,12 +55,13 @@ class Mount:
 
 @contextlib.contextmanager
 def traffic(pid):
-    """The bytes that a process exchanges with the servers meanwhile, as the kernel counts them."""
+    """The bytes that a process, started as `COUNTED`, exchanges with the servers meanwhile."""
 
     def counts():
         sockets = subprocess.run(["ss", "-tinpHO"], capture_output=True, text=True, check=True).stdout.splitlines()
-        own = [line for line in sockets if f"pid={pid}," in line]
-        return [sum(map(int, re.findall(rf"bytes_{way}:(\d+)", " ".join(own)))) for way in ("sent", "received")]
+        own = " ".join(line for line in sockets if f"pid={pid}," in line)
+        streams = [sum(map(int, re.findall(rf"bytes_{way}:(\d+)", own))) for way in ("sent", "received")]
+        return list(map(sum, zip(streams, datagram_bytes(pid), strict=True)))
 
     moved, before = SimpleNamespace(), counts()
     yield moved

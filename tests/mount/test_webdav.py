@@ -23,7 +23,8 @@ import pytest
 from tenfold.client.directory.table import Table
 from tenfold.errors import NotFoundError
 from tenfold.frontends.webdav.serve import read_password
-from tests.live_grid import TENFOLD, wait_for
+from tests.live_grid import wait_for
+from tests.mount.counted import COUNTED
 from tests.mount.mounting import at_once, sh, traffic
 
 NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=alert(1)>&'\"", "line\nbreak", "bell\a"]
@@ -32,7 +33,7 @@ NAMES = ["a b", "été", "a?b", "a;b", "a#b", "100%25", "<img src=x onerror=aler
 class Dav:
     def __init__(self, home, place, port, *options):
         self.port = port
-        command = [*TENFOLD, "webdav", str(place), "--listen", f"127.0.0.1:{port}", "--home", home, *options]
+        command = [*COUNTED, "webdav", str(place), "--listen", f"127.0.0.1:{port}", "--home", home, *options]
         self.process = subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", *command], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )

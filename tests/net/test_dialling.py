@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from tenfold.config.settings import default_listen
-from tenfold.net import names, tcp, tuning
+from tenfold.net import names, tcp
 from tenfold.net.round_trip import RoundTrip
 
 
@@ -40,9 +40,8 @@ def silent():
 
 
 async def reached(address):
-    transport, _ = await tcp.connect(address)
-    with contextlib.closing(transport):
-        return transport.get_extra_info("peername")[1]
+    with contextlib.closing(await tcp.connect(address)) as stream:
+        return stream.peer.address[1]
 
 
 async def test_silent_and_refusing_addresses_do_not_hide_a_good_one(dns, listening, silent, unused_tcp_port):
@@ -81,14 +80,6 @@ async def test_slow_names_delay_no_other_and_each_is_looked_up_once(dns, listeni
 @pytest.mark.parametrize(("address", "listen"), [("h.example:7", "[::]:7"), ("192.0.2.1:7", "0.0.0.0:7")])
 def test_a_server_known_by_name_listens_for_both_families(address, listen):
     assert default_listen(address) == listen
-
-
-async def test_an_accepted_connection_is_probed_when_idle():
-    with await tcp.listen("127.0.0.1:0") as server, socket.create_connection(server.getsockname()):
-        accepted, _ = server.accept()
-        with accepted:
-            assert accepted.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
-            assert accepted.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == tuning.SERVER_IDLE_S
 
 
 def test_a_reply_is_overdue_later_on_an_uneven_link_and_one_stall_is_soon_forgotten():

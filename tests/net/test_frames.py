@@ -1,23 +1,30 @@
-"""Frames arrive whole and in order however TCP cuts them up, and not at all once they are altered."""
+"""On real sockets, messages arrive whole however TCP cuts them up, and not at all once they are altered."""
 
 import asyncio
 import contextlib
 import random
+import subprocess
+import sys
 
 import pytest
 
 from tenfold.format.crypto import Signer
-from tenfold.net.bulk import BULK, PIECE
+from tenfold.format.deed import Pass, Role
+from tenfold.net.channel import Acquaintance
 from tenfold.net.host import Host
+from tenfold.net.packets import UNIT_BYTES
 from tenfold.protocol.membership.roster import Identity, ServerEntry
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, PROTOCOL
 
 SERVER = Signer(bytes(32))
-EDGES = [0, 1, 7, 8, 16375, 16376, 16377, 16384, 32760, 65536, 300_000, MAX_FRAME_BYTES]
+MEMBER = Identity(SERVER, Pass.issue(SERVER, Role.MEMBER, SERVER.key))
+EDGES = [0, 1, UNIT_BYTES - 1, UNIT_BYTES, UNIT_BYTES + 1, 16384, 32768, 32769, 65536, 300_000, MAX_FRAME_BYTES]
 
 
 class Echo:
-    def __init__(self, channel):
+    protocol = PROTOCOL
+
+    def __init__(self, channel, hello, binding):
         self.on_frame = channel.send
 
     def on_close(self):
@@ -25,20 +32,31 @@ class Echo:
 
 
 class Inbox(asyncio.Queue):
+    """A caller."""
+
+    def __init__(self, identity=MEMBER):
+        super().__init__()
+        self.identity, self.known = identity, Acquaintance()
+
     def on_open(self, round_trip_s):
         self.put_nowait("open")
 
-    def on_frame(self, number, body):
+    def on_frame(self, number, body, replayable):
         self.put_nowait((number, body))
 
-    def on_close(self):
+    def on_close(self, ending):
         self.put_nowait(None)
+
+    def on_left(self, number, time_s):
+        pass
+
+    def on_silent(self):
+        pass
 
 
 @pytest.fixture
-async def dial(unused_tcp_port_factory):
-    """Connects to an echoing server through a relay that passes on `alter(data)`, a list of pieces."""
-    port = unused_tcp_port_factory()
+async def dial(port):
+    """Calls an echoing server through a relay of TCP alone that passes on `alter(data)`, a list of pieces."""
     async with contextlib.AsyncExitStack() as stack:
         stack.callback((await Host().listen(f"localhost:{port}", Identity(SERVER, None), Echo)).close)
 
@@ -67,9 +85,8 @@ async def dial(unused_tcp_port_factory):
         yield dial
 
 
-@pytest.mark.parametrize("kind", [0, BULK])
 @pytest.mark.parametrize(("longest_piece", "lengths"), [(3, EDGES[:6]), (50_000, EDGES * 4)])
-async def test_frames_survive_any_cutting_and_a_full_socket(dial, longest_piece, lengths, kind):
+async def test_messages_survive_any_cutting_and_a_full_socket(dial, longest_piece, lengths):
     rng = random.Random(longest_piece)
 
     def cut(data):
@@ -79,46 +96,56 @@ async def test_frames_survive_any_cutting_and_a_full_socket(dial, longest_piece,
             data = data[at:]
 
     channel, inbox = await dial(cut)
-    frames = [(rng.getrandbits(31) | kind, rng.randbytes(length)) for length in rng.sample(lengths, len(lengths))]
+    frames = [(number, rng.randbytes(length)) for number, length in enumerate(rng.sample(lengths, len(lengths)), 1)]
     for frame in frames:
         channel.send(*frame)
-    assert [await inbox.get() for _ in frames] == frames
+    assert sorted([await inbox.get() for _ in frames]) == frames
     assert channel.unsent_bytes() == 0
 
 
 @pytest.mark.parametrize("seed", range(20))
-async def test_a_flipped_bit_ends_the_connection_and_delivers_nothing_altered(dial, seed):
-    rng = random.Random(seed)
+async def test_a_flipped_bit_delivers_nothing_altered(dial, seed):
+    rng, flips = random.Random(seed), []
 
     def flip(data):
         altered = bytearray(data)
-        if len(data) > 5000:
-            altered[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
+        if len(data) > 5000 and len(flips) < 3:
+            flips.append(rng.randrange(len(data)))
+            altered[flips[-1]] ^= 1 << rng.randrange(8)
         return [altered]
 
     channel, inbox = await dial(flip)
-    for number in range(50):
+    for number in range(1, 51):
         channel.send(number, bytes([number]) * 6000)
-    delivered = 0
-    while frame := await inbox.get():
-        assert frame == (delivered, bytes([delivered]) * 6000)
-        delivered += 1
-    assert delivered < 50
+    delivered = set()
+    while len(delivered) < 50 and (frame := await inbox.get()):
+        assert frame[1] == bytes([frame[0]]) * 6000 and frame[0] not in delivered
+        delivered.add(frame[0])
+    assert flips
 
 
-async def test_a_small_frame_overtakes_bulk(dial):
+async def test_a_small_request_overtakes_a_large_one_unless_it_must_follow_it(dial):
     channel, inbox = await dial(lambda data: [data])
-    frames = [(BULK | 1, random.Random(1).randbytes(MAX_FRAME_BYTES)), (2, b"small")]
-    for frame in frames:
-        channel.send(*frame)
-    assert [await inbox.get() for _ in frames] == frames[::-1]
+    channel.send(1, random.Random(1).randbytes(MAX_FRAME_BYTES))
+    channel.send(2, bytes(40_000), after=1)
+    channel.send(3, b"small")
+    assert [(await inbox.get())[0] for _ in range(3)] == [3, 1, 2]
 
 
 @pytest.mark.parametrize(
-    "pieces", [[b""], [bytes(MAX_FRAME_BYTES), bytes(2000)], [b"!"]], ids=["unowed", "too long", "too short"]
+    ("listen", "address"), [("0.0.0.0", "127.0.0.2"), ("[::]", "127.0.0.2"), ("[::]", "localhost")]
 )
-async def test_wrong_pieces_end_the_connection(dial, pieces):
-    channel, inbox = await dial(lambda data: [data])
-    for piece in pieces:
-        channel.send(PIECE, piece)
-    assert await inbox.get() is None
+def test_a_server_on_every_address_answers_from_the_one_that_was_called(listen, address):
+    """In a network namespace of its own, since it listens on more than loopback."""
+    script = f"import asyncio, tests.net.test_frames as t; asyncio.run(t.call({listen!r}, {address!r}))"
+    command = 'ip link set lo up && exec "$0" -c "$1"'
+    subprocess.run(["unshare", "--map-root-user", "--net", "sh", "-c", command, sys.executable, script], check=True)
+
+
+async def call(listen, address):
+    with contextlib.closing(await Host().listen(f"{listen}:7000", Identity(SERVER, None), Echo)):
+        channel = Host().dial(ServerEntry(SERVER.key, f"{address}:7000", 0, ""), inbox := Inbox())
+        channel.send(1, b"small")
+        assert [await inbox.get(), await inbox.get()] == ["open", (1, b"small")]
+        assert inbox.known.cookie
+        channel.close()

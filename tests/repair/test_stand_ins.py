@@ -180,6 +180,10 @@ async def test_stand_ins_bring_every_file_to_seven_shares_before_any_to_ten(worl
 async def test_the_operators_limit_holds_in_both_directions(world):
     file = await world.device().create(world.random.randbytes(3 * MIB))
     await restored(world, file)
+
+    async def is_whole(server):
+        return any(not copy.missing for copy in (await server.state(file.cap.index)).copies)
+
     for limited, rate in ((world.servers[:1], 100_000), (world.servers[1:], 20_000)):
         world.servers[0].wipe()
         for server in world.servers:
@@ -187,7 +191,7 @@ async def test_the_operators_limit_holds_in_both_directions(world):
             server.bandwidth_bytes_s = rate if server in limited else None
             server.start()
         traffic, started_at = Traffic(world), world.clock()
-        while not (world.servers[0].server and await head(world.servers[0], file)):
+        while not (world.servers[0].server and await is_whole(world.servers[0])):
             await asyncio.sleep(1)
             allowed = rate * (world.clock() - started_at + 1)
             assert all(max(traffic.records_in[server], traffic.records_out[server]) <= allowed for server in limited)

@@ -1,12 +1,19 @@
-"""A simulated network that behaves as TCP does: frames arrive in order, and loss shows as delay or as a reset."""
+"""A simulated network of sessions. Messages arrive in order, and loss shows as delay or as a lost session.
+
+What is below that, packets and probes, has a simulation of its own in tests/net/wire.py.
+"""
 
 import asyncio
 import hashlib
 import random
 
+from tenfold.format.refusal import Refusal
+from tenfold.net.budget import Budget
+from tenfold.net.channel import KEPT_S, Ending
+from tenfold.net.hello import hello
 from tenfold.net.host import Host
-from tenfold.net.tls import PULSE_S
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
+from tenfold.net.uplink import Uplink
+from tenfold.protocol.wire.messages import Refused, may_be_replayed
 from tests.simulation.loop import Loop
 
 EPOCH_US = 1_800_000_000_000_000
@@ -14,7 +21,8 @@ RETRANSMIT_S = 0.2
 QUEUE_S = 0.1
 """How much a line's router buffers. TCP holds the rest back, each connection by itself."""
 PACKET_OVERHEAD = 1.05
-FRAME_OVERHEAD_BYTES = 80
+FRAME_OVERHEAD_BYTES = 100
+BINDING = bytes(32)
 
 
 class Line:
@@ -44,7 +52,9 @@ class Network:
         self.loss = 0.0
         """The chance that a frame waits for a retransmission."""
         self.resets = 0.0
-        """The chance that a frame breaks its connection instead of arriving."""
+        """The chance that a frame ends its session instead of arriving."""
+        self.recordings = []
+        """Each session's opening with its early requests, which anyone could send again."""
         self.taps = []
         """Functions of (sending end, number, body). Each returns the body to send on, or None to swallow it."""
         self.frames = 0
@@ -72,6 +82,16 @@ class Network:
         for end in stalled:
             end.retry(self.random.random() * RETRANSMIT_S)
 
+    def replay(self, count):
+        """Send some recorded sessions again, as if their servers had forgotten them. Nobody hears the replies."""
+        for host, remote, greeting, early in self.random.sample(self.recordings, min(count, len(self.recordings))):
+            if remote.up and remote.host.accept:
+                ghost = End(host, remote, _Nobody())
+                ghost.open(greeting)
+                for number, body in early:
+                    ghost.transmit(ghost.peer.receive, number, body)
+                ghost.vanish()
+
     def stall(self, end):
         self._stalled.append(end)
 
@@ -87,6 +107,9 @@ class Machine:
         """One way, to the middle of the network."""
         self.downlink = self.uplink = None
         """`Line`s, or None for no limit."""
+        self.request_cost_s = self.opening_cost_s = 0.0
+        """Processor time. A process does one thing at a time, so what arrives meanwhile waits."""
+        self.busy_until = 0.0
         self.skew_s = 0.0
         self.powered = True
         self.host = None
@@ -115,7 +138,7 @@ class Machine:
         if host:
             host.loop.kill()
             for end in list(host.ends):
-                end.close()
+                end.vanish()
         if power:
             self.powered = False
 
@@ -149,6 +172,7 @@ class SimHost(Host):
         self.ends = {}
         self.accept = None
         self._uptime_s = self.random.uniform(1, 1000) - self.scheduler.now
+        self.budget, self.uplink = Budget(self.now), Uplink(self.now)
 
     def now(self):
         return self.scheduler.now + self._uptime_s
@@ -160,12 +184,13 @@ class SimHost(Host):
         await asyncio.sleep(self.network.random.random() * 0.002)
         return function()
 
-    def dial(self, server, receiver):
-        end = End(self, self.network.machines[server.address], receiver)
-        end.transmit(end.knock)
+    def dial(self, server, caller):
+        end = End(self, self.network.machines[server.address], caller)
+        end.open(hello(caller.identity, BINDING))
+        self.network.recordings.append((self, end.remote, end.greeting, end.early))
         return end
 
-    def dial_through(self, relay, identity, key, receiver):
+    def dial_through(self, relay, key, caller):
         """Nothing is relayed, so that a partition cuts a device off."""
 
     async def listen(self, address, identity, accept):
@@ -176,8 +201,13 @@ class SimHost(Host):
         self.accept = None
 
 
+class _Nobody:
+    def __getattr__(self, name):
+        return lambda *_: None
+
+
 class End:
-    """One end of a connection: a `Channel`."""
+    """One end of a session: a `Channel`, or for a server an `Accepted`."""
 
     def __init__(self, host, remote, receiver, peer=None):
         self.host = host
@@ -187,28 +217,54 @@ class End:
         self.peer = peer
         self.dialed = peer is None
         self.closed = False
-        self.arrivals = 0
         self.asked = {}
         """For taps, to match replies with requests."""
+        self.early = []
+        self.held = None
+        """Requests that cannot leave yet."""
+        self.waited_s = 0.0
         self._network = host.network
-        self._deaf = False
-        self._early = [] if self.dialed else None
+        self._opened = self._deaf = self._lost = False
+        self._unanswered = set()
         self._stalled = None
-        self._arrives_at = 0.0
-        self._max_bytes = MAX_FRAME_BYTES
+        self._arrives_at = self._left_at = 0.0
         host.ends[self] = None
 
-    def send(self, number, body):
+    def open(self, greeting):
+        self.greeting, self._began_at, host = greeting, self._network.scheduler.now, self.remote.host
+        if host and host.accept:
+            self.peer = End(host, self.local, None, self)
+            self.transmit(self.peer._work, self.remote.opening_cost_s, self.peer._answer, host.accept)
+        else:
+            self.held = []
+            self.transmit(self._knock)
+
+    def send(self, number, body, reply_bytes=0, after=0):
         if self.closed:
-            return
-        if self._early is not None:
-            self._early.append((number, body))
-            return
+            return True
+        if self.dialed:
+            self._unanswered.add(number)
+            if self._lost:
+                self._lost = False
+                trip_s = 2 * (self.local.latency_s + self.remote.latency_s)
+                self.host.loop.post(self._network.scheduler.now + trip_s, self._shut, Ending.FORGOTTEN)
+            if self.held is None and not (self._opened or may_be_replayed(body)):
+                self.held = []
+            if self.held is not None:
+                self.held.append((number, body))
+                return True
         for tap in self._network.taps:
             body = tap(self, number, body)
             if body is None:
-                return
+                return True
+        if self.dialed and not self._opened:
+            self.early.append((number, body))
+        self._left_at = 0.0
         self.inject(number, body)
+        if not self.dialed or self._left_at < self._network.scheduler.now + QUEUE_S:
+            return True
+        self.host.loop.post(self._left_at, self._left, number)
+        return False
 
     def inject(self, number, body):
         """Send past the taps."""
@@ -226,18 +282,32 @@ class End:
     def close(self):
         if self.closed:
             return
-        self._shut()
+        self._shut(Ending.FORGOTTEN)
         if self.peer:
-            # Closing aborts the connection, so what is still on its way may or may not arrive.
+            # What is still on its way may or may not arrive.
             self.peer._deaf = self._network.random.random() < 0.3
-            self.host.scheduler.loops[0].call_soon(self.transmit, self.peer.hang_up)
+            self.host.scheduler.loops[0].call_soon(self.transmit, self.peer._hang_up)
+
+    def vanish(self):
+        """The process has died. A server notices only by the silence."""
+        if self.dialed and self.peer and not self.closed:
+            self._shut(Ending.FORGOTTEN)
+            self._stalled = self._stalled and []  # Nobody is left to send again what a cut has lost.
+            self.peer.host.loop.post(self._network.scheduler.now + KEPT_S, self.peer._hang_up)
+        self.close()
+
+    def is_attached(self):
+        return not (self.closed or self.peer.closed)
+
+    def is_refused(self):
+        return False
+
+    def stalled_s(self):
+        return 0.0
 
     def unsent_bytes(self):
-        frames = self._early or [args for _, args in self._stalled or () if len(args) == 2]
+        frames = self.held or [args for _, args in self._stalled or () if len(args) == 2]
         return sum(len(body) for _, body in frames)
-
-    def limit_frames(self, max_bytes):
-        self._max_bytes = max_bytes
 
     def transmit(self, callback, *args):
         network, local, remote = self._network, self.local, self.remote
@@ -248,12 +318,10 @@ class End:
             self._stalled.append((callback, args))
             return
         chance, now = network.random.random, network.scheduler.now
-        time_s = now
-        for line in local.uplink, remote.downlink:
-            if line:
-                time_s = max(time_s, line.carry(self, len(args[1]) if args else 0, now))
-        if args and self.dialed:
-            self._pulse(now, time_s)
+        size = len(args[1]) if len(args) == 2 else 0
+        time_s = self._left_at = local.uplink.carry(self, size, now) if local.uplink else now
+        if remote.downlink:
+            time_s = max(time_s, remote.downlink.carry(self, size, now))
         time_s += local.latency_s + remote.latency_s + chance() * network.jitter_s
         if network.loss and chance() < network.loss:
             time_s += RETRANSMIT_S * 2 ** int(3 * chance() ** 3)
@@ -261,65 +329,86 @@ class End:
             self._arrives_at = time_s
         (self.peer.host.loop if self.peer else network.scheduler.loops[0]).post(self._arrives_at, callback, *args)
 
-    def _pulse(self, start_s, stop_s):
-        """A real server gives signs of life while a long request is arriving."""
-        delay_s = self.local.latency_s + self.remote.latency_s
-        for pulse in range(1, int((stop_s - start_s) / PULSE_S) + 1):
-            self.peer.host.loop.post(start_s + delay_s + pulse * PULSE_S, self.peer._pinged)
-
     def retry(self, delay_s):
         stalled, self._stalled = self._stalled, None
         self._arrives_at = max(self._arrives_at, self._network.scheduler.now + delay_s)
         for callback, args in stalled:
             self.transmit(callback, *args)
 
-    def knock(self):
-        host = self.remote.host
+    def receive(self, number, body):
+        if self.closed or self._deaf:
+            return
+        self.local.received_bytes += len(body)
+        if not self.dialed:
+            self._work(self.local.request_cost_s, self._serve, number, body)
+        elif number in self._unanswered:
+            self._unanswered.remove(number)
+            self.receiver.on_frame(number, body, any(number == early for early, _ in self.early))
+
+    def _work(self, cost_s, callback, *args):
+        machine, now = self.local, self._network.scheduler.now
+        if not cost_s and machine.busy_until <= now:
+            callback(0.0, *args)
+            return
+        waited_s = max(0.0, machine.busy_until - now)
+        machine.busy_until = now + waited_s + cost_s
+        self.host.loop.post(machine.busy_until, callback, waited_s, *args)
+
+    def _serve(self, waited_s, number, body):
+        if self.receiver and not self.closed:
+            self.waited_s = waited_s
+            self.receiver.on_frame(number, body)
+
+    def _knock(self):
+        """The server was not there when the session began."""
         if self.closed:
             return
         if not self.remote.powered:
-            self.transmit(self.knock)
-        elif host and host.accept:
-            self.peer = End(host, self.local, None, self)
-            host.loop.call_soon(self.peer._answer, host.accept)
+            self.transmit(self._knock)
+        elif self.remote.host and self.remote.host.accept:
+            self.open(self.greeting)
         else:
-            self.host.loop.post(self._network.scheduler.now + self.local.latency_s, self.hang_up)
+            self.host.loop.post(self._network.scheduler.now + self.local.latency_s, self._shut, Ending.UNREACHABLE)
 
-    def _answer(self, accept):
-        self.receiver = accept(self)
-        self.transmit(self.peer._establish)
+    def _answer(self, waited_s, accept):
+        if self.closed:
+            return
+        try:
+            self.receiver = accept(self, self.peer.greeting, BINDING)
+        except Refusal as refusal:
+            self.transmit(self.peer._rejected, Refused(refusal.reason, refusal.detail))
+            self._shut(None)
+        else:
+            self.transmit(self.peer._welcomed)
 
-    def _establish(self):
-        early, self._early = self._early, None
-        for number, body in early:
+    def _welcomed(self):
+        if self.closed:
+            return
+        self._opened, held, self.held = True, self.held, None
+        for number, body in held or ():
             self.send(number, body)
+        self.receiver.on_open(2 * (self.local.latency_s + self.remote.latency_s))
+
+    def _rejected(self, refusal):
         if not self.closed:
-            self.receiver.on_open(2 * (self.local.latency_s + self.remote.latency_s))
+            self.closed = True
+            del self.host.ends[self]
+            self.receiver.on_rejected(refusal)
 
-    def ping(self):
+    def _left(self, number):
+        if number in self._unanswered and not self.closed:
+            self.receiver.on_left(number, self.host.now())
+
+    def _hang_up(self):
+        """A caller learns that its session is lost only by using it."""
+        if self.dialed and self._opened and not self._unanswered:
+            self._lost, self.held = True, []
+        else:
+            self._shut(Ending.FORGOTTEN)
+
+    def _shut(self, ending):
         if not self.closed:
-            self.transmit(self.peer._pinged)
-
-    def _pinged(self):
-        if not self.closed:
-            self.transmit(self.peer._ponged)
-
-    def _ponged(self):
-        self.arrivals += 1
-
-    def receive(self, number, body):
-        if len(body) > self._max_bytes:
-            self.close()
-        elif not (self.closed or self._deaf):
-            self.local.received_bytes += len(body)
-            self.arrivals += 1
-            self.receiver.on_frame(number, body)
-
-    def hang_up(self):
-        if not self.closed:
-            self._shut()
-
-    def _shut(self):
-        self.closed = True
-        del self.host.ends[self]
-        self.host.loop.call_soon(lambda: self.receiver.on_close())
+            self.closed = True
+            del self.host.ends[self]
+            if self.receiver:
+                self.host.loop.call_soon(self.receiver.on_close, *[ending] * self.dialed)

@@ -74,6 +74,7 @@ async def test_a_chunk_is_read_under_the_older_versions_that_have_it(world):
     await asyncio.sleep(1)
     world.hold(Supply)
     await switch(off=holders[:6])
+    await file.stat()  # Or its first write would go to the old holders, and the stand-ins would have to fetch that.
     for at in 5, 70:
         content[at * CHUNK_BYTES : (at + 1) * CHUNK_BYTES] = edit = world.random.randbytes(CHUNK_BYTES)
         await file.write(at * CHUNK_BYTES, edit)

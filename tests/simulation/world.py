@@ -124,9 +124,9 @@ class World:
             servers=tuple(replace(entry, retired=entry.retired or entry.key in keys) for entry in self.roster.servers)
         )
 
-    def device(self, **options):
+    def device(self, name="member", **options):
         """A new device with the newest roster, no connections and no memory of any file."""
-        device = SimDevice(self, f"d{len(self.devices)}", identity("member", Role.MEMBER), **options)
+        device = SimDevice(self, f"d{len(self.devices)}", identity(name, Role.MEMBER), **options)
         self.devices.append(device)
         return device
 

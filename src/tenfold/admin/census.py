@@ -31,7 +31,7 @@ class Census:
         """The reply, the reason why the server turned the connection away, or None."""
         async with self._turns:
             link = self._links.to(server)
-            return await link.ask(request, TIMEOUT_S) or link.rejection
+            return await link.ask(request, TIMEOUT_S)
 
     async def ask_all(self, servers: Sequence[ServerEntry], request: Message) -> list[Message | None]:
         return await asyncio.gather(*(self.ask(server, request) for server in servers))

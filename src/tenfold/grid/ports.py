@@ -75,7 +75,8 @@ def _note(notes: Path, grid: Path, ports: Iterable[int]) -> None:
 
 def _is_free(port: int) -> bool:
     try:
-        socket.create_server((LOOPBACK, port)).close()
+        with socket.create_server((LOOPBACK, port)), socket.socket(type=socket.SOCK_DGRAM) as datagrams:
+            datagrams.bind((LOOPBACK, port))
     except OSError:
         return False
     return True

@@ -8,9 +8,12 @@ from typing import Protocol, TypeVar
 
 from tenfold.base import system
 from tenfold.base.threads import Threads
-from tenfold.net import tls
-from tenfold.net.bulk import Traffic
-from tenfold.net.channel import Caller, Channel
+from tenfold.net import listener
+from tenfold.net.budget import Budget
+from tenfold.net.call import Call
+from tenfold.net.channel import Accept, Caller, Channel
+from tenfold.net.uplink import Uplink
+from tenfold.net.ways import Direct, Relayed
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
@@ -31,7 +34,8 @@ class Host:
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
         self._threads = Threads(_THREADS)
-        self._traffic = Traffic()
+        self.budget = Budget(self.now)
+        self.uplink = Uplink(self.now)
         bytes(_KEPT_BLOCK_BYTES)
         weakref.finalize(self, self._threads.close, wait=False)
 
@@ -43,13 +47,15 @@ class Host:
         """Run something slow off the event loop."""
         return await self._threads.run(function)
 
-    def dial(self, server: ServerEntry, receiver: Caller) -> Channel:
-        """Start connecting."""
-        return tls.dial(server, receiver, self._traffic)
+    def dial(self, server: ServerEntry, caller: Caller) -> Channel:
+        """Begin a session. Requests may be sent at once."""
+        return Call(server.key, caller, Direct(server, caller.known), self.uplink, self.budget)
 
-    def dial_through(self, relay: ServerEntry, identity: Identity, key: bytes, receiver: Caller) -> Channel | None:
-        """Start connecting to the server with this key by way of another. None where the network has no relays."""
-        return tls.dial_through(relay, identity, key, receiver, self._traffic)
+    def dial_through(self, relay: ServerEntry, key: bytes, caller: Caller) -> Channel | None:
+        """The same with the server that has this key, by way of another. None where the network has no relays."""
+        return Call(key, caller, Relayed(relay, caller.identity, key), self.uplink, self.budget)
 
-    async def listen(self, address: str, identity: Identity, accept: tls.Accept) -> Listener:
-        return await tls.listen(address, identity, accept)
+    async def listen(self, address: str, identity: Identity, accept: Accept) -> Listener:
+        listening = listener.Listener(identity.signer, accept, self.uplink)
+        await listening.listen(address)
+        return listening

@@ -1,152 +1,177 @@
-"""Requests to one server. A link connects on demand, and what it holds for a silent server is bounded."""
+"""Requests to one server. A link opens a session on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
-import math
 from collections.abc import Callable
-from functools import partial
 
+from msgspec.structs import replace
+
+from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
-from tenfold.net.bulk import BULK
-from tenfold.net.connector import Connector, Route
+from tenfold.net import budget
+from tenfold.net.channel import IDLE_S, Acquaintance, Channel, Ending
 from tenfold.net.host import Host
-from tenfold.net.round_trip import RoundTrip
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, GetHashes, Look, Message, Part, Refused
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Refused
 
 OnReply = Callable[[Message | None], None]
-"""Gets the reply, or None if the connection failed and the request may or may not have been carried out."""
-
-Request = Message | bytes | Callable[[], bytes]
-"""It may be encoded already, or be a function that encodes it once there is a connection."""
+"""Gets the reply, or None if there will be none and the request may or may not have been carried out."""
 
 MAX_UNSENT_BYTES = 16 << 20
 QUIET_S = 1.0
 QUIET_REQUESTS = 32
 """A server that has said nothing for QUIET_S is sent no more than this many requests."""
 DEAD_S = 30.0
-IDLE_S = 600.0
 REVIEW_S = 15.0
 REDIAL_S = (0.02, 1.0)
-_SMALL_FETCH_CHUNKS = 64
-_REPEATED_BYTES = 64 << 10
+RELAY_S = (0.5, 60.0)
+"""Most servers that cannot be reached are simply away, so each try through a relay quadruples the wait."""
 _RELAY_CHOICES = 3
-_TOGETHER_S = 3.0
+_MOST_REPEATS = 2
+_MOST_REQUESTS = 1 << 24
+"""In one session, which keeps its keys far from the limit for random nonces."""
 
 
-def _only_reads(body: bytes) -> bool:
-    try:
-        return isinstance(messages.decode_request(body), Look | Fetch | GetHashes)
-    except Refusal:
-        return False
+class _Asked:
+    __slots__ = ("about", "body", "left_at", "number", "on_reply", "patient", "repeated", "reply_bytes")
+
+    def __init__(self, body: bytes, on_reply: OnReply, patient: bool, reply_bytes: int, about: bytes) -> None:
+        self.body, self.on_reply, self.patient, self.reply_bytes, self.about = (
+            body,
+            on_reply,
+            patient,
+            reply_bytes,
+            about,
+        )
+        self.number = 0
+        self.left_at: float | None = None
+        self.repeated = 0
+        """How many earlier sessions may have carried it out."""
 
 
-def _unless_refused(on_reply: OnReply, reply: Message | None) -> None:
-    on_reply(None if isinstance(reply, Refused) else reply)
+class _Session:
+    """A `Caller`. It passes on what it hears only while the link uses it, or is trying it."""
+
+    channel: Channel
+
+    def __init__(self, link: "Link", *, relayed: bool = False) -> None:
+        self.identity, self.known = link.identity, Acquaintance() if relayed else link.known
+        self.relayed = relayed
+        self.open = False
+        self.number = 0
+        self.on_left, self.on_frame = link.on_left, link.on_frame
+        self._link = link
+
+    def on_open(self, round_trip_s: float) -> None:
+        self.open = True
+        if round_trip_s:
+            self.known.round_trip.add(round_trip_s)
+        self._link.on_open(self)
+
+    def on_silent(self) -> None:
+        if not self.relayed:
+            self._link.try_relay()
+
+    def on_rejected(self, refusal: Refused) -> None:
+        self._link.on_close(self, Ending.UNREACHABLE, refusal)
+
+    def on_close(self, ending: Ending) -> None:
+        self._link.on_close(self, ending)
 
 
 class Link:
     def __init__(self, host: Host, identity: Identity, server: ServerEntry, links: "Links | None" = None) -> None:
         self.server = server
+        self.identity = identity
+        self.known = Acquaintance()
         self.backlog = 0
         """Unanswered requests, not counting patient ones."""
         self.down = False
-        """The last connection failed, and none has worked since."""
-        self.rejection: Refused | None = None
-        """Why the server turned the last connection away."""
+        """The last session failed, and none has worked since."""
         self.fellows: tuple[bytes, ...] = ()
         """The holders of the file that it was last asked about."""
         self._host = host
-        self._links = links
-        self._connector = Connector(host, identity, self)
-        self._waiting: dict[int, tuple[OnReply, float | None]] = {}
-        self._bodies: dict[int, bytes] = {}
-        """Those that have yet to be sent, and the small ones that may have to be sent again."""
-        self._unmade: dict[int, Callable[[], bytes]] = {}
-        self._number = 0
-        self._round_trip = RoundTrip()
-        self._opened_at: float | None = None
-        self._heard_at = 0.0
-        self._dial_at = 0.0
-        self._redial_s = REDIAL_S[0]
+        self._links = links if identity.admission.role == Role.MEMBER else None
+        self._session: _Session | None = None
+        self._trial: _Session | None = None
+        """A session by the other way, direct or relayed. It takes over if it opens."""
+        self._waiting: dict[int, _Asked] = {}
+        self._last_about: dict[bytes, _Asked] = {}
+        self._owed = 0
+        """The part of the backlog that has left this machine."""
+        self._round_trip = self.known.round_trip
+        self._rejection: Refused | None = None
+        self._heard_at = self._dial_at = self._relay_at = 0.0
+        self._redial_s, self._relay_s = REDIAL_S[0], RELAY_S[0]
         self._timer: asyncio.TimerHandle | None = None
-        self.observers: dict[Callable[[], None], None] = {}
-        """Each is called whenever a connection has been made or lost."""
         self._closed = False
 
     @property
     def connected(self) -> bool:
-        """Whether a request would leave at once. If not, it first waits two round trips for the handshakes."""
-        return self._opened_at is not None
+        """Whether the server has answered in the current session. A request does not wait for that."""
+        return self._session is not None and self._session.open
 
     @property
-    def route(self) -> Route | None:
-        return self._connector.current.route if self._connector.current else None
+    def relayed(self) -> bool:
+        return self._session is not None and self._session.relayed
 
     @property
     def round_trip_s(self) -> float:
-        """A running mean over the handshake and prompt requests, without the time to connect; 0 before the first."""
+        """A running mean over openings and small, prompt requests; 0 before the first."""
         return self._round_trip.mean_s
 
     @property
     def least_s(self) -> float:
-        """The quickest round trip on the latest connection. Unlike the mean, it does not change with the load."""
+        """The quickest round trip. Unlike the mean, it does not change with the load."""
         return self._round_trip.least_s
 
     @property
     def answers(self) -> bool:
-        return self.connected and self.silent_s() <= self.overdue_s()
+        return self.connected and self.silent_s() <= max(self.overdue_s(), RELAY_S[0] / 2)
 
     def overdue_s(self) -> float:
-        """How long after a request is sent its reply counts as late. Without a connection, that includes making one."""
-        return self._round_trip.overdue_s() + (0 if self.connected else 2 * self._round_trip.mean_s)
+        """How long after a request has left its reply counts as late."""
+        return self._round_trip.overdue_s()
 
     def silent_s(self) -> float:
-        """How long the server has owed an answer without giving any."""
-        return self._host.now() - self._heard_at if self.backlog else 0.0
+        """How long the server has owed an answer without giving any. Time in this machine's queue does not count."""
+        silent_s = self._host.now() - self._heard_at if self._owed else 0.0
+        if self.backlog > self._owed and self._session:
+            return max(silent_s, self._session.channel.stalled_s())
+        return silent_s
+
+    def asked_at(self, about: bytes) -> float:
+        """When the last unanswered request about a file left, or 0. While it waits for the line, that is now."""
+        asked = self._last_about.get(about)
+        return self._due_from(asked) if asked else 0.0
 
     def connect(self) -> bool:
-        """Dial ahead of a request. Whether a connection is there or on its way, which just after a failure none is."""
-        if self.connected or self._connector.is_dialling(Route.DIRECT):
-            return True
-        now = self._host.now()
-        if self._closed or now < self._dial_at:
-            return False
-        self._heard_at = now
-        self._connector.dial()
-        self._review_later()
-        return True
+        """Open a session ahead of a request. False if that is already known to fail, as when there is no network."""
+        return self._ensure_session() and self._session is not None and not self._session.channel.is_refused()
 
-    def send(self, request: Request, on_reply: OnReply, *, patient: bool = False) -> None:
-        """Send a request. `on_reply` is called once, later.
+    def send(
+        self,
+        request: Message | bytes,
+        on_reply: OnReply,
+        *,
+        patient: bool = False,
+        reply_bytes: int = 0,
+        about: bytes = b"",
+    ) -> None:
+        """Send a request, which may be encoded already. `on_reply` is called once, later.
 
-        A server may sit on a `patient` request without seeming slow.
+        A server may sit on a `patient` request without seeming slow. `reply_bytes` is about how much data the reply
+        will have. Requests `about` one file leave in order.
         """
-        current = self._connector.current
-        if not (current or self.connect()) or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
-            asyncio.get_running_loop().call_soon(on_reply, None)
-            return
-        now = self._host.now()
-        if not patient:
-            if not self.backlog:
-                self._heard_at = now
-            self.backlog += 1
-        self._connector.watch()
-        number = self._number = self._number % (BULK - 2) + 1
-        if callable(request) and not current:
-            self._unmade[number], request = request, b""
-        body = request() if callable(request) else request if isinstance(request, bytes) else messages.encode(request)
-        if isinstance(request, Part) or (isinstance(request, Fetch) and request.count > _SMALL_FETCH_CHUNKS):
-            number |= BULK
-        self._waiting[number] = on_reply, None if patient else now
-        if current:
-            current.channel.send(number, body)
-        if not current or len(body) <= _REPEATED_BYTES:
-            self._bodies[number] = body
+        self._send(request, on_reply, patient, reply_bytes, about)
 
-    async def ask(self, request: Message | bytes, timeout_s: float, *, patient: bool = False) -> Message | None:
-        """The reply, or None if the connection fails or the time runs out."""
+    async def ask(
+        self, request: Message | bytes, timeout_s: float, *, patient: bool = False, about: bytes = b""
+    ) -> Message | None:
+        """The reply, or None if the session fails or the time runs out. That runs from when the request has left."""
         loop = asyncio.get_running_loop()
         future: asyncio.Future[Message | None] = loop.create_future()
 
@@ -154,17 +179,24 @@ class Link:
             if not future.done():
                 future.set_result(reply)
 
-        self.send(request, settle, patient=patient)
-        timer = loop.call_later(timeout_s, settle, None)
+        def expire() -> None:
+            if (left_s := self._due_from(asked) + timeout_s - self._host.now()) > 0.01:
+                timers.append(loop.call_later(left_s, expire))
+            else:
+                settle(None)
+
+        asked = self._send(request, settle, patient, 0, about)
+        timers = [loop.call_later(timeout_s, expire)]
         try:
             return await future
         finally:
-            timer.cancel()
+            timers[-1].cancel()
 
     def aim(self, server: ServerEntry) -> None:
         """Take a newer entry. Failures at an old address are no reason to wait before trying the new one."""
         if server.address != self.server.address:
             self.reset()
+            self.known = Acquaintance()
             self._dial_at, self._redial_s = 0.0, REDIAL_S[0]
         self.server = server
 
@@ -173,103 +205,177 @@ class Link:
         self.reset()
 
     def reset(self) -> None:
-        """Drop the connection. The next request makes a new one."""
-        self._connector.drop()
-        self._lose_connection(failed=bool(self._waiting))
+        """End the session. The next request opens a new one."""
+        self._end_trial()
+        self._end_session(failed=bool(self._waiting))
+
+    # ---- From sessions ----
+
+    def on_open(self, session: _Session) -> None:
+        if session is self._trial:
+            self._trial = None
+            self._use(session)
+        elif self._trial and not session.relayed:
+            self._end_trial()
+        self._rejection, self._relay_s, self._relay_at = None, RELAY_S[0], 0.0
+
+    def on_left(self, number: int, time_s: float) -> None:
+        if (asked := self._waiting.get(number)) and asked.left_at is None:
+            self._note_left(asked, time_s)
+
+    def on_frame(self, number: int, body: bytes, replayable: bool) -> None:
+        asked = self._waiting.pop(number, None)
+        if not asked:
+            return
+        reply: Message | None
+        try:
+            reply = messages.decode_reply(body)
+        except Refusal:
+            reply = None
+        now = self._heard_at = self._host.now()
+        if self.down:
+            self.down, self._rejection, self._redial_s = False, None, REDIAL_S[0]
+        if asked.about and self._last_about.get(asked.about) is asked:
+            del self._last_about[asked.about]
+        if not asked.patient:
+            self.backlog -= 1
+            if asked.left_at is not None:
+                self._owed -= 1
+                if len(body) + len(asked.body) <= MAX_DATAGRAM_MESSAGE_BYTES:
+                    self._round_trip.add(now - asked.left_at)
+        if isinstance(reply, Refused):
+            reply.doubtful |= replayable or asked.repeated > 0
+        else:
+            self._host.budget.earn()
+        asked.body = b""
+        asked.on_reply(reply)
+
+    def on_close(self, session: _Session, ending: Ending, refusal: Refused | None = None) -> None:
+        if session is self._trial:
+            self._trial = None
+        elif session is not self._session:
+            return
+        elif ending is Ending.FORGOTTEN and not self._waiting:
+            self._end_session(failed=False)
+        elif (
+            ending is Ending.FORGOTTEN
+            and all(asked.repeated < _MOST_REPEATS for asked in self._waiting.values())
+            and self._host.budget.take(budget.DIAL)
+        ):
+            self._use(self._dial())
+        else:
+            # Callers hear at once, since the server is probably away. If a relay gets through, their retry finds it.
+            self._rejection = refusal
+            self._end_session(failed=True)
+            if not refusal:
+                self.try_relay()
+
+    # ---- Sessions ----
+
+    def _send(
+        self, request: Message | bytes, on_reply: OnReply, patient: bool, reply_bytes: int, about: bytes
+    ) -> _Asked:
+        if isinstance(request, Fetch):
+            reply_bytes = request.count * RECORD_BYTES
+        body = request if isinstance(request, bytes) else messages.encode(request)
+        asked = _Asked(body, on_reply, patient, reply_bytes, about)
+        if not self._ensure_session() or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
+            asyncio.get_running_loop().call_soon(on_reply, self._rejection)
+        else:
+            self._hand_over(asked)
+        return asked
+
+    def _ensure_session(self) -> bool:
+        session, now = self._session, self._host.now()
+        if session and session.number < _MOST_REQUESTS and (self._waiting or now < self._heard_at + IDLE_S):
+            return True
+        if self._closed or (not session and now < self._dial_at):
+            return False
+        self._heard_at = now
+        self._use(self._dial())
+        return True
+
+    def _hand_over(self, asked: _Asked) -> None:
+        session = self._session
+        assert session
+        asked.number = session.number = session.number + 1
+        self._waiting[asked.number] = asked
+        self.backlog += not asked.patient
+        after = 0
+        if asked.about:
+            earlier = self._last_about.get(asked.about)
+            after, self._last_about[asked.about] = earlier.number if earlier else 0, asked
+        if session.channel.send(asked.number, asked.body, asked.reply_bytes, after):
+            self._note_left(asked, self._host.now())
+
+    def _note_left(self, asked: _Asked, time_s: float) -> None:
+        asked.left_at = time_s
+        if not asked.patient:
+            if not self._owed and not asked.repeated:
+                self._heard_at = asked.left_at
+            self._owed += 1
+
+    def _due_from(self, asked: _Asked) -> float:
+        if asked.left_at is not None:
+            return asked.left_at
+        return self._host.now() - self.silent_s() if self._waiting.get(asked.number) is asked else 0.0
+
+    def _dial(self) -> _Session:
+        session = _Session(self)
+        session.channel = self._host.dial(self.server, session)
+        return session
+
+    def _use(self, session: _Session) -> None:
+        """Go over to this session, and repeat there whatever is unanswered."""
+        waiting = self._clear()
+        self._session, self._round_trip = session, session.known.round_trip
+        for asked in waiting:
+            asked.repeated, asked.left_at = asked.repeated + 1, None
+            self._hand_over(asked)
+        self._review_later()
+
+    def _clear(self) -> list[_Asked]:
+        if self._session:
+            self._session.channel.close()
+        waiting, self._waiting, self._last_about = list(self._waiting.values()), {}, {}
+        self._session, self.backlog, self._owed = None, 0, 0
+        return waiting
+
+    def _end_session(self, *, failed: bool) -> None:
+        rejection = self._rejection and replace(self._rejection, doubtful=True)
+        if failed:
+            self.down, self.known.endpoint = True, None
+            self._dial_at = self._host.now() + self._redial_s
+            self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
+        for asked in self._clear():
+            asked.body = b""
+            asyncio.get_running_loop().call_soon(asked.on_reply, rejection)
         if self._timer:
             self._timer.cancel()
             self._timer = None
 
-    def drop_if_idle_since(self, time_s: float) -> None:
-        if self._opened_at is not None and not self.backlog and max(self._opened_at, self._heard_at) <= time_s:
-            self._connector.drop()
-            self._lose_connection(failed=False)
+    def _end_trial(self) -> None:
+        if self._trial:
+            self._trial.channel.close()
+            self._trial = None
 
-    # ---- From the connector ----
-
-    def find_relay(self) -> ServerEntry | None:
-        return self._links.find_relay(self) if self._links else None
-
-    def on_forgotten(self) -> None:
-        if self._links:
-            self._links.suspect_network(self._heard_at)
-
-    def on_open(self, round_trip_s: float) -> None:
-        if self.connected:
-            self._prepare_to_repeat()
-        self._opened_at = self._host.now()
-        self._round_trip = RoundTrip()
-        self._round_trip.add(round_trip_s)
-        assert self._connector.current
-        unmade, self._unmade = self._unmade, {}
-        self._bodies |= {number: make() for number, make in unmade.items() if number in self._bodies}
-        for number, body in self._bodies.items():
-            self._connector.current.channel.send(number, body)
-        self._bodies = {number: body for number, body in self._bodies.items() if len(body) <= _REPEATED_BYTES}
-        for observer in self.observers:
-            observer()
-
-    def on_frame(self, number: int, body: bytes) -> None:
-        try:
-            reply = messages.decode_reply(body)
-        except Refusal:
-            self.reset()
+    def try_relay(self) -> None:
+        now = self._host.now()
+        if self._trial or not self._links or now < self._relay_at or not (relay := self._links.find_relay(self)):
             return
-        if not number:
-            self.down, self.rejection = True, reply if isinstance(reply, Refused) else None
-            self.reset()
-            return
-        entry = self._waiting.pop(number, None)
-        if not entry:
-            self.reset()
-            return
-        on_reply, sent_at = entry
-        self._bodies.pop(number, None)
-        self._heard_at = self._host.now()
-        if self.down:
-            self.down, self.rejection, self._redial_s = False, None, REDIAL_S[0]
-        if sent_at is not None:
-            self.backlog -= 1
-            if not number & BULK:
-                self._round_trip.add(self._heard_at - max(sent_at, self._opened_at or sent_at))
-        on_reply(reply)
-
-    def on_close(self) -> None:
-        self._lose_connection(failed=bool(self._waiting) or not self.connected)
-
-    def _prepare_to_repeat(self) -> None:
-        """A new connection takes over. Every request may be carried out twice, as a caller's retry would have it.
-
-        But a refusal then no longer shows that nothing was changed, so the caller gets None for it, except for reads.
-        """
-        for number, (on_reply, sent_at) in list(self._waiting.items()):
-            if number in self._bodies:
-                if not _only_reads(self._bodies[number]):
-                    self._waiting[number] = partial(_unless_refused, on_reply), sent_at
-            else:
-                del self._waiting[number]
-                self.backlog -= sent_at is not None
-                asyncio.get_running_loop().call_soon(on_reply, None)
-
-    def _lose_connection(self, *, failed: bool) -> None:
-        waiting, self._waiting, self._bodies = self._waiting, {}, {}
-        self.backlog, self._opened_at, self._unmade = 0, None, {}
-        if failed:
-            self.down = True
-            self._dial_at = self._host.now() + self._redial_s
-            self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
-        for on_reply, _ in waiting.values():
-            asyncio.get_running_loop().call_soon(on_reply, None)
-        for observer in self.observers:
-            observer()
+        trial = _Session(self, relayed=True)
+        if self._host.budget.take(2 * budget.DIAL) and (
+            channel := self._host.dial_through(relay, self.server.key, trial)
+        ):
+            trial.channel, self._trial = channel, trial
+            self._relay_at, self._relay_s = now + self._relay_s, min(4 * self._relay_s, RELAY_S[1])
 
     def _congested(self) -> bool:
-        current = self._connector.current
-        unsent_bytes = current.channel.unsent_bytes() if current else sum(map(len, self._bodies.values()))
+        assert self._session
         return (
             len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
             or self.silent_s() > QUIET_S
-            or unsent_bytes > MAX_UNSENT_BYTES
+            or self._session.channel.unsent_bytes() > MAX_UNSENT_BYTES
         )
 
     def _review_later(self) -> None:
@@ -277,14 +383,15 @@ class Link:
             self._timer = asyncio.get_running_loop().call_later(REVIEW_S, self._review)
 
     def _review(self) -> None:
-        """Give up on a server that answers nothing, close an idle connection, and try to do without a relay."""
+        """Give up on a server that answers nothing, end an idle session, and try to do without a relay."""
         self._timer = None
         quiet_s = self._host.now() - self._heard_at
-        if quiet_s > (IDLE_S if self.connected and not self.backlog else DEAD_S):
+        if self.silent_s() > DEAD_S or (not self.backlog and quiet_s > (IDLE_S if self.connected else DEAD_S)):
             self.reset()
             return
-        if self.route is Route.RELAYED:
-            self._connector.dial()
+        if self.relayed:
+            self._end_trial()
+            self._trial = self._dial()
         self._review_later()
 
 
@@ -295,7 +402,6 @@ class Links:
         self._host = host
         self._identity = identity
         self._links: dict[bytes, Link] = {}
-        self._suspected_at = -math.inf
         self._closed = False
 
     def to(self, server: ServerEntry) -> Link:
@@ -313,16 +419,6 @@ class Links:
         for link in self._links.values():
             link.close()
 
-    def suspect_network(self, since: float) -> None:
-        """A connection has been dead since then, though its server is up. After two, the idle ones are taken for dead.
-
-        Each would otherwise cost most of a second when it is next used, and one save uses several in turn.
-        """
-        before, self._suspected_at = self._suspected_at, self._host.now()
-        if self._suspected_at < before + _TOGETHER_S:
-            for link in list(self._links.values()):
-                link.drop_if_idle_since(since)
-
     def find_relay(self, target: Link) -> ServerEntry | None:
         """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one.
 
@@ -331,8 +427,6 @@ class Links:
         fellows = (self._links.get(key) for key in target.fellows)
         if not target.fellows or sum(bool(link and link.answers) for link in fellows) >= WRITE_QUORUM:
             return None
-        reached = [
-            link for link in self._links.values() if link is not target and link.route is Route.DIRECT and link.answers
-        ]
+        reached = [link for link in self._links.values() if link is not target and not link.relayed and link.answers]
         nearest = sorted(reached, key=lambda link: link.least_s)[:_RELAY_CHOICES]
         return self._host.random.choice(nearest).server if nearest else None

@@ -21,12 +21,18 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+def numeric(address: str) -> Endpoint | None:
+    """None for a name, or for what is no address at all."""
+    try:
+        return _look_up(address, socket.AI_NUMERICHOST)[0]
+    except OSError:
+        return None
+
+
 async def resolve(address: str) -> list[Endpoint]:
     """In the system's order of preference. Raises OSError if there are none."""
-    try:
-        return _look_up(address, socket.AI_NUMERICHOST)
-    except socket.gaierror:
-        pass
+    if endpoint := numeric(address):
+        return [endpoint]
     fresh: Future[list[Endpoint]] = Future()
     fresh.set_running_or_notify_cancel()  # So that a caller who gives up does not cancel it for the others.
     lookup = _lookups.setdefault(address, fresh)

@@ -1,22 +1,122 @@
-"""Making TCP connections quickly, and listening for them."""
+"""Packets over TCP, each after its length in four bytes. This carries what is too large for datagrams."""
 
 import asyncio
+import contextlib
 import itertools
 import socket
-import time
+import sys
+from collections.abc import Callable
+from typing import cast
 
-from tenfold.net import tuning
 from tenfold.net.names import Endpoint, resolve
 
 ATTEMPT_GAP_S = 0.25
 CONNECT_S = 3.0
 BACKLOG = 1024
 
-Connected = tuple[asyncio.Transport, float]
-"""With the round trip that its handshake took. It has no protocol of its own yet."""
+MAX_PACKET_BYTES = 512 << 10
+_PREFIX_BYTES = 4
+_RTO_MIN_US = 20_000
+_TCP_RTO_MIN_US = 45
+"""Linux 6.15's option, which Python has no name for."""
 
 
-async def connect(address: str) -> Connected:
+def ignore(*_: object) -> None:
+    pass
+
+
+class Stream(asyncio.Protocol):
+    reliable = True
+
+    def __init__(self, most_unsent_bytes: int = 16 << 20) -> None:
+        self._most_unsent_bytes = most_unsent_bytes
+        self.on_packet: Callable[[memoryview], None] = ignore
+        self.on_end: Callable[[], None] = ignore
+        """Called once, also after `close`, and never from inside it."""
+        self.on_begun: Callable[[int], None] = ignore
+        """Hears how many bytes are held of a packet that is still arriving."""
+        self.max_bytes = MAX_PACKET_BYTES
+        self._transport: asyncio.Transport | None = None
+        self._begun = bytearray()
+        self._corked: list[bytes] = []
+
+    @property
+    def closed(self) -> bool:
+        return self._transport is None
+
+    @property
+    def peer(self) -> Endpoint | None:
+        address = self._transport and self._transport.get_extra_info("peername")
+        return Endpoint(socket.AF_INET if len(address) == 2 else socket.AF_INET6, address) if address else None
+
+    def send(self, packet: bytes) -> None:
+        """All that is sent in one turn of the loop leaves in one write."""
+        if self._transport:
+            if not self._corked:
+                asyncio.get_running_loop().call_soon(self._flush)
+            self._corked += len(packet).to_bytes(_PREFIX_BYTES), packet
+
+    def unsent_bytes(self) -> int:
+        return self._transport.get_write_buffer_size() + sum(map(len, self._corked)) if self._transport else 0
+
+    def close(self) -> None:
+        self._flush()
+        transport, self._transport = self._transport, None
+        if transport:
+            transport.abort()
+
+    def pause_reading(self) -> None:
+        if self._transport:
+            self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        if self._transport:
+            self._transport.resume_reading()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(self._most_unsent_bytes, self._most_unsent_bytes)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport, self._begun = None, bytearray()
+        self.on_end()
+
+    def pause_writing(self) -> None:
+        """A peer that reads nothing would otherwise pile up the echoes that it asks for."""
+        self.pause_reading()
+
+    def resume_writing(self) -> None:
+        self.resume_reading()
+
+    def data_received(self, data: bytes) -> None:
+        whole: bytes | bytearray = data
+        if was_begun := bool(self._begun):
+            self._begun += data
+            whole = self._begun
+        view, at = memoryview(whole), 0
+        while self._transport and len(view) >= at + _PREFIX_BYTES:
+            length = int.from_bytes(view[at : at + _PREFIX_BYTES])
+            stop = at + _PREFIX_BYTES + length
+            if length > self.max_bytes:
+                self.close()
+            elif stop > len(view):
+                break
+            else:
+                self.on_packet(view[at + _PREFIX_BYTES : stop])
+                at = stop
+        if at or not was_begun:
+            self._begun = bytearray(view[at:])
+        view.release()
+        if self._transport and (was_begun or self._begun):
+            self.on_begun(len(self._begun))
+
+    def _flush(self) -> None:
+        corked, self._corked = self._corked, []
+        if corked and self._transport and not self._transport.is_closing():
+            self._transport.writelines(corked)
+
+
+async def connect(address: str) -> Stream:
     """Raises OSError.
 
     The attempts overlap, as in Happy Eyeballs (RFC 8305): the next begins when one fails or has taken ATTEMPT_GAP_S.
@@ -24,7 +124,7 @@ async def connect(address: str) -> Connected:
     """
     endpoints = _alternate_families(await resolve(address))
     again = endpoints[:1] if len(endpoints) == 1 else []
-    attempts: set[asyncio.Task[Connected]] = set()
+    attempts: set[asyncio.Task[Stream]] = set()
     try:
         while True:
             if endpoints:
@@ -50,7 +150,7 @@ async def listen(address: str) -> socket.socket:
     if where[0] == "::" and not both:
         family, where = socket.AF_INET, ("0.0.0.0", where[1])
     listening = socket.create_server(where, family=family, backlog=BACKLOG, dualstack_ipv6=both)
-    tuning.tune(listening, tuning.SERVER_IDLE_S)
+    _tune(listening)
     return listening
 
 
@@ -60,13 +160,23 @@ def _alternate_families(endpoints: list[Endpoint]) -> list[Endpoint]:
     return [endpoint for pair in itertools.zip_longest(preferred, others) for endpoint in pair if endpoint]
 
 
-async def _attempt(endpoint: Endpoint) -> Connected:
-    loop, began_at = asyncio.get_running_loop(), time.perf_counter()
+async def _attempt(endpoint: Endpoint) -> Stream:
+    loop = asyncio.get_running_loop()
     async with asyncio.timeout(CONNECT_S):
-        transport, _ = await loop.create_connection(asyncio.Protocol, *endpoint.address[:2], family=endpoint.family)
-    return transport, time.perf_counter() - began_at
+        transport, stream = await loop.create_connection(Stream, *endpoint.address[:2], family=endpoint.family)
+    if transport.is_closing():
+        raise ConnectionResetError
+    _tune(transport.get_extra_info("socket"))
+    return stream
 
 
-def _discard(attempt: asyncio.Task[Connected]) -> None:
+def _discard(attempt: asyncio.Task[Stream]) -> None:
     if not attempt.cancelled() and not attempt.exception():
-        attempt.result()[0].abort()
+        attempt.result().close()
+
+
+def _tune(connected: socket.socket) -> None:
+    """A lost packet with none behind it otherwise costs 200 ms more than the round trip. A listener passes this on."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # An older kernel does without.
+            connected.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _RTO_MIN_US)

@@ -34,7 +34,7 @@ class Delays:
             on_reply(reply)
 
         sent_at = self._now()
-        return take if link.connected else on_reply
+        return take if link.round_trip_s else on_reply
 
     def _delay_s(self, link: Link) -> float:
         delay_s, noted_at = self._delays.get(link.server.key, (0.0, 0.0))

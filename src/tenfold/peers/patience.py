@@ -2,9 +2,13 @@
 
 import asyncio
 
+from tenfold.net import budget
 from tenfold.net.host import Host
 
 _FIRST_PAUSE_S = 0.01
+_LONGEST_PAUSE_S = 0.5
+_UNFUNDED_PAUSE_S = 1.2
+"""With the budget for repeats spent. To wait for the budget instead would fail operations after an outage has ended."""
 
 
 class Patience:
@@ -35,5 +39,6 @@ class Patience:
         return self._failures > 1 and self._host.now() >= self._deadline + self._extra_s
 
     async def pause(self) -> None:
-        await asyncio.sleep(self._pause_s * self._host.random.uniform(0.5, 1.5))
-        self._pause_s = min(2 * self._pause_s, 0.5)
+        pause_s = self._pause_s if self._host.budget.take(budget.ROUND) else _UNFUNDED_PAUSE_S
+        await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
+        self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)

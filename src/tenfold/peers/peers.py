@@ -12,7 +12,6 @@ from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
 
 DEFAULT_TIMEOUT_S = 10.0
-_LINE_BYTES_S = 2.5e6
 _REMEMBERED_STATEMENTS = 1024
 
 
@@ -30,7 +29,7 @@ class Peers:
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)
-        self.admission = Admission(lambda: _LINE_BYTES_S)
+        self.admission = Admission(lambda: host.uplink.pace.line_bytes_s)
         self.borrowed_keys: dict[bytes, bytes] = {}
         """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
         self._links: dict[bytes, Link] = {}

@@ -2,13 +2,11 @@
 
 from functools import partial
 
-from msgspec.structs import replace
-
 from tenfold.base.waiting import Signal
 from tenfold.config.units import show_size
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
-from tenfold.net.link import Request
+from tenfold.net.link import Link
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
@@ -47,19 +45,19 @@ class Round:
         self.started_at = peers.host.now()
         self._witnesses = Witnesses(peers.groups.view(index))
 
-    def expect(self, key: bytes) -> None:
+    def expect(self, key: bytes) -> Link:
         self.pending[key] = self.pending.get(key, 0) + 1
-        self.peers.link(key).fellows = self.holders.servers
+        link = self.peers.link(key)
+        link.fellows = self.holders.servers
+        return link
 
-    def send(self, key: bytes, request: Request, *, patient: bool = False) -> None:
-        self.expect(key)
-        self.peers.link(key).send(request, partial(self.receive, key), patient=patient)
+    def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
+        about = b"" if patient else self.index
+        self.expect(key).send(request, partial(self.receive, key), patient=patient, about=about)
 
     def receive(self, key: bytes, reply: Message | None) -> None:
         if owed := self.pending.pop(key) - 1:
             self.pending[key] = owed
-        if not reply and (rejection := self.peers.link(key).rejection):
-            reply = replace(rejection, doubtful=True)
         if reply:
             self.replies[key] = reply
             self.shed += is_shed(reply)

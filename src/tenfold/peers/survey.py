@@ -4,7 +4,7 @@ from collections.abc import Callable, Container, Iterable
 from functools import cache, partial
 
 from tenfold.errors import RefusedError
-from tenfold.format.chunks import NEEDED_SHARES
+from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.peers.gathering import EDITED_CHUNKS
@@ -57,20 +57,18 @@ class Survey(Round):
             servers.sort(key=self.peers.cost_s)
         encoded = cache(lambda hint: messages.encode(request(*hint)))
 
-        def body_for(key: bytes) -> bytes:
-            return encoded(self.hint_for(key, hint))
-
         for key in servers:
-            link, take = self.peers.link(key), partial(self.receive, key)
-            self.expect(key)
-            link.send(partial(body_for, key), take if patient else self.peers.delays.timed(link, take), patient=patient)
+            link, take, own = self.expect(key), partial(self.receive, key), self.hint_for(key, hint)
+            timed = take if patient or not own[1] else self.peers.delays.timed(link, take)
+            link.send(encoded(own), timed, patient=patient, reply_bytes=own[1] * RECORD_BYTES)
 
     def hint_for(self, key: bytes, hint: Hint) -> Hint:
-        """The first few to be asked get the hint. With no connections, those are the ones that connect first.
+        """The first few to be asked get the hint. One more does if their distance is unknown.
 
         A stand-in may hold only recent changes, so it is not counted among those few.
         """
-        wanted = NEEDED_SHARES + 1 + (self.writing and hint[1] <= EDITED_CHUNKS)
+        is_blind = not self.peers.link(key).round_trip_s
+        wanted = NEEDED_SHARES + 1 + (is_blind or (self.writing and hint[1] <= EDITED_CHUNKS))
         if hint[1] and self._likely_suppliers < wanted:
             self._hints[key] = hint
             self._likely_suppliers += self.peers.groups.is_preferred(self.index, key)

@@ -23,7 +23,6 @@ CLOSING_S = 1.0
 PIN_EVERY_S = 10.0
 _LEAST_TURN_S = 0.1
 _USUAL_ROUND_TRIP_S = 0.1
-_SLOWEST_UPLINK_BYTES_S = 50_000
 _USUAL_UPLINK_BYTES_S = 500_000
 _LONGEST_OUTAGE_S = 900.0
 
@@ -34,10 +33,8 @@ def quorum_round_trip_s(links: Iterable[Link]) -> float:
 
 
 def first_answers_s(links: Sequence[Link]) -> float:
-    """The same, with the time to connect where that is needed, and a guess for those never reached."""
-    if sum(link.connected for link in links) >= WRITE_QUORUM:
-        return quorum_round_trip_s(links)
-    return 3 * (quorum_round_trip_s(links) or _USUAL_ROUND_TRIP_S)
+    """The same, with a guess where too few have ever been reached."""
+    return sorted(link.round_trip_s or _USUAL_ROUND_TRIP_S for link in links)[WRITE_QUORUM - 1]
 
 
 def responsive(links: Iterable[Link]) -> int:
@@ -56,11 +53,6 @@ def backed_off(seconds: float, losses: int) -> float:
 def turn_s(round_trip_s: float, losses: int, work_s: float) -> float:
     """How long rivals are kept waiting for a session's write. `work_s` is how long its last attempt took."""
     return backed_off(_LEAST_TURN_S + 4 * round_trip_s, losses) + 2 * work_s
-
-
-def delivery_s(sent_bytes: int) -> float:
-    """How long a version may go without progress."""
-    return LATE_S + sent_bytes / _SLOWEST_UPLINK_BYTES_S
 
 
 def distance_s(link: Link) -> float:

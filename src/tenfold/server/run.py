@@ -18,10 +18,10 @@ from tenfold.config.server import ServerFolder, load_server
 from tenfold.config.text import cannot_listen
 from tenfold.errors import TenfoldError
 from tenfold.net.host import Host
+from tenfold.net.listener import MAX_STREAMS
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
-from tenfold.server.serving.connection import MAX_CONNECTIONS
 from tenfold.store.disk import FolderDisk
 from tenfold.store.errors import ForgottenError, StoreError
 from tenfold.store.store import Store
@@ -29,7 +29,7 @@ from tenfold.store.store import Store
 log = logging.getLogger(__name__)
 
 PROGRESS_FOLDER = "progress"
-OPEN_FILES = 2 * MAX_CONNECTIONS
+OPEN_FILES = 2 * MAX_STREAMS
 
 
 def run_server(path: Path, on_listening: Callable[[], None] = lambda: None) -> None:

@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenfold.base.waiting import abandon
 from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
@@ -85,7 +87,9 @@ class MultipartUpload(Upload):
             while isinstance(reply, Done) and (parts or in_flight):
                 while parts and sum(max(n, _LEAST_PART_CHUNKS) for n, _ in in_flight) < window * MAX_RUN_CHUNKS:
                     part = parts.popleft()
-                    in_flight.append((part[2], asyncio.create_task(self._send_part(key, commit, *part))))
+                    in_flight.append(
+                        (part[2], asyncio.create_task(self._send_part(delivery.index, key, commit, *part)))
+                    )
                 asked_at = now()
                 reply = await in_flight[0][1]
                 # Parts beyond what the link needs would only delay this device's other requests.
@@ -103,20 +107,23 @@ class MultipartUpload(Upload):
         finally:
             abandon(task for _, task in in_flight)
         if isinstance(reply, Done):
-            self._peers.link(key).send(commit, partial(delivery.receive, key))
+            self._peers.link(key).send(commit, partial(delivery.receive, key), about=delivery.index)
         else:
-            delivery.receive(key, reply if isinstance(reply, Refused) else None)
+            # No commit has been sent, so nothing can have been stored.
+            delivery.receive(key, replace(reply, doubtful=False) if isinstance(reply, Refused) else None)
 
-    async def _send_part(self, key: bytes, commit: Commit, first: int, slot: int, count: int) -> Message | None:
+    async def _send_part(
+        self, index: bytes, key: bytes, commit: Commit, first: int, slot: int, count: int
+    ) -> Message | None:
         link, spool = self._peers.link(key), self.draft.spool
         proof = b"".join([self._tiling[node] for node in tree.around([(first, count)], self._chunks)])
         timeout_s = 6 * self._peers.timeout_s
         if (key, slot) in self._delivered:
-            reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s)
+            reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s, about=index)
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
                 return reply
         records = await spool.records(slot, count, commit.share)
-        reply = await link.ask(Part(commit.header, commit.share, first, records, proof), timeout_s)
+        reply = await link.ask(Part(commit.header, commit.share, first, records, proof), timeout_s, about=index)
         if isinstance(reply, Done):
             self._delivered.add((key, slot))
         return reply

@@ -18,7 +18,7 @@ from tenfold.client.write.edits import Edit, Results, apply_all
 from tenfold.client.write.line import Batch, State
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
-from tenfold.client.write.upload import Delivery, SmallUpload, Upload, until_connected
+from tenfold.client.write.upload import Delivery, SmallUpload, Upload
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
@@ -207,12 +207,12 @@ class Saver:
         finder = self._finder
         claim, save.session.claim = save.session.claim, None
         links = finder.links()
+        if claim and claim.base and sum(link.connected or link.connect() for link in links) < WRITE_QUORUM:
+            claim = None  # A version that reached fewer than seven would leave the edit's outcome unknown.
         # A new file does not wait to hear from silent servers: they ration claims on files that they do not have.
         likely = sum(not link.down for link in links) if claim and not claim.base else timing.responsive(links)
         if not (claim and likely >= WRITE_QUORUM and claim.is_worth_using(finder.floor, self._host.wall_us())):
             return Event.NO_CLAIM if self._line.is_first(save.batch) else Event.OVERTAKEN
-        for link in links:
-            link.connect()
         tip = self._batcher.tip
         base = tip if tip and tip.header is claim.base else None
         if claim.base and not base:
@@ -288,8 +288,6 @@ class Saver:
     async def _write(self, save: _Save) -> Event:
         attempt, batch, session, upload = save.attempt, save.batch, save.session, save.attempt.upload
         assert upload
-        if attempt.standing and attempt.base:
-            await until_connected(self._finder.links())
         if batch.state is State.STRANDED or self._finder.floor.sequence >= attempt.sequence:
             return Event.OVERTAKEN
         more = not upload.draft.slots and self._claims.keeps_turn(batch.edits[0].queued_at)

@@ -1,57 +1,32 @@
 """Turning a draft into a tree and sending it. A small change is one message; `multipart` has the large ones."""
 
 import asyncio
-import contextlib
 from abc import ABC, abstractmethod
 from functools import partial
 
-from tenfold.base.waiting import Signal, together
+from tenfold.base.waiting import together
 from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import SMALL_BYTES
-from tenfold.errors import UnavailableError
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
-from tenfold.net.link import Link
 from tenfold.peers import timing
 from tenfold.peers.fetch import Fetcher, compute
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.twins import tag_of
 from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Write
 
 _AWAITED = WRITE_QUORUM + 1
 """In the slowest saves one of the nearest seven has lost a packet, so the eighth decides."""
-
-
-async def until_connected(links: list[Link]) -> None:
-    """A version that is sent to fewer than seven has an unknown outcome. Waiting for the seventh costs no time."""
-
-    def connected() -> int:
-        return sum(link.connected for link in links)
-
-    def is_decided() -> bool:
-        return connected() >= WRITE_QUORUM or sum(link.down and not link.connected for link in links) > LIARS
-
-    if connected() < WRITE_QUORUM:
-        signal = Signal()
-        with contextlib.ExitStack() as undo:
-            for link in dict.fromkeys(links):
-                link.observers[signal.check] = None
-                undo.callback(link.observers.pop, signal.check)
-                link.fellows = tuple(other.server.key for other in links)
-                link.connect()
-            await signal.until(is_decided, LATE_S)
-    if connected() < WRITE_QUORUM:
-        raise UnavailableError(f"only {connected()} of the {WRITE_QUORUM} servers needed could be reached")
 
 
 class Delivery(Round):
@@ -107,7 +82,7 @@ class Delivery(Round):
         groups = self.peers.groups
         while not (self.complete or self.hopeless or self.highest):
             left_s = self.progressed_at + self.silence_s - self.peers.host.now()
-            if left_s <= 0:
+            if left_s <= 0 and (left_s := self._extra_s()) <= 0:
                 return False
             await self.signal.until(lambda: self.complete or self.hopeless or self.highest, min(left_s, LATE_S))
             if left_s > LATE_S and not self.complete and self.peers.host.now() >= self.progressed_at + LATE_S:
@@ -118,6 +93,16 @@ class Delivery(Round):
         elif not self.complete:
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
+
+    def _extra_s(self) -> float:
+        """How much longer to wait, if that may still make seven. Starting again would only add to what delays them.
+
+        A request may be waiting for this device's own line, or for a server that is busy answering others.
+        """
+        now, links = self.peers.host.now(), [self.peers.link(key) for key in self.pending]
+        left_s = [link.asked_at(self.index) + self.peers.timeout_s - now for link in links if link.silent_s() < LATE_S]
+        needed = WRITE_QUORUM - len(self.counted)
+        return min(sorted(left_s)[-needed], LATE_S / 3) if 0 < needed <= len(left_s) else 0.0
 
     def order(self) -> list[tuple[int, bytes]]:
         """Share numbers and their holders. On a thin uplink the messages leave one after another, so of those that will
@@ -221,8 +206,6 @@ class SmallUpload(Upload):
             runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
             change = runs, self._holes, self._hashes
             delivery.send(key, Write(stamp, header, base, share, *change, more, base_header, delivery.proposal))
-        sealed_bytes = sum(len(coded) for _, coded in self._coded)
-        delivery.silence_s = timing.delivery_s(sealed_bytes * TOTAL_SHARES // NEEDED_SHARES)
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""

@@ -13,13 +13,15 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import Slot
 from tenfold.protocol.membership.view import Standing as Standing
-from tenfold.protocol.wire.group_messages import GroupReply, GroupRequest
+from tenfold.protocol.wire.group_messages import GroupReply, GroupRequest, News, Poll
 from tenfold.protocol.wire.message import Message as Message
 from tenfold.protocol.wire.repair_messages import RepairReply, RepairRequest
-from tenfold.protocol.wire.status_messages import StatusReply, StatusRequest
+from tenfold.protocol.wire.status_messages import GetStatus, GetUsage, StatusReply, StatusRequest
 from tenfold.protocol.wire.sync_messages import SyncReply, SyncRequest
 
-PROTOCOL = 2
+PROTOCOL = 3
+OLDEST_PROTOCOL = 3
+"""Two ends use the newest that both speak. A request that leaves before they have agreed must be of the oldest."""
 MAX_FRAME_BYTES = 2 << 20
 MAX_RUN_CHUNKS = 256
 """The most chunks that one message carries."""
@@ -42,13 +44,14 @@ Level = Annotated[int, msgspec.Meta(ge=0, le=20)]
 
 
 class Hello(Message):
-    """A connection's first frame. The signature covers the server's key, so no other server can replay it."""
+    """Who opens a session. The signature covers the server's key and the session's, so it is good nowhere else."""
 
     protocol: int
     admission: bytes
     signature: bytes
     device: tuple[Key, bytes] | None = None
     """A member's device key, and the same signature by that."""
+    oldest: int = OLDEST_PROTOCOL
 
 
 # ---- Requests. A `stamp` names the sender's view of who holds the file. ----
@@ -286,3 +289,13 @@ class Decoder:
 
 decode_request = Decoder(Request)
 decode_reply = Decoder(Reply)
+
+_REPLAYABLE = frozenset(
+    encode(kind.__name__)
+    for kind in (Look, Fetch, GetHashes, Watch, Propose, Write, Announce, Poll, News, GetStatus, GetUsage)
+)
+
+
+def may_be_replayed(body: bytes) -> bool:
+    """Whether this request does no harm if it is carried out again, at any later time."""
+    return body[1 : 2 + (body[1] & 31)] in _REPLAYABLE if len(body) > 1 else False

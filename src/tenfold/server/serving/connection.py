@@ -1,4 +1,4 @@
-"""One member's or server's connection: who it is, and its requests in flight."""
+"""One member's or server's session: who it is, and its requests in flight."""
 
 import asyncio
 import contextlib
@@ -10,15 +10,15 @@ from functools import partial
 from typing import Any
 
 from tenfold.base.tasks import stop
-from tenfold.format import crypto
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.net.channel import Accepted, Receiver
+from tenfold.net import hello
+from tenfold.net.channel import Accepted
 from tenfold.net.host import Host
+from tenfold.net.tcp import Stream
 from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, MAX_REQUESTS_PER_CONNECTION, Message, Refused
-from tenfold.protocol.wire.tunnel_messages import Carried, Onward, decode_first
+from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Message, Refused
 from tenfold.server.limits.overload import Overload, is_reading, urgency_of
 from tenfold.server.limits.pacing import Pacer
 from tenfold.server.limits.pool import Pool
@@ -30,9 +30,7 @@ log = logging.getLogger(__name__)
 
 Handler = Callable[["Connection", Any], Awaitable[Message]]
 
-MAX_CONNECTIONS = 8192
-MAX_STRANGERS = 1024
-"""Connections that have not yet shown a pass. The oldest makes way for a new one."""
+MAX_CONNECTIONS = 32768
 MAX_REQUESTS = 16384
 MAX_REQUEST_BYTES = 128 << 20
 MAX_UNSENT_BYTES = 32 << 20
@@ -44,9 +42,7 @@ MAX_BULK_READS_PER_CONNECTION = 8
 _DRAINED_BYTES = 2 << 20
 _DRAIN_POLL_S = 0.02
 _DRAIN_POLLS = 3000
-HELLO_S = 15.0
-_HELLO_BYTES = 1024
-_FAREWELL_S = 1.0
+_FAREWELL_S = 10.0
 
 
 class Connections:
@@ -62,10 +58,7 @@ class Connections:
         self.relay = relay
         self.handlers: dict[type[Message], Handler] = {}
         self.admitted: dict[Connection, None] = {}
-        self.strangers: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
-        self.turn_at: float | None = None
-        """When this turn of the event loop read its first request. The others had all arrived by about then."""
         self.places = Pool(MAX_CONNECTIONS)
         self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
@@ -74,13 +67,12 @@ class Connections:
         """On the event loop's clock. Repair gives way to members."""
         self._uncounted_bytes = 0
 
-    def accept(self, channel: Accepted) -> "Connection":
-        if len(self.strangers) >= MAX_STRANGERS:
-            oldest = next(iter(self.strangers))
-            del self.strangers[oldest]
-            oldest.channel.close()
-        connection = Connection(self, channel)
-        self.strangers[connection] = None
+    def accept(self, channel: Accepted, greeting: bytes, binding: bytes) -> "Connection":
+        connection = Connection(self, channel, *hello.check(greeting, binding, self.roster()))
+        if not self.places.has_room(connection.admission.key):
+            raise Refusal(Reason.BUSY, "too many connections")
+        self.places.take(connection.admission.key)
+        self.admitted[connection] = None
         return connection
 
     def note_reply(self, length: int) -> None:
@@ -104,75 +96,72 @@ class Connections:
             connection.channel.close()
 
     def drop_revoked(self) -> None:
-        for connection in list(self.admitted):
-            try:
-                self.roster().check_admitted(connection.admission, connection.device_key)
-            except Refusal as refusal:
-                connection.turn_away(refusal)
+        """Not at once, so that requests under way still get a true answer."""
+        for connection in self.admitted:
+            if connection.is_revoked():
+                asyncio.get_running_loop().call_later(_FAREWELL_S, connection.channel.close)
 
     async def close(self) -> None:
-        for connection in (*self.admitted, *self.strangers):
+        for connection in list(self.admitted):
             connection.channel.close()
+        await self.relay.close()
         await stop(self.tasks)
 
 
 class Connection:
-    admission: Pass
-    device_key: bytes
-    """Set before any handler runs."""
-
-    def __init__(self, connections: Connections, channel: Accepted) -> None:
+    def __init__(
+        self, connections: Connections, channel: Accepted, admission: Pass, device_key: bytes, protocol: int
+    ) -> None:
+        self.admission, self.device_key, self.protocol = admission, device_key, protocol
         self.channel = channel
         self.closed = False
         self.when_closed: dict[object, Callable[[], None]] = {}
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
         self._all = connections
-        self._tunnel: Receiver | None = None
-        """Takes every frame of a connection that carries another."""
         self._requests = 0
         self._reading: dict[asyncio.Task[None], None] = {}
         """Requests that change nothing, and so are dropped once nobody waits for the answer."""
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
         self._loop = asyncio.get_running_loop()
-        self._timer = self._loop.call_later(HELLO_S, channel.close)
-        channel.limit_frames(_HELLO_BYTES)
 
     def on_frame(self, number: int, body: bytes) -> None:
-        everyone = self._all
-        if self not in everyone.admitted:
-            if self in everyone.strangers and not self.closed:
-                self._greet(body)
-        elif self._tunnel:
-            self._tunnel.on_frame(number, body)
-        elif (
-            self._requests >= MAX_REQUESTS_PER_CONNECTION
-            or not everyone.requests.has_room(self.admission.key)
-            or not everyone.request_bytes.has_room(self.admission.key, len(body))
-        ):
-            self.channel.send(number, messages.encode(Refused(Reason.BUSY, "too many requests are in flight")))
-        else:
-            self._take(number, body)
-
-    def _take(self, number: int, body: bytes) -> None:
-        everyone = self._all
+        """A caller that has been revoked is refused request by request."""
+        everyone, key = self._all, self.admission.key
         try:
+            everyone.roster().check_admitted(self.admission, self.device_key)
+            if (
+                self._requests >= MAX_REQUESTS_PER_CONNECTION
+                or not everyone.requests.has_room(key)
+                or not everyone.request_bytes.has_room(key, len(body))
+            ):
+                raise Refusal(Reason.BUSY, "too many requests are in flight")
             request = messages.decode_request(body)
         except Refusal as refusal:
             self._reply(number, Refused(refusal.reason, refusal.detail))
             return
         self._requests += 1
-        everyone.requests.take(self.admission.key)
-        everyone.request_bytes.take(self.admission.key, len(body))
+        everyone.requests.take(key)
+        everyone.request_bytes.take(key, len(body))
         if self.admission.role == Role.MEMBER:
             everyone.member_request_at = self._loop.time()
-        if everyone.turn_at is None:
-            everyone.turn_at = everyone.now()
-            self._loop.call_soon(setattr, everyone, "turn_at", None)
-        task = self._loop.create_task(self._serve(number, request, everyone.turn_at))
+        task = self._loop.create_task(self._serve(number, request, everyone.now() - self.channel.waited_s))
         everyone.tasks[task] = None
         task.add_done_callback(partial(self._ended, len(body)))
         if is_reading(request):
             self._reading[task] = None
+
+    def on_onward(self, server_key: bytes, stream: Stream, joined: bytes) -> None:
+        if self.is_revoked():
+            stream.close()
+        else:
+            self._all.relay.open(self.admission.key, self.is_revoked, server_key, stream, joined)
+
+    def is_revoked(self) -> bool:
+        try:
+            self._all.roster().check_admitted(self.admission, self.device_key)
+        except Refusal:
+            return True
+        return False
 
     def _ended(self, request_bytes: int, task: asyncio.Task[None]) -> None:
         del self._all.tasks[task]
@@ -183,9 +172,8 @@ class Connection:
 
     def on_close(self) -> None:
         self.closed = True
-        self._timer.cancel()
-        self._all.admitted.pop(self, None)
-        self._all.strangers.pop(self, None)
+        del self._all.admitted[self]
+        self._all.places.take(self.admission.key, -1)
         for task in self._reading:
             task.cancel()
         while self.when_closed:
@@ -205,62 +193,6 @@ class Connection:
                 await asyncio.sleep(_DRAIN_POLL_S)
             self.channel.close()
             raise Refusal(Reason.BUSY, "earlier replies have not been read")
-
-    def turn_away(self, refusal: Refusal) -> None:
-        """Say why, and give the peer a moment to hear it."""
-        self.closed = True
-        self._all.admitted.pop(self, None)
-        self.channel.send(0, messages.encode(Refused(refusal.reason, refusal.detail)))
-        self._timer.cancel()
-        self._timer = self._loop.call_later(_FAREWELL_S, self.channel.close)
-
-    def _greet(self, body: bytes) -> None:
-        everyone = self._all
-        # Even for one that is turned away, whose first request would otherwise cut off the reason.
-        self.channel.limit_frames(MAX_FRAME_BYTES)
-        try:
-            first = decode_first(body)
-            hello = first.hello if isinstance(first, Onward | Carried) else first
-            assert isinstance(hello, messages.Hello)
-            self.admission, self.device_key = self._check_hello(hello)
-            if not everyone.places.has_room(self.admission.key):
-                raise Refusal(Reason.BUSY, "too many connections")
-            self._tunnel = self._open_tunnel(first)
-        except Refusal as refusal:
-            self.turn_away(refusal)
-        else:
-            self._timer.cancel()
-            del everyone.strangers[self]
-            everyone.admitted[self] = None
-            everyone.places.take(self.admission.key)
-            self.when_closed[self] = lambda: everyone.places.take(self.admission.key, -1)
-            if self._tunnel:
-                self.when_closed[self._tunnel] = self._tunnel.on_close
-
-    def _open_tunnel(self, first: Message) -> Receiver | None:
-        if isinstance(first, Onward):
-            return self._all.relay.open(self.admission.key, self.channel, first.server)
-        if not isinstance(first, Carried):
-            return None
-        if self.admission.role != Role.SERVER or not (tunnel := self.channel.unwrap()):
-            raise Refusal(Reason.MALFORMED, "only a server may carry a connection, and only on one of its own")
-        return tunnel
-
-    def _check_hello(self, hello: messages.Hello) -> tuple[Pass, bytes]:
-        if hello.protocol != messages.PROTOCOL:
-            raise Refusal(Reason.UNKNOWN_FORMAT, f"this server speaks protocol {messages.PROTOCOL}")
-        roster = self._all.roster()
-        admission = Pass.parse(hello.admission)
-        try:
-            admission.verify(roster.cooperative)
-            crypto.verify(admission.key, "hello", self._all.key, hello.signature)
-            if hello.device:
-                crypto.verify(hello.device[0], "hello", self._all.key, hello.device[1])
-        except Refusal as refusal:
-            raise Refusal(Reason.NOT_ADMITTED, refusal.detail) from None
-        device_key = hello.device[0] if hello.device else b""
-        roster.check_admitted(admission, device_key)
-        return admission, device_key
 
     async def _serve(self, number: int, request: Message, arrived_at: float) -> None:
         reply: Message

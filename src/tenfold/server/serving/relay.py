@@ -1,21 +1,20 @@
-"""Carrying a device's connection to a server that the device cannot reach.
+"""Carrying a device's packets to a server that the device cannot reach.
 
 The relay dials that server as it would for itself, so it sends nothing to an address until a key of the roster has been
-proved there. Then it passes frames both ways. They hold TLS from end to end, which it cannot read or alter.
+proved there. Then it passes packets both ways. They are sealed from end to end, so it cannot read or alter them.
 """
 
 import asyncio
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
-from tenfold.format.refusal import Reason, Refusal
-from tenfold.net.channel import Channel
-from tenfold.net.hello import hello
+from tenfold.base.tasks import stop
+from tenfold.net.channel import KEPT_S
 from tenfold.net.host import Host
-from tenfold.net.tunnel import DATA, PIECE_BYTES
+from tenfold.net.tcp import Stream, ignore
+from tenfold.net.ways import proved_stream
 from tenfold.protocol.membership.roster import Identity, ServerEntry
-from tenfold.protocol.wire.messages import encode
-from tenfold.protocol.wire.tunnel_messages import Carried
 
 MAX_TUNNELS = 256
 MAX_MEMBER_TUNNELS = 16
@@ -24,10 +23,11 @@ MEMBER_BYTES_S = 250_000
 """Both directions count, because both leave by the relay's uplink."""
 BURST_S = 16.0
 """Allowance that was not used is kept for this long."""
-_FRAME_COST_BYTES = 100
-"""The headers of a frame, TLS, TCP and IP."""
-_OPEN_S = 10.0
-_UNSENT_BYTES = 4 * PIECE_BYTES
+_PACKET_COST_BYTES = 60
+"""The headers of TCP and IP."""
+_TUNNEL_COST_BYTES = 25_000
+"""Each takes up a session at the other server."""
+_UNSENT_BYTES = 256 << 10
 _POLL_S = 0.1
 
 
@@ -35,99 +35,75 @@ class Relay:
     """Every tunnel through this server, and the limits that they share."""
 
     def __init__(self, host: Host, identity: Identity, find: Callable[[bytes], ServerEntry | None]) -> None:
-        self.host = host
-        self.identity = identity
-        self.tunnels: Counter[bytes] = Counter()
+        self._host = host
+        self._identity = identity
         self._find = find
+        self._tunnels: dict[asyncio.Task[None], bytes] = {}
         self._paid_until: dict[bytes | None, float] = {}
         """When each member's bytes so far will be within its rate. Under None, everyone's."""
 
-    def open(self, member: bytes, channel: Channel, onward: bytes) -> "Passage":
+    def open(self, member: bytes, is_revoked: Callable[[], bool], onward: bytes, device: Stream, joined: bytes) -> None:
+        """Closes the device's stream if the server is not in the roster, or too many are being relayed."""
         server = self._find(onward)
-        if not server:
-            raise Refusal(Reason.NOT_ADMITTED, "that server is not in the roster")
-        if self.tunnels.total() >= MAX_TUNNELS or self.tunnels[member] >= MAX_MEMBER_TUNNELS:
-            raise Refusal(Reason.BUSY, "too many connections are being relayed")
-        rested_at = self.host.now() - BURST_S
+        full = len(self._tunnels) >= MAX_TUNNELS or Counter(self._tunnels.values())[member] >= MAX_MEMBER_TUNNELS
+        if not server or full or self.charge(member, _TUNNEL_COST_BYTES):
+            device.close()
+            return
+        rested_at = self._host.now() - BURST_S
         self._paid_until = {key: at for key, at in self._paid_until.items() if at > rested_at}
-        return Passage(self, member, channel, server)
+        task = asyncio.create_task(self._tunnel(member, is_revoked, server, device, joined))
+        self._tunnels[task] = member
+        task.add_done_callback(self._tunnels.pop)
+        task.add_done_callback(lambda _: device.close())
+        device.on_packet, device.on_begun, device.on_end = ignore, ignore, partial(_cancel, task)
 
     def charge(self, member: bytes, length: int) -> bool:
         """Count some bytes. Whether the member, or everyone together, is now over the rate."""
-        now, over = self.host.now(), False
+        now, over = self._host.now(), False
         for key, bytes_s in (member, MEMBER_BYTES_S), (None, BYTES_S):
             self._paid_until[key] = max(self._paid_until.get(key, now - BURST_S), now - BURST_S) + length / bytes_s
             over |= self._paid_until[key] > now
         return over
 
+    async def close(self) -> None:
+        await stop(self._tunnels)
 
-class Passage:
-    """One tunnel. It receives the device's frames, and stops reading from a side that sends too fast."""
+    async def _tunnel(
+        self, member: bytes, is_revoked: Callable[[], bool], entry: ServerEntry, device: Stream, joined: bytes
+    ) -> None:
+        """Runs until either stream ends, or both are idle. It stops reading from a side that sends too fast."""
+        try:
+            server = await proved_stream(entry, self._identity)
+        except OSError:
+            return
+        paused: dict[Stream, Stream] = {}
+        carried = asyncio.Event()
 
-    def __init__(self, relay: Relay, member: bytes, device: Channel, server: ServerEntry) -> None:
-        self._relay = relay
-        self._member = member
-        self._server_key = server.key
-        self._device = device
-        self._server = relay.host.dial(server, _FromServer(self))
-        self._early: bytearray | None = bytearray()
-        """The start of the device's handshake, until the server has proved its key."""
-        self._paused: dict[Channel, asyncio.TimerHandle] = {}
-        self._loop = asyncio.get_running_loop()
-        self._deadline = self._loop.call_later(_OPEN_S, device.close)
-        device.limit_frames(PIECE_BYTES)
-        self._server.limit_frames(PIECE_BYTES)
-        relay.tunnels[member] += 1
+        def carry(source: Stream, target: Stream, packet: memoryview) -> None:
+            target.send(bytes(packet))
+            carried.set()
+            if self.charge(member, len(packet) + _PACKET_COST_BYTES) or target.unsent_bytes() > _UNSENT_BYTES:
+                source.pause_reading()
+                paused[source] = target
 
-    def on_frame(self, number: int, body: bytes) -> None:
-        if self._early is None:
-            self._carry(self._device, self._server, DATA, body)
-        elif len(self._early) + len(body) <= PIECE_BYTES:
-            self._early += body
-        else:
-            self._device.close()
-
-    def on_close(self) -> None:
-        self._server.close()
-        for timer in self._deadline, *self._paused.values():
-            timer.cancel()
-        self._relay.tunnels -= Counter([self._member])
-
-    def server_opened(self) -> None:
-        self._deadline.cancel()
-        early, self._early = self._early, None
-        self._server.send(0, encode(Carried(hello(self._relay.identity, self._server_key))))
-        self.on_frame(DATA, bytes(early or b""))
-
-    def server_sent(self, number: int, body: bytes) -> None:
-        self._carry(self._server, self._device, number, body)
-
-    def server_closed(self) -> None:
-        self._device.close()
-
-    def _carry(self, source: Channel, target: Channel, number: int, body: bytes) -> None:
-        target.send(number, body)
-        if self._relay.charge(self._member, len(body) + _FRAME_COST_BYTES) or target.unsent_bytes() > _UNSENT_BYTES:
-            source.pause_reading()
-            if source not in self._paused:
-                self._paused[source] = self._loop.call_later(_POLL_S, self._poll, source, target)
-
-    def _poll(self, source: Channel, target: Channel) -> None:
-        over = self._relay.charge(self._member, 0)
-        if over and not self._device.unsent_bytes():
-            self._device.send(DATA, b"")  # Or the device would take the wait for a dead connection.
-        if over or target.unsent_bytes() > _UNSENT_BYTES:
-            self._paused[source] = self._loop.call_later(_POLL_S, self._poll, source, target)
-        else:
-            del self._paused[source]
-            source.resume_reading()
+        device.on_packet, server.on_packet = partial(carry, device, server), partial(carry, server, device)
+        server.on_end = device.close
+        device.send(joined)
+        try:
+            while not is_revoked():
+                if not paused:
+                    await asyncio.wait_for(carried.wait(), KEPT_S)
+                carried.clear()
+                await asyncio.sleep(_POLL_S)
+                for source, target in list(paused.items()):
+                    if not self.charge(member, 0) and target.unsent_bytes() <= _UNSENT_BYTES:
+                        del paused[source]
+                        source.resume_reading()
+        except TimeoutError:
+            pass
+        finally:
+            server.close()
 
 
-class _FromServer:
-    def __init__(self, passage: Passage) -> None:
-        self.on_frame = passage.server_sent
-        self.on_close = passage.server_closed
-        self._passage = passage
-
-    def on_open(self, round_trip_s: float) -> None:
-        self._passage.server_opened()
+def _cancel(task: asyncio.Task[None]) -> None:
+    task.cancel()

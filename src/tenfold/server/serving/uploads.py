@@ -50,7 +50,9 @@ class Uploads:
         left = [
             other
             for other, gone in self._sent_on.items()
-            if gone.closed and gone.device_key == peer.device_key and other._replace(session=key.session) == key
+            if other._replace(session=key.session) == key
+            and gone.device_key == peer.device_key
+            and not gone.channel.is_attached()
         ]
         if peer.closed or not left:
             return []

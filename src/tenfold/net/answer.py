@@ -1,0 +1,273 @@
+"""The server's end of a session. It keeps no timers: it only answers, and the caller asks after whatever is late.
+
+Each request is delivered once. The session remembers which numbers it has had, and keeps a reply for a while in case
+that is lost.
+"""
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+
+from tenfold.net.channel import Receiver
+from tenfold.net.packets import (
+    CLOSE,
+    ECHO,
+    GONE,
+    HAVE,
+    HELD,
+    ONWARD,
+    OVERHEAD_BYTES,
+    PIECE,
+    PROBE,
+    WELCOME,
+    Keys,
+    Packet,
+)
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
+from tenfold.net.tcp import Stream
+from tenfold.net.uplink import Path, Uplink
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
+
+_NUMBERS = 1 << 16
+"""How far a request's number may be ahead of one that has yet to come."""
+_MOST_REPEATS = 24
+_ENTRY_BYTES = 600
+_AMPLIFICATION = 3
+
+
+class Route:
+    """The way back to one address, by datagrams.
+
+    Anyone can put another's address on a datagram. So until the caller has shown the cookie that was sent there, the
+    address gets at most three times what has come from it.
+    """
+
+    reliable = False
+
+    def __init__(self, address: object, cookie: int, send: Callable[[bytes], None]) -> None:
+        self.address = address
+        self.cookie = cookie
+        self.allowed_bytes = 0.0
+        self._send = send
+
+    def note(self, length: int, cookie: int) -> None:
+        self.allowed_bytes += math.inf if cookie == self.cookie else _AMPLIFICATION * length
+
+    def send(self, packet: bytes) -> None:
+        if len(packet) <= self.allowed_bytes:
+            self.allowed_bytes -= len(packet)
+            self._send(packet)
+
+    def unsent_bytes(self) -> int:
+        return 0
+
+    def close(self) -> None:
+        pass
+
+
+def _cookie(path: Path) -> int:
+    """A cookie proves an address only if it is sent nowhere else."""
+    return path.carrier.cookie if isinstance(path.carrier, Route) else 0
+
+
+class Shelf:
+    """Memory that all of a server's sessions share. When it is full, the entry that was put longest ago is dropped."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._room_bytes = limit_bytes
+        self._entries: OrderedDict[object, tuple[int, Callable[[], object]]] = OrderedDict()
+
+    def put(self, key: object, length: int, drop: Callable[[], object]) -> None:
+        self.remove(key)
+        self._entries[key] = length + _ENTRY_BYTES, drop
+        self._room_bytes -= length + _ENTRY_BYTES
+        while self._room_bytes < 0:
+            _, (length, drop) = self._entries.popitem(last=False)
+            self._room_bytes += length
+            drop()
+
+    def remove(self, key: object) -> None:
+        if entry := self._entries.pop(key, None):
+            self._room_bytes += entry[0]
+
+
+class _Exchange:
+    __slots__ = ("_table", "incoming", "number", "path", "repeats", "reply", "tag")
+
+    def __init__(self, table: dict[int, "_Exchange"], packet: Packet, path: Path) -> None:
+        self.number, self.tag, self.path, self._table = packet.number, packet.tag, path, table
+        self.incoming: Incoming | None = None
+        self.reply: Outgoing | None = None
+        self.repeats = 0
+        table[self.number] = self
+
+    def drop(self) -> None:
+        self._table.pop(self.number, None)
+
+
+class Answer:
+    receiver: Receiver
+
+    def __init__(
+        self,
+        keys: Keys,
+        epoch: int,
+        uplink: Uplink,
+        shelves: tuple[Shelf, Shelf],
+        on_closed: Callable[["Answer"], None],
+    ) -> None:
+        self.keys, self.epoch = keys, epoch
+        self.least_s = math.inf
+        self.waited_s = 0.0
+        self.heard_at = uplink.now()
+        self.route: Route | None = None
+        self.datagrams, self.stream = Path(self), Path(self)
+        self._uplink = uplink
+        self._unfinished, self._replies = shelves
+        self._on_closed = on_closed
+        self._exchanges: dict[int, _Exchange] = {}
+        self._lowest, self._seen = 1, 0
+        """Every request below this number has been delivered. The bits are for this number and those after it."""
+        self._queued_bytes = 0
+        self._closed = False
+
+    @property
+    def is_unused(self) -> bool:
+        return self._lowest == 1 and not self._seen
+
+    def use_route(self, route: Route) -> None:
+        self.route, self.datagrams = route, Path(self, route)
+
+    def use_stream(self, stream: Stream | None) -> None:
+        """Replies that were waiting for the old stream are dropped. The caller will hear that they are gone."""
+        old, self.stream = self.stream, Path(self, stream)
+        for message in (*old.small, *old.large):
+            self._exchanges.pop(message.number, None)
+        self._queued_bytes = 0
+        self._uplink.forget(old)
+        old.carrier = None
+
+    def welcome(self, path: Path) -> None:
+        self._say(path, WELCOME, body=self.receiver.protocol.to_bytes(2))
+
+    def receive(self, packet: Packet, path: Path) -> None:
+        kind = packet.kind
+        if kind == ECHO:
+            self._uplink.echoed(path, packet.mark)
+            return
+        if packet.mark:
+            self._say(path, ECHO, mark=packet.mark)
+        if kind in (PIECE, PROBE, HAVE):
+            self._take(packet, path)
+        elif not packet.epoch:
+            return  # It may be a replay.
+        elif kind == CLOSE:
+            self.close()
+        elif kind == ONWARD and isinstance(stream := path.carrier, Stream):
+            self.use_stream(None)
+            self.receiver.on_onward(packet.body, stream, self.keys.seal(ONWARD, self.epoch, 0))
+            self.close()
+
+    def send(self, number: int, body: bytes) -> None:
+        exchange = self._exchanges.get(number)
+        if exchange:
+            exchange.reply = reply = Outgoing(number, exchange.tag, body)
+            self._send(exchange, reply, reply.whole)
+
+    def is_attached(self) -> bool:
+        return self.stream.carrier is not None
+
+    def unsent_bytes(self) -> int:
+        return self._queued_bytes + self.stream.carrier.unsent_bytes() if self.stream.carrier else 0
+
+    def close(self) -> None:
+        if not self._closed:
+            self._closed = True
+            self._on_closed(self)
+            self.use_stream(None)
+            for exchange in self._exchanges.values():
+                (self._unfinished if exchange.incoming else self._replies).remove(exchange)
+            self._exchanges.clear()
+
+    def seal_piece(self, path: Path, message: Outgoing, first: int, piece: bytes | memoryview, mark: int) -> bytes:
+        return self.keys.seal(
+            PIECE, self.epoch, _cookie(path), message.number, message.tag, piece, len(message.body), first, mark
+        )
+
+    def on_left(self, message: Outgoing) -> None:
+        """A stream loses a reply only by breaking, which is too rare to keep it for."""
+        self._queued_bytes -= len(message.body) + _ENTRY_BYTES
+        self._exchanges.pop(message.number, None)
+
+    def _say(self, path: Path, kind: int, about: Packet | None = None, body: bytes = b"", mark: int = 0) -> None:
+        if path.carrier:
+            number, tag = (about.number, about.tag) if about else (0, 0)
+            path.carrier.send(self.keys.seal(kind, self.epoch, _cookie(path), number, tag, body, mark=mark))
+
+    def _take(self, packet: Packet, path: Path) -> None:
+        exchange = self._exchanges.get(packet.number)
+        if not exchange:
+            ahead = packet.number - self._lowest
+            if not 0 <= ahead < _NUMBERS or self._seen >> ahead & 1 or packet.length > MAX_FRAME_BYTES:
+                self._say(path, GONE, packet)
+            elif packet.kind != PIECE:
+                self._say(path, HAVE, packet)
+            elif len(packet.body) == packet.length:
+                self._deliver(_Exchange(self._exchanges, packet, path), packet.body)
+            else:
+                exchange = _Exchange(self._exchanges, packet, path)
+                exchange.incoming = Incoming(packet.length)
+                self._gather(exchange, exchange.incoming, packet, path)
+        elif exchange.tag != packet.tag:
+            self._say(path, GONE, packet)  # A copy of the caller has used this number.
+        elif exchange.incoming:
+            self._gather(exchange, exchange.incoming, packet, path)
+        elif packet.kind != PIECE or is_last(packet):
+            self._repeat(exchange, packet, path)
+
+    def _gather(self, exchange: _Exchange, incoming: Incoming, packet: Packet, path: Path) -> None:
+        if packet.kind == PIECE and (body := incoming.add(packet)) is not None:
+            self._unfinished.remove(exchange)
+            exchange.incoming, exchange.path = None, path
+            self._deliver(exchange, body)
+            return
+        self._unfinished.put(exchange, incoming.held_bytes, exchange.drop)
+        if packet.kind != PIECE or is_last(packet):
+            self._say(path, HAVE, packet, unit_set(incoming.have))
+
+    def _deliver(self, exchange: _Exchange, body: bytes) -> None:
+        seen = self._seen | 1 << (exchange.number - self._lowest)
+        run = (~seen & (seen + 1)).bit_length() - 1
+        self._lowest, self._seen = self._lowest + run, seen >> run
+        self.receiver.on_frame(exchange.number, body)
+
+    def _repeat(self, exchange: _Exchange, packet: Packet, path: Path) -> None:
+        """The caller asks after a request that has been delivered."""
+        reply = exchange.reply
+        if exchange.path is self.stream:
+            return  # It will come by the stream.
+        exchange.path = path
+        if not reply:
+            self._say(path, HELD, packet)
+        elif (repeats := exchange.repeats + 1) > _MOST_REPEATS:
+            self._say(path, GONE, packet)
+        else:
+            exchange.repeats = repeats
+            self._replies.remove(exchange)
+            if path is self.stream:
+                self._send(exchange, reply, reply.whole)
+            else:
+                self._send(exchange, reply, reply.lacking(packet.body) if packet.kind == HAVE else reply.last_unit)
+
+    def _send(self, exchange: _Exchange, reply: Outgoing, units: int) -> None:
+        """Where datagrams cannot take it all, the last piece tells the caller to ask for the rest."""
+        path = exchange.path
+        if path is self.stream and path.carrier:
+            self._queued_bytes += len(reply.body) + _ENTRY_BYTES
+            self._uplink.send(path, reply, units)
+            return
+        if isinstance(route := path.carrier, Route):
+            wire_bytes = len(reply.body) + reply.units * OVERHEAD_BYTES
+            fits = len(reply.body) <= MAX_DATAGRAM_MESSAGE_BYTES and wire_bytes <= route.allowed_bytes
+            self._uplink.send_now(path, reply, units if fits else reply.last_unit)
+        self._replies.put(exchange, len(reply.body), exchange.drop)

@@ -1,0 +1,37 @@
+"""One allowance for everything that a device or server repeats, so that a fault cannot multiply its work.
+
+Costs are in requests, as servers feel them. Each answer earns a fifth of one. A little also comes with time, or a
+device that hears nothing could never try again.
+"""
+
+from collections.abc import Callable
+
+PROBE = 0.05
+"""A server answers one from memory, in about a twentieth of the time of a write."""
+DIAL = 0.5
+ROUND = 10.0
+"""An operation that starts again, and asks ten servers."""
+
+_EARNED = 0.2
+_PER_S = 5.0
+_MOST = 100.0
+_RESERVE = 10.0
+"""Operations leave this much for probes and dials, without which none of them would get through."""
+
+
+class Budget:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self._now = now
+        self._left = _MOST
+        self._at = now()
+
+    def earn(self) -> None:
+        self._left += _EARNED
+
+    def take(self, cost: float) -> bool:
+        now = self._now()
+        self._left, self._at = min(self._left + (now - self._at) * _PER_S, _MOST), now
+        if self._left < cost + (_RESERVE if cost >= ROUND else 0):
+            return False
+        self._left -= cost
+        return True

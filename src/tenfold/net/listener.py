@@ -1,0 +1,199 @@
+"""A server's sessions: accepting them, finding the one that a packet is for, and dropping those that fall silent."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+from collections.abc import Callable
+from functools import partial
+
+from tenfold.format.crypto import Signer
+from tenfold.format.refusal import Refusal
+from tenfold.net import packets, tcp, udp
+from tenfold.net.answer import Answer, Route, Shelf
+from tenfold.net.channel import KEPT_S, Accept
+from tenfold.net.packets import CLOSE, OPENING, OVERHEAD_BYTES, REJECTED, SESSION_ID, UNKNOWN, Keys, Packet
+from tenfold.net.tcp import Stream
+from tenfold.net.uplink import Uplink
+from tenfold.protocol.wire import messages
+
+MAX_STREAMS = 8192
+MAX_STRANGERS = 1024
+"""Streams on which no session has spoken yet. The oldest makes way for a new one."""
+STRANGER_S = 15.0
+MAX_UNFINISHED_BYTES = 256 << 20
+"""Of requests that have begun to arrive."""
+MAX_KEPT_REPLY_BYTES = 16 << 20
+_COOKIE_S = 3600
+"""So that whoever once had an address cannot have replies sent there for ever."""
+_UNSENT_BYTES = 256 << 10
+"""A stream is not read while more than this waits to be written to it."""
+_SWEEP_S = 5.0
+
+
+class Listener:
+    def __init__(
+        self, signer: Signer, accept: Accept, uplink: Uplink, unfinished_bytes: int = MAX_UNFINISHED_BYTES
+    ) -> None:
+        self._key, self._private_key = signer.key, packets.private_key(signer)
+        self._accept, self._uplink, self._now = accept, uplink, uplink.now
+        self._loop = asyncio.get_running_loop()
+        self._cookie_key = os.urandom(32)
+        self._sessions: dict[bytes, tuple[Answer, bytes]] = {}
+        """By id, each with its opening."""
+        self._strangers: dict[Stream, float] = {}
+        self._streams: dict[Stream, Answer] = {}
+        self._shelves = Shelf(unfinished_bytes), Shelf(MAX_KEPT_REPLY_BYTES)
+        self._sweeping = self._loop.call_later(_SWEEP_S, self._sweep)
+        self._sockets = contextlib.ExitStack()
+
+    async def listen(self, address: str) -> None:
+        """On the same port for both TCP and UDP. Raises OSError."""
+        with contextlib.ExitStack() as undo:
+            undo.callback(self.close)
+            listening = self._sockets.enter_context(await tcp.listen(address))
+
+            def on_packet(data: bytes, address: udp.Address, local: udp.Local, waited_s: float) -> None:
+                self.on_datagram(data, address, lambda: partial(port.send, address, udp.any_interface(local)), waited_s)
+
+            port = self._sockets.enter_context(contextlib.closing(udp.Port(listening, on_packet)))
+            server = await self._loop.create_server(
+                lambda: self.adopt(Stream(_UNSENT_BYTES)), sock=listening, backlog=tcp.BACKLOG
+            )
+            self._sockets.callback(server.close)
+            undo.pop_all()
+
+    def close(self) -> None:
+        self._sweeping.cancel()
+        self._sockets.close()
+        for answer, _ in list(self._sessions.values()):
+            answer.close()
+        for stream in list(self._strangers):
+            stream.close()
+
+    def on_datagram(
+        self, data: bytes, address: udp.Address, way_back: Callable[[], Callable[[bytes], None]], waited_s: float
+    ) -> None:
+        answer, packet = self._find(data, lambda packet: way_back()(packet))
+        if not answer:
+            return
+        route = answer.route
+        if not route or route.address != address:
+            answer.use_route(route := Route(address, self._cookie(address[0]), way_back()))
+        route.note(len(data), packet.cookie if packet else 0)
+        answer.waited_s = waited_s
+        if packet:
+            answer.receive(packet, answer.datagrams)
+        else:
+            answer.welcome(answer.datagrams)
+
+    def adopt(self, stream: Stream) -> Stream:
+        if len(self._strangers) >= MAX_STRANGERS:
+            self._drop(next(iter(self._strangers)))
+        self._strangers[stream] = self._now()
+        stream.max_bytes = packets.DATAGRAM_BYTES
+        stream.on_packet, stream.on_end = partial(self._on_stream_packet, stream), partial(self._drop, stream)
+        stream.on_begun = partial(self._on_begun, stream)
+        return stream
+
+    def _on_stream_packet(self, stream: Stream, data: memoryview) -> None:
+        answer, packet = self._find(data, stream.send)
+        if not answer:
+            if stream in self._streams:
+                self._drop(stream)
+            else:  # Closing it at once might lose the reason.
+                stream.pause_reading()
+                stream.on_packet = stream.on_begun = tcp.ignore
+            return
+        if answer.stream.carrier is not stream:
+            self._attach(stream, answer)
+        answer.waited_s = 0.0
+        if packet:
+            answer.receive(packet, answer.stream)
+            if answer.stream.carrier is not stream:
+                self._streams.pop(stream, None)  # A relay has taken it over.
+        else:
+            answer.welcome(answer.stream)
+
+    def _attach(self, stream: Stream, answer: Answer) -> None:
+        """A session has one stream, and a stream one session: the last to speak on it."""
+        if isinstance(old := answer.stream.carrier, Stream):
+            self._drop(old)
+        if other := self._streams.pop(stream, None):
+            other.use_stream(None)
+            if other.is_unused:
+                other.close()  # That of a relay, which has now joined the stream to a device's.
+        if len(self._streams) >= MAX_STREAMS:
+            self._drop(min(self._streams, key=lambda stream: self._streams[stream].heard_at))
+        self._strangers.pop(stream, None)
+        self._streams[stream], stream.max_bytes = answer, tcp.MAX_PACKET_BYTES
+        answer.use_stream(stream)
+
+    def _on_begun(self, stream: Stream, length: int) -> None:
+        if length and stream in self._streams:
+            self._shelves[0].put(stream, length, stream.close)
+        else:
+            self._shelves[0].remove(stream)
+
+    def _drop(self, stream: Stream) -> None:
+        self._strangers.pop(stream, None)
+        self._shelves[0].remove(stream)
+        if answer := self._streams.pop(stream, None):
+            answer.use_stream(None)
+        stream.close()
+
+    def _find(self, data: bytes | memoryview, reply: Callable[[bytes], None]) -> tuple[Answer | None, Packet | None]:
+        """The session that sealed this, and the packet, which is None for an opening."""
+        if len(data) < OVERHEAD_BYTES:
+            return None, None
+        session = bytes(data[SESSION_ID])
+        answer, opening = self._sessions.get(session, (None, b""))
+        packet = None
+        if data[0] == OPENING:
+            if not answer:
+                return self._open(bytes(data), reply), None
+            if data != opening:
+                return None, None
+        elif answer and not (packet := answer.keys.unseal(data)):
+            return None, None
+        elif not (answer and packet and packet.epoch in (0, answer.epoch)):
+            if data[0] != CLOSE:
+                reply(bytes([UNKNOWN]) + session)
+            return None, None
+        answer.heard_at = self._now()
+        return answer, packet
+
+    def _open(self, opening: bytes, reply: Callable[[bytes], None]) -> Answer | None:
+        if len(opening) > packets.DATAGRAM_BYTES or not (
+            unsealed := packets.unseal_opening(self._private_key, opening)
+        ):
+            return None
+        secret, hello = unsealed
+        keys = Keys(opening, secret, calling=False)
+        answer = Answer(keys, int.from_bytes(os.urandom(8)) | 1, self._uplink, self._shelves, self._on_closed)
+        try:
+            answer.receiver = self._accept(answer, hello, packets.binding(self._key, secret))
+        except Refusal as refusal:
+            why = messages.encode(messages.Refused(refusal.reason, refusal.detail[:200]))
+            reply(keys.seal(REJECTED, 0, 0, body=why))
+            return None
+        self._sessions[keys.session] = answer, opening
+        return answer
+
+    def _on_closed(self, answer: Answer) -> None:
+        del self._sessions[answer.keys.session]
+        if isinstance(stream := answer.stream.carrier, Stream):
+            self._drop(stream)
+        self._loop.call_soon(answer.receiver.on_close)
+
+    def _cookie(self, host: str) -> int:
+        about = f"{host} {self._now() // _COOKIE_S}".encode()
+        return int.from_bytes(hashlib.blake2s(about, digest_size=8, key=self._cookie_key).digest()) | 1
+
+    def _sweep(self) -> None:
+        now = self._now()
+        for answer in [answer for answer, _ in self._sessions.values() if now > answer.heard_at + KEPT_S]:
+            answer.close()
+        for stream in [stream for stream, since in self._strangers.items() if now > since + STRANGER_S]:
+            self._drop(stream)
+        self._sweeping = self._loop.call_later(_SWEEP_S, self._sweep)

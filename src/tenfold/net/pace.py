@@ -1,0 +1,105 @@
+"""How fast a machine may send without filling its line's queue. Pure: the caller gives every time.
+
+A home router buffers 100 ms or more, and every small save on that line waits behind whatever is in it, also those of
+other devices. So the sender watches the queue, as LEDBAT (RFC 6817) does. A packet's echo comes late by as long as the
+packet waited, and so tells when it left the queue. From that and the rate follows when the line will be free, and the
+sender waits until then. The rate is steered so that a short queue remains.
+
+A peer may be late for reasons of its own. The uplink delays packets to all of them, so the best of several counts.
+"""
+
+import math
+from typing import NamedTuple
+
+TARGET_S = 0.008
+FIRST_BYTES_S = 2.5e6
+LEAST_BYTES_S = 3e4
+MOST_BYTES_S = 8e9
+NEAR_S = 0.002
+"""A peer this near is not beyond a home router. It is late because a processor is busy."""
+CROWDED_S = 2.0
+"""A queue that outlasts so long a retreat is another program's, and giving way would only starve this one."""
+_SLACK_S = 0.15
+"""The delay that is put up with in those two cases."""
+_SLACK_FOR_S = 20.0
+_FIRST_FLIGHT_BYTES = 96 << 10
+_PEERS = 4
+"""More than can lie about one file."""
+_RECENT_S = 0.5
+_LEAST_TRIP_S = 0.005
+_GAIN = 0.7
+
+
+class Flight(NamedTuple):
+    """A packet that has asked for an echo."""
+
+    sent_at: float
+    length: int
+    total: int
+    """All the bytes that the machine had sent by its end."""
+    held_back: bool
+    """The machine had more to send than the rate allowed."""
+
+
+class _Echo(NamedTuple):
+    queue_s: float
+    trip_s: float
+    left_at: float
+    total: int
+    heard_at: float
+
+
+class Pace:
+    def __init__(self) -> None:
+        self.bytes_s = FIRST_BYTES_S
+        self.line_bytes_s = FIRST_BYTES_S
+        """About the best that has lately worked. Unlike the rate, it does not give way to others."""
+        self.proved_bytes = _FIRST_FLIGHT_BYTES
+        """The most that may be on its way. Until a line has carried something, the first rate is only a guess."""
+        self._echoes: dict[object, _Echo] = {}
+        self._losses: dict[object, float] = {}
+        self._heard_at = self._cut_at = self._slack_until = -math.inf
+        self._clear_s = self._crowded_s = 0.0
+
+    def free_at(self, total: int) -> float:
+        """When the line will have carried that many bytes, going by the echoes."""
+        return min((echo.left_at + (total - echo.total) / self.bytes_s for echo in self._echoes.values()), default=0.0)
+
+    def echoed(self, flight: Flight, now: float, least_s: float, peer: object) -> None:
+        """`least_s` is this peer's quickest round trip."""
+        slack_s = _SLACK_S if least_s < NEAR_S or now < self._slack_until else 0.0
+        trip_s = min(now - flight.sent_at, least_s + slack_s)
+        left_at = now - trip_s
+        queue_s = max(0.0, left_at - flight.sent_at - flight.length / self.bytes_s)
+        echoes = [item for item in self._echoes.items() if item[0] is not peer and item[1].heard_at > now - _RECENT_S]
+        self._echoes = dict(echoes[1 - _PEERS :]) | {peer: _Echo(queue_s, trip_s, left_at, flight.total, now)}
+        passed_s, self._heard_at = now - self._heard_at, now
+        self.proved_bytes += flight.length
+        if passed_s > CROWDED_S:
+            self._clear_s = self._crowded_s = 0.0
+        if flight.held_back:
+            self._steer(now, passed_s)
+
+    def lost(self, sent_at: float, now: float, peer: object) -> None:
+        """Datagrams were lost. If that happens to several peers at once, the queue has overflowed."""
+        if sent_at > self._cut_at:
+            self._losses = {other: at for other, at in self._losses.items() if at > now - _RECENT_S} | {peer: now}
+            if len(self._losses) >= _PEERS:
+                self.bytes_s = self.line_bytes_s = max(self.bytes_s / 2, LEAST_BYTES_S)
+                self._losses, self._cut_at, self._clear_s = {}, now, 0.0
+
+    def _steer(self, now: float, passed_s: float) -> None:
+        queue_s = min(echo.queue_s for echo in self._echoes.values())
+        trip_s = max(_LEAST_TRIP_S, sum(echo.trip_s for echo in self._echoes.values()) / len(self._echoes))
+        passed_s = min(passed_s, trip_s + queue_s)
+        self._clear_s = self._clear_s + passed_s if queue_s < TARGET_S / 2 else 0.0
+        self._crowded_s = self._crowded_s + passed_s if 3 * TARGET_S < queue_s < 2 * _SLACK_S else 0.0
+        if self._crowded_s > CROWDED_S:
+            self._slack_until, self._crowded_s = now + _SLACK_FOR_S, 0.0
+        # The longer the line has been clear, the likelier it is to be much faster.
+        wanted_s = TARGET_S + min(max(0.0, self._clear_s - 2 * trip_s) / 4, trip_s / 2)
+        rounds = _GAIN * passed_s / (trip_s + queue_s)
+        self.bytes_s *= ((trip_s + wanted_s) / (trip_s + queue_s)) ** rounds
+        self.bytes_s = min(max(self.bytes_s, LEAST_BYTES_S), MOST_BYTES_S)
+        if queue_s < 2 * TARGET_S:
+            self.line_bytes_s = max(self.bytes_s, self.line_bytes_s * 0.8**rounds)

@@ -1,0 +1,156 @@
+"""The bytes on the wire, and their cryptography. No I/O.
+
+A session begins with an *opening*: fresh keys and the caller's `Hello`, sealed with HPKE (RFC 9180) to the server's key
+in the roster. Only that server can read it, so the caller need not wait for an answer before it uses those keys. Every
+other packet is a clear head and a body, sealed together with AES-256-GCM.
+
+Nonces and request tags are random, not counted. So a device that is forked, or restored from a snapshot, neither
+repeats a nonce nor takes the reply to its other self's request for its own.
+"""
+
+import functools
+import os
+import struct
+from typing import Final, NamedTuple
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hpke
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from nacl import bindings
+from nacl.exceptions import CryptoError
+
+from tenfold.format.crypto import Signer, tagged_hash
+
+DATAGRAM_BYTES = 1350
+"""Small enough for PPPoE, IPv6 and most tunnels."""
+
+# A packet's first byte. The first two are not sealed with the session's keys.
+OPENING: Final = 1
+UNKNOWN: Final = 2
+"""The server has no such session. Forging this only makes the caller open another."""
+WELCOME: Final = 3
+REJECTED: Final = 4
+PIECE: Final = 5
+HAVE: Final = 6
+"""Its body has a bit for each unit of a message that has arrived. The other end sends the rest."""
+PROBE: Final = 7
+ECHO: Final = 8
+"""Answers, at once, any packet whose `mark` is not 0."""
+GONE: Final = 9
+"""The server has had a request of this number, and no longer has its reply."""
+PADDING: Final = 10
+CLOSE: Final = 11
+ONWARD: Final = 12
+"""From a device: join this stream to the server whose key is in the body. From the relay: done."""
+HELD: Final = 13
+"""The server has the whole request, and is working on it."""
+
+ID_BYTES = 8
+SESSION_ID = slice(1, 1 + ID_BYTES)
+_HEAD = struct.Struct(f">B{ID_BYTES}sQQIQIHI12s")
+_NONCE_BYTES = 12
+OVERHEAD_BYTES = _HEAD.size + 16
+UNIT_BYTES = DATAGRAM_BYTES - OVERHEAD_BYTES
+"""A message is cut only at multiples of this."""
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
+_INFO = b"tenfold/1/opening"
+_KEY_BYTES = 32
+SECRET_BYTES = 2 * _KEY_BYTES
+
+
+class Packet(NamedTuple):
+    kind: int
+    session: bytes
+    epoch: int
+    """Drawn by the server as it accepts an opening. 0 until the caller has heard it."""
+    cookie: int
+    """The server's proof that it can reach the caller's address, which the caller shows again."""
+    number: int
+    tag: int
+    """Drawn by the caller for each request."""
+    length: int
+    """Of the whole message."""
+    first: int
+    """The unit at which the body begins."""
+    mark: int
+    nonce: bytes
+    body: bytes
+
+
+class Keys:
+    """One end's keys for one session."""
+
+    __slots__ = ("_decrypt", "_encrypt", "session")
+
+    def __init__(self, opening: bytes, secret: bytes, *, calling: bool) -> None:
+        self.session = opening[SESSION_ID]
+        forth, back = AESGCM(secret[:_KEY_BYTES]), AESGCM(secret[_KEY_BYTES:])
+        self._encrypt, self._decrypt = (forth.encrypt, back.decrypt) if calling else (back.encrypt, forth.decrypt)
+
+    def seal(
+        self,
+        kind: int,
+        epoch: int,
+        cookie: int,
+        number: int = 0,
+        tag: int = 0,
+        body: bytes | memoryview = b"",
+        length: int = 0,
+        first: int = 0,
+        mark: int = 0,
+    ) -> bytes:
+        nonce = os.urandom(_NONCE_BYTES)
+        head = _HEAD.pack(kind, self.session, epoch, cookie, number, tag, length, first, mark, nonce)
+        return head + self._encrypt(nonce, body, head)
+
+    def unseal(self, data: bytes | memoryview) -> Packet | None:
+        """None unless the other end sealed it."""
+        try:
+            head = _HEAD.unpack_from(data)
+            view = memoryview(data)
+            return tuple.__new__(Packet, (*head, self._decrypt(head[-1], view[_HEAD.size :], view[: _HEAD.size])))
+        except (struct.error, InvalidTag):
+            return None
+
+
+def binding(server_key: bytes, secret: bytes) -> bytes:
+    """What the caller signs, so that its `Hello` is good for this session alone."""
+    return tagged_hash("session", server_key + secret)
+
+
+def seal_opening(server_key: bytes, secret: bytes, hello: bytes) -> bytes:
+    """Raises ValueError if nobody could have that key."""
+    envelope = _SUITE.encrypt(secret + hello, _public_key(server_key), info=_INFO)
+    return bytes([OPENING]) + _session_of(envelope) + envelope
+
+
+def unseal_opening(key: X25519PrivateKey, opening: bytes) -> tuple[bytes, bytes] | None:
+    """The secret and the `Hello`. None unless it was sealed to this key."""
+    envelope = opening[SESSION_ID.stop :]
+    if opening[SESSION_ID] != _session_of(envelope):
+        return None
+    try:
+        plain = _SUITE.decrypt(envelope, key, info=_INFO)
+    except (InvalidTag, ValueError):
+        return None
+    return (plain[:SECRET_BYTES], plain[SECRET_BYTES:]) if len(plain) > SECRET_BYTES else None
+
+
+def private_key(signer: Signer) -> X25519PrivateKey:
+    """A server has one key, Ed25519. libsodium maps it to X25519, which HPKE needs."""
+    return X25519PrivateKey.from_private_bytes(bindings.crypto_sign_ed25519_sk_to_curve25519(signer.seed + signer.key))
+
+
+@functools.lru_cache(4096)
+def _public_key(key: bytes) -> X25519PublicKey:
+    try:
+        return X25519PublicKey.from_public_bytes(bindings.crypto_sign_ed25519_pk_to_curve25519(key))
+    except CryptoError as error:
+        raise ValueError("not a public key") from error
+
+
+def _session_of(envelope: bytes) -> bytes:
+    """A hash, so that nobody who sees an opening can take its id first with one of their own."""
+    return tagged_hash("session id", envelope)[:ID_BYTES]

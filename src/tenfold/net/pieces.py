@@ -1,0 +1,77 @@
+"""A message on its way out or in. A set of its units is an integer with a bit for each."""
+
+from tenfold.net.packets import UNIT_BYTES, Packet
+
+MAX_DATAGRAM_MESSAGE_BYTES = 32 << 10
+"""A longer message goes by TCP. This is room for one share of 64 KiB of a file."""
+
+
+def units_in(length: int) -> int:
+    return -(-length // UNIT_BYTES) or 1
+
+
+def unit_set(units: int) -> bytes:
+    return units.to_bytes((units.bit_length() + 7) // 8, "little")
+
+
+class Outgoing:
+    __slots__ = ("body", "left_at", "number", "tag", "units", "unsent", "whole")
+
+    def __init__(self, number: int, tag: int, body: bytes) -> None:
+        self.number = number
+        self.tag = tag
+        self.body = body
+        self.units = units_in(len(body))
+        self.whole = (1 << self.units) - 1
+        self.unsent = 0
+        """The units that wait for the uplink."""
+        self.left_at = 0.0
+
+    @property
+    def last_unit(self) -> int:
+        return 1 << (self.units - 1)
+
+    def lacking(self, have: bytes) -> int:
+        return self.whole & ~int.from_bytes(have, "little")
+
+    def take(self, most_units: int) -> tuple[int, memoryview]:
+        """The next run of unsent units: where it begins, and its bytes."""
+        first = (self.unsent & -self.unsent).bit_length() - 1
+        run = self.unsent >> first
+        count = min((~run & (run + 1)).bit_length() - 1, most_units)
+        self.unsent = run >> count << (first + count)
+        return first, memoryview(self.body)[first * UNIT_BYTES : (first + count) * UNIT_BYTES]
+
+
+class Incoming:
+    """Pieces may come in any order, twice, and cut differently the second time."""
+
+    __slots__ = ("_pieces", "_whole", "have", "held_bytes", "length")
+
+    def __init__(self, length: int) -> None:
+        self.length = length
+        self.have = self.held_bytes = 0
+        self._whole = (1 << units_in(length)) - 1
+        self._pieces: dict[int, bytes] = {}
+
+    def add(self, piece: Packet) -> bytes | None:
+        """The message, if this completes it. A piece that does not fit is ignored."""
+        body, first = piece.body, piece.first
+        stop = first * UNIT_BYTES + len(body)
+        if not body or stop > self.length or (stop < self.length and stop % UNIT_BYTES):
+            return None
+        count = units_in(len(body))
+        units = ((1 << count) - 1) << first
+        if not units & self.have:
+            self._pieces[first] = body
+        else:
+            new = (at for at in range(count) if not self.have >> (first + at) & 1)
+            self._pieces |= {first + at: body[at * UNIT_BYTES : (at + 1) * UNIT_BYTES] for at in new}
+        self.have |= units
+        self.held_bytes = self.have.bit_count() * UNIT_BYTES
+        return b"".join([self._pieces[at] for at in sorted(self._pieces)]) if self.have == self._whole else None
+
+
+def is_last(piece: Packet) -> bool:
+    """Pieces leave in order, so whatever is missing when the last one comes has been lost."""
+    return piece.first * UNIT_BYTES + len(piece.body) == piece.length

@@ -1,0 +1,245 @@
+"""The one owner of a machine's uplink. Every message waits here, and not in the kernel or the router.
+
+So a small message can go ahead of large ones, and a sender can tell a slow server from its own backlog. Datagrams go
+first, in order. Streams then take turns with a few milliseconds each.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from typing import Protocol
+
+from tenfold.net.pace import NEAR_S, Flight, Pace
+from tenfold.net.packets import OVERHEAD_BYTES, UNIT_BYTES
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
+
+MAX_PIECE_BYTES = 400 * UNIT_BYTES
+_PIECE_S = 0.004
+_BURST_S = 0.02
+"""Datagrams may run this far ahead of the rate, so that a usual save leaves at once."""
+_MOST_OWED_S = 0.1
+_FLIGHT_S = 0.06
+"""What is on its way may be a round trip's worth and this much more."""
+_MOST_FLIGHT_BYTES = 4 << 20
+_IP_BYTES = 28
+
+
+class Carrier(Protocol):
+    reliable: bool
+    """A stream, which loses nothing and takes packets of any size."""
+
+    def send(self, packet: bytes) -> None: ...
+
+    def unsent_bytes(self) -> int: ...
+
+    def close(self) -> None: ...
+
+
+class Owner(Protocol):
+    least_s: float
+
+    def seal_piece(
+        self, path: "Path", message: Outgoing, first: int, piece: bytes | memoryview, mark: int
+    ) -> bytes: ...
+
+    def on_left(self, message: Outgoing) -> None:
+        """A message that had to wait has gone."""
+
+
+class Path:
+    """One session's way out through one carrier."""
+
+    def __init__(self, owner: Owner, carrier: Carrier | None = None) -> None:
+        self.owner = owner
+        self.carrier = carrier
+        """None while it is being opened."""
+        self.small: dict[Outgoing, None] = {}
+        self.large: dict[Outgoing, None] = {}
+        self.flights: deque[tuple[int, Flight]] = deque()
+        self.flying_bytes = self.unmarked_bytes = self.mark = 0
+        self.heard_at = 0.0
+
+    def __contains__(self, message: Outgoing) -> bool:
+        return message in self.small or message in self.large
+
+    def add(self, message: Outgoing, after: Outgoing | None = None) -> None:
+        is_large = len(message.body) > MAX_DATAGRAM_MESSAGE_BYTES or after in self.large
+        (self.large if is_large else self.small)[message] = None
+
+    def remove(self, message: Outgoing) -> None:
+        self.small.pop(message, None)
+        self.large.pop(message, None)
+
+
+class Uplink:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self.pace = Pace()
+        self.now = now
+        self._datagrams: deque[tuple[Path, Outgoing]] = deque()
+        self._streams: dict[Path, None] = {}
+        self._free_at = 0.0
+        """When the line will have sent all that it has been given."""
+        self._total = self._passed = 0
+        """Bytes sent, and how many of them are known to be past the line's queue."""
+        self._held_back_at = self._echoed_at = -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    def send(self, path: Path, message: Outgoing, units: int, after: Outgoing | None = None) -> bool:
+        """Whether these units left at once. If not, the owner hears when they have. They never overtake `after`."""
+        message.unsent = units
+        carrier = path.carrier
+        if carrier and not carrier.reliable:
+            now = self.now()
+            has_room = not self._datagrams and self._free_at < now + _BURST_S
+            if (message.units == 1 and after not in path.small) or (has_room and self._fits(message, now)):
+                self.send_now(path, message, units)
+                return True
+        if message not in path:
+            path.add(message, after)
+            if carrier and not carrier.reliable:
+                self._datagrams.append((path, message))
+        if carrier and carrier.reliable:
+            self._streams.setdefault(path)
+        if carrier:
+            self._wake()
+        return False
+
+    def has_backlog(self) -> bool:
+        """Whether so many wait that more should go by TCP, which loses nothing if the rate is wrong."""
+        waiting_bytes = sum(len(message.body) for _, message in self._datagrams)
+        return waiting_bytes > self.pace.line_bytes_s * _MOST_OWED_S
+
+    def send_now(self, path: Path, message: Outgoing, units: int) -> None:
+        """Send datagrams past the queue. Others make up for them."""
+        assert path.carrier
+        send, seal, body, length = path.carrier.send, path.owner.seal_piece, message.body, 0
+        for unit in range(message.units):
+            if units >> unit & 1:
+                send(packet := seal(path, message, unit, body[unit * UNIT_BYTES : (unit + 1) * UNIT_BYTES], 0))
+                length += len(packet) + _IP_BYTES
+        now = message.left_at = self.now()
+        message.unsent = 0
+        self._total += length
+        if self._free_at < now + _MOST_OWED_S:
+            self._free_at = max(self._free_at, now) + length / self.pace.line_bytes_s
+
+    def open(self, path: Path) -> None:
+        """The path now has a carrier for what has been waiting."""
+        assert path.carrier
+        if path.carrier.reliable:
+            self._streams[path] = None
+        else:
+            self._datagrams += ((path, message) for message in path.small)
+        if path.small or path.large:
+            self._wake()
+
+    def forget(self, path: Path) -> None:
+        path.small.clear()
+        path.large.clear()
+        path.flights.clear()
+        self._streams.pop(path, None)
+
+    def owed_since(self, path: Path) -> float:
+        """Since when a peer has owed an echo. It owes none for a packet that is still in this line's queue."""
+        if not path.flights:
+            return math.inf
+        oldest = path.flights[0][1]
+        return max(oldest.sent_at, path.heard_at, self._echoed_at if oldest.total > self._passed else 0.0)
+
+    def ask_echo(self, path: Path, length: int = 0) -> int:
+        """The mark for a packet that is about to be sent."""
+        path.mark = path.mark % 0xFFFFFFFF + 1
+        now = self.now()
+        path.flights.append((path.mark, Flight(now, length, self._total, now < self._held_back_at + _FLIGHT_S)))
+        path.flying_bytes += length
+        return path.mark
+
+    def echoed(self, path: Path, mark: int) -> None:
+        flights = path.flights
+        if not any(sent == mark for sent, _ in flights):
+            return
+        while True:
+            sent, flight = flights.popleft()
+            path.flying_bytes -= flight.length
+            if sent == mark:
+                break
+        now = path.heard_at = self._echoed_at = self.now()
+        owner = path.owner
+        owner.least_s = min(owner.least_s, now - flight.sent_at)
+        self._passed = max(self._passed, flight.total)
+        if flight.length:
+            self.pace.echoed(flight, now, owner.least_s, owner)
+        if self._streams and not self._timer:
+            self._pump()
+
+    def _fits(self, message: Outgoing, now: float) -> bool:
+        return max(self._free_at, now) + len(message.body) / self.pace.line_bytes_s < now + _BURST_S
+
+    def _wake(self) -> None:
+        """In the next turn of the loop, by when a save has handed over all ten of its messages."""
+        if not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(0, self._pump)
+
+    def _pump(self) -> None:
+        self._timer = None
+        while True:
+            while self._datagrams and self._datagrams[0][1] not in self._datagrams[0][0]:
+                self._datagrams.popleft()
+            path = self._datagrams[0][0] if self._datagrams else self._next_stream()
+            if not path:
+                return
+            now = self.now()
+            free_at = max(self._free_at, self.pace.free_at(self._total))
+            if (wait_s := free_at - now - (_BURST_S if self._datagrams else _PIECE_S)) > 0:
+                self._held_back_at = now + (wait_s := min(max(wait_s, 0.001), _BURST_S))
+                self._timer = asyncio.get_running_loop().call_later(wait_s, self._pump)
+                return
+            if self._datagrams:
+                message = self._datagrams[0][1]
+                while message.unsent and self._free_at < now + _BURST_S:
+                    self._send_piece(path, message, 1, now, last=False)
+            else:
+                self._take_turn(path, now)
+
+    def _take_turn(self, path: Path, now: float) -> None:
+        self._streams[path] = self._streams.pop(path)
+        units = max(1, int(min(self.pace.bytes_s * _PIECE_S, MAX_PIECE_BYTES) // UNIT_BYTES))
+        while units > 0 and (waiting := path.small or path.large):
+            message = next(iter(waiting))
+            most_units, units = units, units - message.unsent.bit_count()
+            self._send_piece(path, message, most_units, now, last=units <= 0 or len(path.small) + len(path.large) == 1)
+
+    def _next_stream(self) -> Path | None:
+        """A stream with nothing on its way may always send, so that silent peers cannot hold the others up."""
+        for path in list(self._streams):
+            if not (path.small or path.large):
+                del self._streams[path]
+                continue
+            least_s = path.owner.least_s if path.owner.least_s < math.inf else _FLIGHT_S
+            window = min(self.pace.bytes_s * (least_s + _FLIGHT_S), self.pace.proved_bytes)
+            has_room = path.flying_bytes < min(window, _MOST_FLIGHT_BYTES)
+            if not path.flights or (has_room and (least_s < NEAR_S or self._total - self._passed < window)):
+                return path
+            self._held_back_at = self.now()
+        return None
+
+    def _send_piece(self, path: Path, message: Outgoing, most_units: int, now: float, *, last: bool) -> None:
+        """The last piece of a stream's turn asks for an echo, and so does the last datagram of a message."""
+        assert path.carrier
+        first, piece = message.take(most_units)
+        length = len(piece) + OVERHEAD_BYTES + _IP_BYTES
+        self._total += length
+        self._free_at = max(self._free_at, now) + length / self.pace.bytes_s
+        mark = 0
+        if path.carrier.reliable:
+            path.unmarked_bytes += length
+            if last:
+                mark, path.unmarked_bytes = self.ask_echo(path, path.unmarked_bytes), 0
+        elif not message.unsent:
+            mark = self.ask_echo(path, length)
+        path.carrier.send(path.owner.seal_piece(path, message, first, piece, mark))
+        if not message.unsent:
+            message.left_at = now
+            path.remove(message)
+            path.owner.on_left(message)

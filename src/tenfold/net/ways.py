@@ -1,0 +1,82 @@
+"""The two ways to a server: directly, and on a stream that another server passes on."""
+
+import asyncio
+from collections.abc import Awaitable
+
+from tenfold.net import names, tcp
+from tenfold.net.channel import Acquaintance
+from tenfold.net.hello import new_session
+from tenfold.net.names import Endpoint
+from tenfold.net.packets import ONWARD, WELCOME, Keys, Packet
+from tenfold.net.tcp import Stream
+from tenfold.net.udp import Datagrams
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+
+JOIN_S = 10.0
+
+
+class Direct:
+    datagrams = Datagrams
+
+    def __init__(self, server: ServerEntry, known: Acquaintance) -> None:
+        self._address, self._known = server.address, known
+
+    def endpoint(self) -> Endpoint | Awaitable[Endpoint] | None:
+        return None
+
+    async def stream(self) -> Stream:
+        return await tcp.connect(self._address)
+
+    async def _look_up(self) -> Endpoint:
+        return (await names.resolve(self._address))[0]
+
+
+class Relayed:
+    """The relay sees only packets that are sealed from end to end."""
+
+    datagrams = Datagrams
+
+    def __init__(self, relay: ServerEntry, identity: Identity, server_key: bytes) -> None:
+        self._relay, self._identity, self._server_key = relay, identity, server_key
+
+    def endpoint(self) -> None:
+        return None
+
+    async def stream(self) -> Stream:
+        return await proved_stream(self._relay, self._identity, self._server_key)
+
+
+async def proved_stream(server: ServerEntry, identity: Identity, onward: bytes = b"") -> Stream:
+    """A stream on which the server has proved its key, and which it has joined to the server `onward`, if given.
+
+    Raises OSError. Nothing but an opening is sent until the key is proved.
+    """
+    try:
+        opening, keys = new_session(identity, server.key)
+    except ValueError as error:
+        raise ConnectionRefusedError from error
+    stream = await tcp.connect(server.address)
+    try:
+        async with asyncio.timeout(JOIN_S):
+            welcome = await _exchange(stream, keys, opening, WELCOME)
+            if onward:
+                await _exchange(stream, keys, keys.seal(ONWARD, welcome.epoch, 0, body=onward), ONWARD)
+    except BaseException:
+        stream.close()
+        raise
+    return stream
+
+
+async def _exchange(stream: Stream, keys: Keys, data: bytes, expected: int) -> Packet:
+    reply: asyncio.Future[Packet | None] = asyncio.get_running_loop().create_future()
+
+    def settle(data: memoryview | None = None) -> None:
+        if not reply.done():
+            reply.set_result(keys.unseal(data) if data else None)
+
+    stream.on_packet = stream.on_end = settle
+    stream.send(data)
+    packet = await reply
+    if not packet or packet.kind != expected or stream.closed:
+        raise ConnectionRefusedError
+    return packet

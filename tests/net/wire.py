@@ -1,0 +1,249 @@
+"""Real links, calls and listeners on a modelled network of packets, in virtual time."""
+
+import asyncio
+import functools
+import inspect
+import random
+from collections import Counter
+
+import pytest
+
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import Pass, Role
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.budget import Budget
+from tenfold.net.call import Call
+from tenfold.net.host import Host
+from tenfold.net.link import Link
+from tenfold.net.listener import Listener
+from tenfold.net.names import Endpoint
+from tenfold.net.tcp import CONNECT_S, Stream
+from tenfold.net.uplink import Uplink
+from tenfold.protocol.membership.roster import Identity, ServerEntry
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import PROTOCOL, Hashes
+from tests.simulation.loop import Loop, Scheduler
+
+COOPERATIVE = Signer(bytes(32))
+QUEUE_S = 0.1
+SEGMENT_BYTES = 1448
+
+
+def wired(*, seeds=(0,), **options):
+    """Runs the test with a `Wire`, once for each seed."""
+
+    def decorate(test):
+        def run(seed, **arguments):
+            scheduler = Scheduler()
+            loop = Loop(scheduler, "wire")
+
+            async def main():
+                await test(Wire(scheduler, random.Random(seed), **options), **arguments)
+
+            scheduler.run(loop.create_task(main()), 100_000)
+            assert scheduler.errors == []
+
+        others = list(inspect.signature(test).parameters.values())[1:]
+        run.__signature__ = inspect.Signature(
+            [inspect.Parameter("seed", inspect.Parameter.POSITIONAL_OR_KEYWORD), *others]
+        )
+        return pytest.mark.parametrize("seed", seeds)(run)
+
+    return decorate
+
+
+class Wire:
+    """One household's line, and some servers."""
+
+    def __init__(self, scheduler, rng, servers=1, mbit_s=20, loss=0.0, trips_s=(0.04, 0.04)):
+        self.scheduler, self.random, self.loss = scheduler, rng, loss
+        self.bytes_s = mbit_s * 1e6 / 8
+        self.udp = self.tcp = True
+        """Whether each gets through."""
+        self.meddle = lambda data, deliver: deliver(data)
+        """Sees each datagram, in both directions."""
+        self.sent = Counter()
+        self.recorded = []
+        """Each datagram that was sent to a server, with that server."""
+        self.waits_s = []
+        """How long each packet queued in the household's router."""
+        self.generation = 0
+        """Streams of an earlier one carry nothing, as when the router has forgotten them."""
+        self._free_at = 0.0
+        self.servers = [FakeServer(self, rng.uniform(*trips_s)) for _ in range(servers)]
+
+    def now(self):
+        return self.scheduler.now + 1000
+
+    def device(self):
+        """Its links, one to each server."""
+        host, signer = FakeHost(self), Signer(self.random.randbytes(32))
+        identity = Identity(signer, Pass.issue(COOPERATIVE, Role.MEMBER, signer.key))
+        return [Link(host, identity, server.entry) for server in self.servers]
+
+    def climb(self, length, *, drops):
+        """How long a packet takes to get through the household's uplink, or None if the queue is full."""
+        wait_s = max(0.0, self._free_at - self.now())
+        self.sent["bytes"] += length
+        if drops and wait_s > QUEUE_S:
+            return None
+        self.waits_s.append(wait_s)
+        self._free_at = self.now() + wait_s + (length + 40) / self.bytes_s
+        return self._free_at - self.now()
+
+    def datagram(self, delay_s, data, deliver):
+        if self.udp and delay_s is not None and self.random.random() >= self.loss:
+            asyncio.get_running_loop().call_later(delay_s, self.meddle, data, deliver)
+
+
+class FakeServer:
+    """It answers a request with as many bytes as that asks for, or refuses it if it asks for none."""
+
+    def __init__(self, wire, trip_s):
+        self.wire, self.trip_s = wire, trip_s
+        self.signer = Signer(wire.random.randbytes(32))
+        self.entry = ServerEntry(self.signer.key, "server:1", 0, "")
+        self.served = []
+        self.work_s = 0.005
+        self.up = self.admits = True
+        self.listener = None
+        self.restart()
+
+    def restart(self):
+        if self.listener:
+            self.listener.close()
+        self.listener = Listener(self.signer, self._accept, Uplink(self.wire.now))
+
+    def take(self, data, address, way_back):
+        if self.up:
+            self.listener.on_datagram(data, address, lambda: way_back, 0.0)
+
+    def _accept(self, channel, hello, binding):
+        if not self.admits:
+            raise Refusal(Reason.NOT_ADMITTED)
+        return _Served(self, channel)
+
+
+class _Served:
+    def __init__(self, server, channel):
+        self._server, self._channel = server, channel
+        self.protocol = PROTOCOL
+
+    def on_frame(self, number, body):
+        self._server.served.append(body)
+        reply = messages.encode(reply_to(body))
+        asyncio.get_running_loop().call_later(self._server.work_s, self._channel.send, number, reply)
+
+    def on_close(self):
+        pass
+
+
+def request(rng, length, reply_length=0, kind="Look"):
+    return messages.encode([kind]) + reply_length.to_bytes(4) + rng.randbytes(max(length - 10, 12))
+
+
+def reply_to(body):
+    length, seed = int.from_bytes(body[6:10]), body[10:22]
+    return Hashes(random.Random(seed).randbytes(length)) if length else messages.Refused("as asked", seed.hex())
+
+
+class FakeHost(Host):
+    def __init__(self, wire):
+        self.now, self.wire, self.random = wire.now, wire, wire.random
+        self.budget, self.uplink = Budget(wire.now), Uplink(wire.now)
+        self.address = f"10.0.0.{wire.random.randrange(256)}"
+
+    def dial(self, entry, caller):
+        (server,) = (server for server in self.wire.servers if server.entry.key == entry.key)
+        self.wire.sent["sessions"] += 1
+        return Call(entry.key, caller, _Ways(self, server), self.uplink, self.budget)
+
+
+class _Ways:
+    def __init__(self, host, server):
+        self._host, self._wire, self._server = host, host.wire, server
+
+    def endpoint(self):
+        return Endpoint(0, ("server", 1))
+
+    def datagrams(self, endpoint, on_packet, on_error):
+        return _Socket(self._host, self._server, on_packet)
+
+    async def stream(self):
+        wire, server = self._wire, self._server
+        wire.sent["dials"] += 1
+        for _ in range(int(CONNECT_S)):
+            if wire.tcp and server.up:
+                await asyncio.sleep(server.trip_s)
+                ends = Stream(), server.listener.adopt(Stream())
+                for end, other in ends, ends[::-1]:
+                    end.connection_made(_Pipe(wire, server, end, other, climbs=end is ends[0]))
+                return ends[0]
+            await asyncio.sleep(1)
+        raise TimeoutError
+
+
+class _Socket:
+    reliable = False
+
+    def __init__(self, host, server, on_packet):
+        self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet
+        self._port = host.wire.random.randrange(65536)
+
+    def send(self, packet):
+        wire, server, address = self._wire, self._server, (self._host.address, self._port)
+        wire.sent["datagrams"] += 1
+        wire.recorded.append((packet, server))
+        climb_s = wire.climb(len(packet), drops=True)
+        way_back = functools.partial(self._answer, address[0])
+        wire.datagram(
+            climb_s and climb_s + server.trip_s / 2, packet, lambda data: server.take(data, address, way_back)
+        )
+
+    def close(self):
+        self._on_packet = lambda data: None
+
+    def _answer(self, address, packet):
+        if address == self._host.address:
+            self._wire.datagram(self._server.trip_s / 2, packet, lambda data: self._on_packet(data))
+
+
+class _Pipe:
+    """One direction of a TCP connection."""
+
+    def __init__(self, wire, server, end, other, *, climbs):
+        self._wire, self._server, self._end, self._other, self._climbs = wire, server, end, other, climbs
+        self._generation, self._arrives_at = wire.generation, 0.0
+
+    def writelines(self, pieces):
+        data = b"".join(pieces)
+        for at in range(0, len(data), SEGMENT_BYTES):
+            segment = data[at : at + SEGMENT_BYTES]
+            climb_s = self._wire.climb(len(segment), drops=False) if self._climbs else 0.0
+            self._deliver(climb_s + self._server.trip_s * (self._wire.random.random() < self._wire.loss), segment)
+
+    def abort(self):
+        asyncio.get_running_loop().call_soon(self._end.connection_lost, None)
+        self._deliver(0.0, None)
+
+    def _deliver(self, delay_s, segment):
+        self._arrives_at = max(self._arrives_at, self._wire.now() + delay_s + self._server.trip_s / 2) + 1e-7
+        asyncio.get_running_loop().call_later(self._arrives_at - self._wire.now(), self._arrive, segment)
+
+    def _arrive(self, segment):
+        if not (self._wire.tcp and self._server.up):
+            self._generation = None
+        if self._generation == self._wire.generation and not self._other.closed:
+            self._other.data_received(segment) if segment else self._other.connection_lost(None)
+
+    def get_extra_info(self, name):
+        return "server", 1
+
+    def get_write_buffer_size(self):
+        return 0
+
+    def set_write_buffer_limits(self, high, low):
+        pass
+
+    def is_closing(self):
+        return False

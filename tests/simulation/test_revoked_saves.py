@@ -1,0 +1,36 @@
+"""A save that has left the device is never reported as refused while it may take effect."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import OutcomeUnknownError
+from tenfold.protocol.wire.messages import Stored
+from tests.simulation.machines import outcome
+from tests.simulation.world import simulated
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+@simulated(seeds=range(3))
+async def test_a_member_is_revoked_while_the_acknowledgements_are_on_their_way(world, restarted):
+    writer, reader = world.device(name="departing"), world.device()
+    file = await writer.create(b"_")
+    await file.append(b"A")
+    lost = world.hold(Stored, targets=[writer])
+    saving = asyncio.ensure_future(outcome(file.append(b"B")))
+    await world.until(lambda: len(lost.caught) == 10)
+    world.amend(revoked=(writer.identity.signer.key,))
+    await world.device().create(b"brings the roster")
+    await asyncio.sleep(1)
+    for server in world.servers if restarted else ():
+        server.kill()
+        server.start()
+    if not restarted:
+        lost.release()
+    result = await saving
+    lost.lift()
+    if restarted:
+        assert isinstance(result, OutcomeUnknownError) and "revoked" in str(result)
+    else:
+        assert result.size == 3
+    assert await (await reader.open(file.cap)).read() == b"_AB"
