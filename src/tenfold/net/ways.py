@@ -21,8 +21,8 @@ class Direct:
     def __init__(self, server: ServerEntry, known: Acquaintance) -> None:
         self._address, self._known = server.address, known
 
-    def endpoint(self) -> Endpoint | Awaitable[Endpoint] | None:
-        return None
+    def endpoint(self) -> Endpoint | Awaitable[Endpoint]:
+        return self._known.endpoint or names.numeric(self._address) or self._look_up()
 
     async def stream(self) -> Stream:
         return await tcp.connect(self._address)
