@@ -189,7 +189,12 @@ class Upkeep:
 
     async def _clean(self, chosen: list[Pack], idle: bool) -> None:
         urgency.set(Urgency.CLEANING)
-        self._cramped = not await cleaner.clean(self._parts, chosen, idle=idle)
+        parts, size = self._parts, self._parts.packs.size
+        self._cramped = not await cleaner.clean(parts, chosen, idle=idle)
+        # Moving records writes their maps again, which leaves dead ones. They are cleaned for as long as that pays.
+        while idle and parts.packs.size < size and (chosen := cleaner.choose(parts, idle=True)):
+            size = parts.packs.size
+            await cleaner.clean(parts, chosen, idle=True)
         while cleaner.has_too_many_nodes(self._parts) and self._parts.free_bytes:
             await cleaner.fold_oldest(self._parts)
         while cleaner.has_rows_to_bury(self._parts) and not self._parts.wanted_bytes:

@@ -21,10 +21,10 @@ WAIT_S = 5.0
 
 def can_wait(state: FileState, notice: Notice) -> bool:
     """Whether it is about the newest version held, and would free only what one small edit has replaced."""
-    if not state.copies or state.doubts or len(state.copies) > 2:
+    if len(state.copies) != 2 or state.doubts:
         return False
-    oldest, head = state.copies[0], state.copies[-1]
-    small = oldest is head or (head.added_chunks <= SEGMENT_CHUNKS and head.header.chunks >= oldest.header.chunks)
+    base, head = state.copies
+    small = head.added_chunks <= SEGMENT_CHUNKS and head.header.chunks >= base.header.chunks
     return small and head.header.version == notice.saved and not head.header.deleted
 
 
