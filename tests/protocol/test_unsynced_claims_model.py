@@ -1,0 +1,18 @@
+"""`model/unsynced_claims.py` is safe as it stands, and finds each planted fault."""
+
+import pytest
+
+from model.unsynced_claims import search
+
+
+@pytest.mark.parametrize(
+    ("without", "faults"),
+    [
+        ("", []),
+        ("fence", ["a confirmed version is dropped"]),
+        ("report", ["a version that was read as settled is dropped"]),
+        ("inherit", ["a confirmed version is dropped"]),
+    ],
+)
+def test_a_grant_without_a_sync_needs_a_fence_that_everyone_heeds(without, faults):
+    assert search(without)[1] == faults
