@@ -27,3 +27,12 @@ async def test_a_long_upload_holds_up_neither_a_photo_nor_a_small_save():
     tasks = await started(Admission(lambda: 1e5), 10**10, 10**10, 10**6, 10**6, SMALL_BYTES)
     assert [task.done() for task in tasks] == [True, True, True, False, True]
     tasks[3].cancel()
+
+
+async def test_an_edit_does_not_wait_for_new_files():
+    admission = Admission(lambda: 1e5)
+    creating = [asyncio.create_task(admission.enter(SMALL_BYTES, creates=True)) for _ in range(9)]
+    (edit,) = await started(admission, SMALL_BYTES)
+    assert edit.done() and not creating[-1].done()
+    for task in creating:
+        task.cancel()

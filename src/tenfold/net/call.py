@@ -32,6 +32,8 @@ from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused
 
 _DATAGRAM_WINDOW_BYTES = 2 * MAX_DATAGRAM_MESSAGE_BYTES
 """Of requests and the replies that they expect. Beyond it, TCP's congestion control takes over."""
+_SHORT_WINDOW_BYTES = 16 << 10
+"""More for requests of one datagram, so that a read or a claim does not queue behind saves on the stream."""
 _LEAST_WEIGHT_BYTES = 512
 _USUAL_REPLY_BYTES = 3000
 _STUCK_PROBES = 2
@@ -129,12 +131,13 @@ class Call:
             return False
         earlier = self._requests.get(after)
         weight = max(len(body) + reply_bytes, _LEAST_WEIGHT_BYTES)
+        is_short = len(body) <= packets.UNIT_BYTES
         by_stream = (
             self._known.needs_stream
             or not (self._datagrams.carrier or self._resolving)
             or max(len(body), reply_bytes) > MAX_DATAGRAM_MESSAGE_BYTES
-            or self._weight + weight > _DATAGRAM_WINDOW_BYTES
-            or (len(body) > packets.UNIT_BYTES and self._uplink.has_backlog())
+            or self._weight + weight > _DATAGRAM_WINDOW_BYTES + (_SHORT_WINDOW_BYTES if is_short else 0)
+            or (not is_short and self._uplink.has_backlog())
             or (earlier is not None and earlier.path is self._stream)
         )
         request = _Request(number, body, self._stream if by_stream else self._datagrams, 0 if by_stream else weight)

@@ -1,7 +1,7 @@
 """Letting saves start only as fast as the line carries them, so that any number of them take bounded memory."""
 
 import asyncio
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 
 SMALL_BYTES = 320 << 10
@@ -53,8 +53,11 @@ class _Lane:
 
 class Admission:
     def __init__(self, bytes_s: Callable[[], float]) -> None:
-        self._small, self._large = _Lane(bytes_s), _Lane(bytes_s)
+        self._lanes: defaultdict[tuple[bool, bool], _Lane] = defaultdict(lambda: _Lane(bytes_s))
 
-    async def enter(self, length: int) -> Leave:
-        """Wait until a save of so many bytes on the wire may start. Call the result when it has ended."""
-        return await (self._small if length <= SMALL_BYTES else self._large).enter(length)
+    async def enter(self, length: int, *, creates: bool = False) -> Leave:
+        """Wait until a save of so many bytes on the wire may start. Call the result when it has ended.
+
+        New files queue apart from edits, so that copying a folder of them does not hold up work on another.
+        """
+        return await self._lanes[length <= SMALL_BYTES, creates].enter(length)

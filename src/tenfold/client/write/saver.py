@@ -258,7 +258,7 @@ class Saver:
                 save.patience.excuse(self._host.now() - attempt.started_at)
             attempt.upload = upload_of(self._peers, draft, self._finder.contents(), save.delivered)
             built_at = self._host.now()
-            save.leave = await self._peers.admission.enter(attempt.upload.wire_bytes)
+            save.leave = await self._peers.admission.enter(attempt.upload.wire_bytes, creates=not base)
             waited_s = self._host.now() - built_at
             save.patience.excuse(waited_s)
             save.began_at, attempt.started_at = save.began_at + waited_s, attempt.started_at + waited_s
