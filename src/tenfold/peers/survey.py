@@ -12,16 +12,22 @@ from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
 from tenfold.peers.timing import LATE_S, MOMENT_S
+from tenfold.peers.viewless import SENDERS, VIEW_BYTES, Viewless
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import Answer, Choice, Source, Verdict
 from tenfold.protocol.membership import eras
+from tenfold.protocol.membership.view import NO_VIEW
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Message, Report
 
 Hint = tuple[int | None, int]
 """Chunks to send along with the answers, as (first, count). A first of None is the file's last chunk."""
+Request = Callable[[int, int | None, int], Message]
+"""Makes a Look or a Propose from a stamp and a hint."""
 NO_HINT: Hint = (0, 0)
 MAX_HINT_CHUNKS = 33
+_REPORT_BYTES = 1500
+"""With a proof. A server sends a new address only so much at once, so too low a guess costs a round trip."""
 
 
 class Survey(Round):
@@ -48,19 +54,36 @@ class Survey(Round):
 
     def look(self, hint: Hint = NO_HINT, have: bytes | None = None) -> None:
         """This device has the hinted chunks of the version with the id `have`."""
-        self.ask(partial(Look, self.holders.stamp, self.index, have=have), hint)
+        self.ask(lambda stamp, first, count: Look(stamp, self.index, first, count, have), hint)
 
-    def ask(self, request: Callable[..., Message], hint: Hint, *, patient: bool = False) -> None:
+    def ask(self, request: Request, hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
         servers = list(dict.fromkeys(self.holders.servers))
         if hint[1]:
             servers.sort(key=self.peers.cost_s)
-        encoded = cache(lambda hint: messages.encode(request(*hint)))
+        encoded = cache(lambda stamp, hint: messages.encode(request(stamp, *hint)))
 
-        for key in servers:
-            link, take, own = self.expect(key), partial(self.receive, key), self.hint_for(key, hint)
+        def send(key: bytes, stamp: int, on_reply: Callable[[bytes, Message | None], None]) -> None:
+            link, take, own = self.peers.link(key), partial(on_reply, key), self._hints.get(key, NO_HINT)
             timed = take if patient or not own[1] else self.peers.delays.timed(link, take)
-            link.send(encoded(own), timed, patient=patient, reply_bytes=own[1] * RECORD_BYTES)
+            reply_bytes = _REPORT_BYTES + own[1] * RECORD_BYTES + (0 if stamp == NO_VIEW else VIEW_BYTES)
+            link.send(encoded(stamp, own), timed, patient=patient, reply_bytes=reply_bytes)
+
+        def take(key: bytes, reply: Message | None) -> None:
+            for server, ready in viewless.take(key, reply):
+                self.receive(server, ready)
+            for server in viewless.to_ask_again():
+                send(server, self.holders.stamp, take_again)
+
+        def take_again(key: bytes, reply: Message | None) -> None:
+            if viewless.held.pop(key, None):
+                take(key, reply)
+
+        viewless = Viewless(self.holders.stamp, servers[SENDERS:])
+        for key in servers:
+            self.expect(key)
+            self.hint_for(key, hint)
+            send(key, NO_VIEW if key in viewless.spared else self.holders.stamp, take)
 
     def hint_for(self, key: bytes, hint: Hint) -> Hint:
         """The first few to be asked get the hint. One more does if their distance is unknown.

@@ -4,7 +4,6 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -33,7 +32,7 @@ class Proposal(Survey):
 
     writing = True
     claim: Claim
-    request: Callable[[int | None, int], Propose]
+    request: Callable[[int, int | None, int], Propose]
     floor: Version
     """What this device knew to be saved when it asked."""
     have: bytes | None
@@ -48,7 +47,7 @@ class Proposal(Survey):
         self.is_fallback = True
         self.pending = dict.fromkeys(self.holders.servers, 1)
         self._hints = dict.fromkeys(self.holders.servers, hint)
-        return self.request(*hint)
+        return self.request(self.holders.stamp, *hint)
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
@@ -102,8 +101,9 @@ class Claims:
             sequence = self.numbers.next(host.now(), host.wall_us(), lead_us)
         claim = proposal.claim = Claim.sign(self._signer, sequence, session)
         self._peers.trust(claim)
+        have = proposal.have
         turn_ms = 0 if ahead else min(int(1000 * timing.turn_s(self._round_trip_s, losses, work_s)), MAX_TURN_MS)
-        proposal.request = partial(Propose, proposal.holders.stamp, claim.raw, turn_ms, have=proposal.have, ahead=ahead)
+        proposal.request = lambda stamp, first, count: Propose(stamp, claim.raw, turn_ms, first, count, have, ahead)
         return proposal
 
     async def claim(self, proposal: Proposal, edit: Edit) -> Snapshot | None:

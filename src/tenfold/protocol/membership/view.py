@@ -16,6 +16,8 @@ from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.roster import Key, Roster
 
 NO_SLOT = -1
+NO_VIEW = -1
+"""In place of a request's stamp: the reply is to have no view, since other holders send theirs."""
 MAX_COUNCILS = 32
 _GENERATION_SHIFT = 32
 _ERA_SHIFT = 22
@@ -186,6 +188,6 @@ class Standing(Record, frozen=True):
     addresses: int = 0
     """The digest of the changes of address that it knows."""
     view: View | None = None
-    """Sent only when the request's stamp was another."""
+    """Sent only when the request's stamp was another, and not `NO_VIEW`."""
     since: Era = 0
     """It knows of everything that its slot has acknowledged in this era and the later ones."""

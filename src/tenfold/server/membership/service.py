@@ -15,7 +15,7 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.membership import succession
 from tenfold.protocol.membership.placement import Group, prefix_of
 from tenfold.protocol.membership.roster import Roster
-from tenfold.protocol.membership.view import NO_SLOT, Standing, View
+from tenfold.protocol.membership.view import NO_SLOT, NO_VIEW, Standing, View
 from tenfold.protocol.wire import group_messages as asked
 from tenfold.protocol.wire import sync_messages as compared
 from tenfold.protocol.wire.group_messages import AMPLE_ROOM
@@ -109,7 +109,7 @@ class Membership:
     def standing(self, index: bytes, stamp: int) -> Standing:
         """Take this with no suspension between it and the load or save that the reply reports."""
         seat = self.seat(index)
-        standing = seat.standing if stamp == seat.standing.stamp else seat.standing_with_view
+        standing = seat.standing if stamp in (seat.standing.stamp, NO_VIEW) else seat.standing_with_view
         return replace(standing, witness=False) if index in self._local.store.lost else standing
 
     def seats(self) -> list[Seat]:

@@ -1,0 +1,51 @@
+"""Getting a group's view from three holders, where all ten would send the same one.
+
+An answer counts only along with the view that its stamp names, and a view is several times the size of the rest. So
+the other holders are asked to leave theirs out. Their reports are held back until a view with that stamp has come.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from tenfold.protocol.file.reading import READ_QUORUM
+from tenfold.protocol.membership.view import View
+from tenfold.protocol.wire.messages import Message, Report
+
+SENDERS = 3
+"""For all but one round in 120, one of any three is among the first seven to answer."""
+VIEW_BYTES = 3000
+"""About one in which a few slots have changed hands."""
+
+
+class Viewless:
+    def __init__(self, asked_stamp: int, spared: Iterable[bytes]) -> None:
+        self.spared = set(spared)
+        """Those that were asked to leave their view out, and have not been asked again."""
+        self.held: dict[bytes, Report] = {}
+        self._asked_stamp = asked_stamp
+        self._heard = 0
+        self._views: dict[int, View] = {}
+
+    def take(self, key: bytes, reply: Message | None) -> list[tuple[bytes, Message | None]]:
+        """The replies that can be counted now."""
+        self._heard += 1
+        ready: list[tuple[bytes, Message | None]] = [(key, reply)]
+        if not isinstance(reply, Report) or reply.standing.stamp == self._asked_stamp:
+            return ready
+        if view := reply.standing.view:
+            self._views.setdefault(view.stamp, view)
+        elif key in self.spared:
+            self.held[key] = reply
+            ready = []
+        for other, report in list(self.held.items()):
+            if view := self._views.get(report.standing.stamp):
+                del self.held[other]
+                ready.append((other, replace(report, standing=replace(report.standing, view=view))))
+        return ready
+
+    def to_ask_again(self) -> list[bytes]:
+        """Once enough have answered for a read, the three may be away, lying, or in another view."""
+        servers = [key for key in self.held if key in self.spared] if self._heard >= READ_QUORUM else []
+        self.spared.difference_update(servers)
+        return servers
