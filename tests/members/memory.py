@@ -23,6 +23,7 @@ class Content:
 
     def __init__(self, data=b""):
         self.data = bytearray(data)
+        self.sections = {}
         self.chunks_read = self.chunks_written = 0
 
     @property
@@ -149,7 +150,7 @@ class MemoryFile:
     async def update(self, function):
         await self._save(function(await self.read()))
 
-    async def create(self, data, progress, *, new_key, shared=False):
+    async def create(self, data, progress, *, new_key, shared=False, sections=None):
         await self.grid.turn()
         if self.cap.index in self._versions:
             self._state()

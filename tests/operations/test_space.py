@@ -7,6 +7,8 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 import tenfold
 from tests.live_grid import TENFOLD, wait_for
 from tests.operations.test_cooperative import Member
@@ -38,6 +40,23 @@ async def test_making_and_deleting_files_costs_nothing_lasting(shared_grid):
             await journal.create(b"rollback")
             await journal.remove()
     wait_for(lambda: used(member) <= 2 * HEADER_BYTES)
+
+
+def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):
+    member = Member(shared_grid, "full", quota="1 MB")
+    with tenfold.connect_blocking(member.home) as grid:
+        root = grid.path(grid.create(directory=True).cap)
+        (root / "empty").mkdir()
+        shared = (root / "small").create(b"small")
+        (root / "large").create(data := os.urandom(900_000))
+        with pytest.raises(tenfold.RefusedError, match="quota"):
+            for number in range(100):
+                (root / str(number)).create(b"x")
+        (root / "large").rename(root / "empty" / ("long" * 60))
+        (root / "empty" / ("long" * 60)).rename(root / "small")
+        assert shared.read() == data
+        (root / "small").remove()
+    wait_for(lambda: used(member) < 100_000)
 
 
 def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid, tmp_path):

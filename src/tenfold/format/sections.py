@@ -21,6 +21,7 @@ class Tag(IntEnum):
     EDITORS = 1
     EXTENTS = 2
     SUCCESSOR = 3
+    OVERDRAFT = 129
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -138,7 +138,14 @@ class File(Reader):
             await replace(draft, source, draft.spool.key, None)
 
     async def create(
-        self, data: Data, progress: Progress | None, *, new_key: bool, shared: bool = False, recorded: bool = False
+        self,
+        data: Data,
+        progress: Progress | None,
+        *,
+        new_key: bool,
+        shared: bool = False,
+        recorded: bool = False,
+        sections: dict[int, bytes] | None = None,
     ) -> bool:
         """Give the file its first version. Returns False if it has one.
 
@@ -154,6 +161,7 @@ class File(Reader):
             async def apply(draft: Draft) -> None:
                 if draft.snapshot:
                     raise FileExistsError
+                draft.sections |= sections or {}
                 await source.write_to(draft.write, 0)
 
             try:

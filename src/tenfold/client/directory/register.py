@@ -8,12 +8,14 @@ deleted after its file, or once its last name has become a sole name again, so a
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 """
 
+from collections.abc import Awaitable
 from contextlib import suppress
 
 import msgspec
 
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
+from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
 from tenfold.errors import DeletedError, NotFoundError, RefusedError
@@ -43,9 +45,12 @@ class Register:
                 raise NotFoundError
             return msgspec.msgpack.encode([*tokens, token])
 
+        def create(sections: Sections) -> Awaitable[bool]:
+            both, first_try = msgspec.msgpack.encode([FIRST, token]), not any(sections.values())
+            return self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
+
         try:
-            both = msgspec.msgpack.encode([FIRST, token])
-            if not (self._entry.token == FIRST and await self.file.create(both, None, new_key=new_key, shared=True)):
+            if not (self._entry.token == FIRST and await overdrawing(create)):
                 await self.file.update(add)
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None

@@ -1,11 +1,13 @@
 """One directory file: reading a version of it, and changing it by one edit. It does no chores."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NamedTuple, TypeVar
 
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import HIDDEN, Entry
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
@@ -54,11 +56,12 @@ class Table:
         """
         cap = self.cap.write_cap()
 
-        async def edit(draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
+        async def edit(sections: Sections, draft: Draft) -> tuple[T, list[Entry], list[Entry]]:
             tree = BTree(draft)
             rows = Rows(self.session, tree, cap)
             result = await function(rows)
             await tree.flush(draft)
+            draft.sections |= sections
             before_us = draft.base.modified_ns // 1000
             if rows.names_changed:
                 now_us = max(0, self.session.peers.host.wall_us())
@@ -67,7 +70,7 @@ class Table:
                 draft.modified_us = before_us
             return result, rows.written, self._hidden(tree.loaded())
 
-        return await self.file.edit(edit)
+        return await overdrawing(lambda sections: self.file.edit(partial(edit, sections)))
 
     def _entry(self, key: str, raw: bytes) -> Entry:
         entry = Entry.parse(key, raw, self.cap)

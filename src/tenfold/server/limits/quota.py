@@ -20,6 +20,7 @@ from collections.abc import Callable
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.accounting import over_quota_detail, share_bytes
@@ -34,6 +35,8 @@ from tenfold.store.store import Store
 RESERVED_PART = 5
 MEMORY_PART = 4
 SPARE_VERSIONS = 8
+OVERDRAFT_BYTES = 1 << 20
+"""How far a version that asks for it may pass the quota. Devices ask for directories, so that names can still move."""
 DELETIONS_AT_ONCE = 1_000_000
 DELETIONS_PER_S = 5
 """Both are for the whole grid. Each server allows its part of them."""
@@ -56,6 +59,8 @@ class Quota:
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
         limit = share_bytes(roster.quotas.get(owner.key, owner.quota_bytes))
+        if header.section(Tag.OVERDRAFT):
+            limit += share_bytes(OVERDRAFT_BYTES)
         if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
             raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if not head:

@@ -1,0 +1,27 @@
+"""Letting names change when the quota is full.
+
+A move needs a register, and perhaps another page in a directory. A member who is tidying up must not be refused those,
+so servers let a version that asks for it pass the quota by a little. It asks only after a refusal, because asking
+tells the servers what kind of file this is.
+"""
+
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from tenfold.errors import RefusedError
+from tenfold.format.refusal import Reason
+from tenfold.format.sections import Tag
+
+T = TypeVar("T")
+
+Sections = dict[int, bytes]
+
+
+async def overdrawing(save: Callable[[Sections], Awaitable[T]]) -> T:
+    """`save` must put the sections that it is given into its version."""
+    try:
+        return await save({Tag.OVERDRAFT: b""})
+    except RefusedError as error:
+        if error.reason != Reason.OVER_QUOTA:
+            raise
+    return await save({Tag.OVERDRAFT: b"\1"})
