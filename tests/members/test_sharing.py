@@ -1,13 +1,17 @@
 """What a cap shows after its file is replaced, and after it is taken back."""
 
+import asyncio
 import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 
 import pytest
 
 import tenfold
+from tenfold.format import pointer
 from tenfold.format.caps import ReadCap
+from tests.spec.validator import hash_of
 
 
 def save(root, name, text):
@@ -135,6 +139,37 @@ def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
     assert twin.stat().size == 2_500_000
     (tree / "sub/twin").remove()
     assert is_gone(grid, twin.cap)
+
+
+def test_a_file_that_was_deleted_by_its_cap_does_not_stop_the_rest_from_being_unshared(grid, root):
+    (root / "tree").mkdir()
+    (root / "tree/a").create(b"a").delete()
+    cap = (root / "tree/b").create(b"b").cap
+    (root / "tree").unshare()
+    assert is_gone(grid, cap) and (root / "tree/b").open().read() == b"b"
+
+
+def test_a_pointer_is_written_as_specified(grid, root):
+    old = (root / "note").create(b"old")
+    save(root, "note", b"new")
+    section = grid.thread.run(old.twin.own_header).section(3)
+    new, key = (root / "note").entry().cap, hash_of("pointer", old.cap.read_cap().read_key)
+
+    def masked(secret, tag, data):
+        return bytes(a ^ b for a, b in zip(secret, hash_of(tag, data + new.index), strict=True))
+
+    keys = masked(new.read_cap().read_key, "pointer-read", key) + masked(new.body, "pointer-write", old.cap.body)
+    assert section == new.index + (1).to_bytes(8) + hash_of("pointer-check", key)[:8] + keys
+
+
+def test_pointers_that_lead_in_a_circle_give_an_error(grid):
+    first, second = grid.create(), grid.create()
+    for old, new in ((first, second), (second, first)):
+        section = pointer.leading(old.cap, new.cap, 1)
+        grid.thread.run(partial(old.twin.point, lambda _, section=section: asyncio.sleep(0, section)))
+    for use in (first.read, partial(first.append, b"x")):
+        with pytest.raises(tenfold.TenfoldError, match="circle"):
+            use()
 
 
 def test_unsharing_loses_no_append_that_was_confirmed(shared_grid, root):

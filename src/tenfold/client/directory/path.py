@@ -27,12 +27,11 @@ from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.unsharing import Name, Unsharing
+from tenfold.client.directory.unsharing import Name, Unsharing, own_aliases
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError
-from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.deed import owner_of
+from tenfold.format.caps import Cap
 
 
 class Places(Session, Protocol):
@@ -313,7 +312,7 @@ class GridPath:
             self._cap_of(entry).write_cap()
             raise PathError(f"{self} is only a link or a cap; unshare the path where it lives")
         else:
-            top = await self._own_aliases(aliases, entry.write_cap)
+            top = await own_aliases(aliases, self.root, entry.write_cap)
         await Unsharing(self.grid).run(top, aliases)
 
     async def remove(self, *, recursive: bool = False) -> Entry:
@@ -358,19 +357,6 @@ class GridPath:
 
     async def _lasting(self, entry: Entry) -> File:
         return self.grid.file(await lasting_cap(self.grid, entry) or self._cap_of(entry))
-
-    async def _own_aliases(self, aliases: Directory, cap: WriteCap) -> list[Name]:
-        """The aliases of a directory that has no other name, as far as its member can tell."""
-        if not cap.directory:
-            raise PathError(f"{self} is an alias of a file; unshare the path where that lives")
-        if owner_of((await self.grid.file(cap).own_header()).deed).key != self.grid.peers.identity.admission.key:
-            raise PathError(f"{self} is another member's, and only they can unshare it")
-        entries = await aliases.entries()
-        for other in entries:
-            tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
-            if tree != cap and await moving.contains(self.grid, tree, cap):
-                raise PathError(f"{self} lives under {other.name}:, so unshare it by its path there")
-        return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 
 
 async def _find_or_make(holder: Directory, name: str, mode: int | None) -> tuple[Entry, bool]:

@@ -22,14 +22,16 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.mending import copy_content
+from tenfold.client.directory.moving import contains
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.rows import Rows, is_superseded
+from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, DeletedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
 _AT_ONCE = 8
@@ -39,6 +41,21 @@ _ATTEMPTS = 8
 class Name(NamedTuple):
     holder: Directory
     entry: Entry
+
+
+async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Name]:
+    """The aliases of a directory, which must have no other name as far as its member can tell."""
+    session = aliases.session
+    if not cap.directory:
+        raise PathError(f"{alias}: is an alias of a file; unshare the path where that lives")
+    if owner_of((await session.file(cap).own_header()).deed).key != session.peers.identity.admission.key:
+        raise PathError(f"{alias}: is another member's, and only they can unshare it")
+    entries = await aliases.entries()
+    for other in entries:
+        tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
+        if tree != cap and await contains(session, tree, cap):
+            raise PathError(f"{alias}: lives under {other.name}:, so unshare it by its path there")
+    return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 
 
 class Unsharing:
@@ -79,6 +96,8 @@ class Unsharing:
     async def _move(self, names: list[Name]) -> list[Name]:
         """Returns the names in it, if it is a directory."""
         entry = names[0].entry
+        if await self._is_dangling(names[0]):
+            return []
         recorded = next((name.entry.next_cap for name in names if name.entry.next_cap), None)
         new = (recorded or names[0].holder.new_entry("", entry.kind).write_cap).write_cap()
         times: tuple[Stat, Stat] | None = None
@@ -98,6 +117,13 @@ class Unsharing:
             await self._session.file(entry.write_cap).delete(itself=True)
         below = Directory(self._session, new)
         return [Name(below, child) for child in await below.entries() if child.cap] if new.directory else []
+
+    async def _is_dangling(self, name: Name) -> bool:
+        """Whether someone has deleted the file by its cap, and so left no cap that works."""
+        if await presence(self._session.file(name.entry.write_cap)) is Presence.EXISTS:
+            return False
+        now = await name.holder.get(name.entry.name)
+        return bool(now and now.names_same(name.entry))
 
     async def _relink(self, link: Name) -> None:
         old = link.entry.cap
