@@ -1,5 +1,7 @@
 # Saving by renaming
 
+This was the design of 0.2.0. [pointers.md](pointers.md) says why it was removed.
+
 ## The problem
 
 Most programs save by writing a new file, syncing it and renaming it over the old one. On a mount that did two kinds of harm.
