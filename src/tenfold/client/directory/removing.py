@@ -72,7 +72,7 @@ class Removal:
 
         self._session.chores.new_keys.discard(cap)
         async with self._session.chores.freeing:
-            await together([self._delete(cap, missing_ok=missing_ok), delete_lease()], 2)
+            await together((job() for job in (partial(self._delete, cap, missing_ok=missing_ok), delete_lease)), 2)
 
     async def delete_directory(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> None:
         """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""
