@@ -114,3 +114,29 @@ async def test_a_listing_outlasts_a_restart_of_every_server_in_the_middle_of_it(
     for server in world.servers:
         server.start()
     assert [entry.name for entry in await listing] == names
+
+
+@simulated(converges=False)
+async def test_uploads_on_a_slow_line_keep_their_rows_with_few_saves(world):
+    device, visitor = world.device(), world.device()
+    top = (await device.run(device.grid.create(directory=True))).cap
+    device.latency_s, versions = 0.5, set()
+
+    async def upload(name, delay_s):
+        await asyncio.sleep(delay_s)
+        directory = device.grid.directory(top)
+        async with directory.expecting(directory.new_entry(name)) as arrival:
+            await arrival.file.create(b"arrived, so that others may free it", None, new_key=True)
+            await asyncio.sleep(120)
+            await directory.edit(lambda rows: rows.receive(arrival))  # It raises if the row was taken for abandoned.
+
+    async def visit(directory):
+        while True:
+            await directory.entries()
+            versions.add(directory.file.last_seen.version)
+            await asyncio.sleep(0.5)
+
+    visiting = visitor.run(visit(visitor.grid.directory(top)))
+    await asyncio.gather(*(device.run(upload(name, 1.7 * number)) for number, name in enumerate("abc")))
+    visiting.cancel()
+    assert 6 < len(versions) < 20  # Renewing every 5 s would take 24 saves, even if all rows shared them.

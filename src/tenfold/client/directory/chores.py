@@ -40,6 +40,8 @@ class Hold:
     row: Entry
     renewing: asyncio.Task[None]
     give_up: Callable[[], object]
+    due: float
+    """When it is next renewed, by the loop's clock."""
 
 
 @dataclass
@@ -59,6 +61,8 @@ class Chores:
         self.progress = 0
         self.holds: dict[str, Hold] = {}
         """By the key of the row."""
+        self.renewal_s = 0.0
+        """How long the last renewal took."""
         self.new_keys: set[Cap] = set()
         """Files that this session has named, and not yet tried to make."""
         self.making: WeakValueDictionary[Cap, asyncio.Lock] = WeakValueDictionary()

@@ -20,6 +20,14 @@ Change = Callable[[Entry | None], Entry | None]
 
 HOLD_S = {State.EXPECTED: 15, State.HELD: 900, State.DISCARDED: 5}
 """How long other sessions leave a hidden row alone. The session that needs it renews it three times as often."""
+LONGEST_UPLOAD_HOLD_S = 300
+_HOLD_PER_RENEWAL = 60
+
+
+def hold_s(session: Session, state: State) -> int:
+    """An upload over a slow line is held for longer, so that renewing it takes a twentieth of the time at most."""
+    paced_s = min(int(_HOLD_PER_RENEWAL * session.chores.renewal_s), LONGEST_UPLOAD_HOLD_S)
+    return max(HOLD_S[state], paced_s if state is State.EXPECTED else 0)
 
 
 class Presence(enum.Enum):
@@ -107,7 +115,7 @@ class Rows:
 
     async def renew(self, row: Entry) -> Entry:
         """Makes a hidden row this session's."""
-        row = row.but(until_s=max(0, self.session.peers.host.wall_us() // 10**6) + HOLD_S[row.state])
+        row = row.but(until_s=max(0, self.session.peers.host.wall_us() // 10**6) + hold_s(self.session, row.state))
         await self.set(row.name, row)
         return row
 

@@ -27,7 +27,17 @@ from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.removing import Removal, given_up
-from tenfold.client.directory.rows import HOLD_S, Arrival, Change, Presence, Rows, is_superseded, presence
+from tenfold.client.directory.rows import (
+    HOLD_S,
+    LONGEST_UPLOAD_HOLD_S,
+    Arrival,
+    Change,
+    Presence,
+    Rows,
+    hold_s,
+    is_superseded,
+    presence,
+)
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.local.source import Data
@@ -196,7 +206,8 @@ class Upkeep:
 
         async def tidy(row: Entry) -> None:
             if row.state is State.EXPECTED:
-                await asyncio.sleep(min(self._left_s(row), HOLD_S[row.state]))
+                left_s = self._left_s(row)  # One that is too long comes from a wrong clock.
+                await asyncio.sleep(left_s if left_s <= LONGEST_UPLOAD_HOLD_S else HOLD_S[row.state])
             if row.state is not State.HELD or not 0 < self._left_s(row) < 2 * HOLD_S[row.state]:
                 await self._discard(row, partial(_given_up_if, row))
 
@@ -292,18 +303,33 @@ class Upkeep:
         self.later(entry.name, made)
 
     def _hold(self, row: Entry) -> None:
-        def renewed(old: Entry | None) -> Entry | None:
-            return old.but(until_s=self._now_s() + HOLD_S[row.state]) if old and old.state is row.state else old
+        now = asyncio.get_running_loop().time
 
         async def renew() -> None:
             while True:
-                await asyncio.sleep(HOLD_S[row.state] / 3)
-                await asyncio.shield(self._chores.start(self.cap, row.name, save))
+                await asyncio.sleep((due := hold.due) - now())
+                if hold.due == due:
+                    await asyncio.shield(self._chores.start(self.cap, row.name, partial(self._renew_all, row.state)))
 
-        def save() -> Awaitable[object]:
-            return self._table.edit(lambda rows: rows.swap(row.name, renewed))
+        due = now() + min(self._left_s(row), hold_s(self.session, row.state)) / 3
+        hold = Hold(self.cap, row, asyncio.create_task(renew()), partial(self.give_up, row), due)
+        self._chores.holds[row.name] = hold
 
-        self._chores.holds[row.name] = Hold(self.cap, row, asyncio.create_task(renew()), partial(self.give_up, row))
+    async def _renew_all(self, state: State) -> None:
+        """One save renews all of this session's rows here that have the state."""
+
+        async def renew(rows: Rows) -> None:
+            for hold in holds:
+                if (row := await rows.row(hold.row.name)) and row.state is state:
+                    await rows.renew(row)
+
+        now = asyncio.get_running_loop().time
+        holds = [hold for hold in self._chores.holds.values() if (hold.directory, hold.row.state) == (self.cap, state)]
+        began_at = now()
+        for hold in holds:
+            hold.due = began_at + hold_s(self.session, state) / 3
+        await self._table.edit(renew)
+        self._chores.renewal_s = now() - began_at
 
     def _watch_each(self, hidden: list[Entry]) -> None:
         for row in hidden:
@@ -318,6 +344,8 @@ class Upkeep:
     async def _take_over(self, row: Entry) -> None:
         """Frees the file of another session's row, unless that has changed since it was seen."""
         (now,), _ = await self._table.get_each([row.name])
+        if row.name in self._chores.holds:  # It was seen before the edit that made it had returned.
+            return
         if now == row:
             stalled = row.state is State.EXPECTED and self._now_s() < row.until_s + STALLED_UPLOAD_S
             if not (stalled and await presence(self.session.file(row.write_cap)) is Presence.ABSENT):
