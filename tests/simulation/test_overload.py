@@ -118,18 +118,22 @@ async def test_three_servers_that_refuse_everything_stop_nothing(world):
 
 
 @simulated(servers=10)
-async def test_edits_queued_behind_a_refused_save_do_not_pile_up(world):
+async def test_edits_wait_out_an_overload_and_pile_up_no_longer_than_the_timeout(world):
     cap = (await world.device().create(b"first")).cap
     overloads = [server.server.connections.overload for server in world.servers]
     for overload in overloads:
         overload.arc, overload._steer = 0.0, lambda now: None
     file = await world.device().open(cap)
     first, queued = (asyncio.create_task(outcome(file.append(data))) for data in (b"second", b"third"))
-    assert isinstance(await queued, OverloadedError)
-    assert not first.done()
+    began_s = world.clock()
+    assert isinstance(await first, OverloadedError) and isinstance(await queued, OverloadedError)
+    assert 10 <= world.clock() - began_s < 15
+    first, queued = (asyncio.create_task(file.append(data)) for data in (b"second", b"third"))
+    await asyncio.sleep(5)
     for overload in overloads:
         del overload._steer
-    await first
+    await asyncio.gather(first, queued)
+    assert await file.read() == b"firstsecondthird"
 
 
 def lowest_arc(world, server):

@@ -9,6 +9,7 @@ _FIRST_PAUSE_S = 0.01
 _LONGEST_PAUSE_S = 0.5
 _UNFUNDED_PAUSE_S = 1.2
 """With the budget for repeats spent. To wait for the budget instead would fail operations after an outage has ended."""
+OVERLOADED_PAUSE_S = 0.8
 
 
 class Patience:
@@ -23,6 +24,7 @@ class Patience:
     def renew(self) -> None:
         self._deadline = self._host.now() + self._timeout_s
         self._pause_s = _FIRST_PAUSE_S
+        self._overloaded_s = OVERLOADED_PAUSE_S
         self._failures = 0
 
     def excuse(self, waited_s: float) -> None:
@@ -42,3 +44,11 @@ class Patience:
         pause_s = self._pause_s if self._host.budget.take(budget.ROUND) else _UNFUNDED_PAUSE_S
         await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
         self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
+
+    async def wait_out_overload(self) -> None:
+        """Servers have refused for overload. A retry then costs double, and waits for the budget until time is up."""
+        while True:
+            pause_s, self._overloaded_s = self._overloaded_s, min(2 * self._overloaded_s, 4 * OVERLOADED_PAUSE_S)
+            await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
+            if self._host.budget.take(2 * budget.ROUND) or self._host.now() >= self._deadline + self._extra_s:
+                return

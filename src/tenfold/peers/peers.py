@@ -7,7 +7,6 @@ from tenfold.net.link import Link, Links
 from tenfold.peers.admission import Admission
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
-from tenfold.peers.retries import Retries
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
 
@@ -25,7 +24,6 @@ class Peers:
         self.identity = identity
         self.key = identity.signer.key
         self.timeout_s = timeout_s
-        self.retries = Retries(host)
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)

@@ -1,5 +1,6 @@
 """Finding the current version of one open file."""
 
+import asyncio
 from collections.abc import AsyncGenerator
 
 from tenfold.client.cache.contents import Contents
@@ -12,7 +13,7 @@ from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.net.link import Link
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
-from tenfold.peers.patience import Patience
+from tenfold.peers.patience import OVERLOADED_PAUSE_S, Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.survey import NO_HINT, Hint, Survey
@@ -123,7 +124,6 @@ class Finder:
 
     async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
         """The saved version or a newer one, even if it marks the file deleted."""
-        self.peers.retries.check_rested()
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
             survey = self.survey()
@@ -143,7 +143,7 @@ class Finder:
                 rotten = self._passed_over and isinstance(self._failure, RottenError)
                 raise RottenError() if rotten else unavailable(survey)
             if survey.shed >= TOO_MANY_SHED:
-                await self.peers.retries.wait_or_raise()
+                await patience.wait_out_overload()
             elif not await self.peers.groups.refresh(self.index):
                 await patience.pause()
 
@@ -163,7 +163,7 @@ class Finder:
             except UnavailableError:
                 if last == NO_VERSION:
                     raise
-                await self.peers.retries.wait()
+                await asyncio.sleep(OVERLOADED_PAUSE_S * self.peers.host.random.uniform(0.5, 1.5))
                 continue
             header = self._newest_settled(survey, snapshot.header)
             wary = True

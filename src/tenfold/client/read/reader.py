@@ -153,7 +153,7 @@ class Reader(Follower):
         if patience.spent():
             raise error
         if isinstance(error, OverloadedError):
-            await self._peers.retries.wait_or_raise()
+            await patience.wait_out_overload()
         self._last._finder.note_failure(snapshot, error)
         await patience.pause()
 

@@ -35,8 +35,6 @@ from tenfold.protocol.wire.messages import Write
 
 log = logging.getLogger(__name__)
 
-_QUEUED_IN_OVERLOAD_S = 2.0
-"""A backlog older than this would outlast the overload that caused it."""
 _CONTENTION_TIMEOUTS = 30
 """Waiting for other sessions is not a fault, so it may go on for this many timeouts."""
 _REPLACEMENT_TIMEOUTS = 2
@@ -181,7 +179,6 @@ class Saver:
             self._announcer.finish(save.delivery, spool)
 
     async def _take_steps(self, save: _Save) -> None:
-        self._peers.retries.check_rested()
         step = Step.BEGIN
         while step is not Step.SAVED:
             if step is Step.FAILED:
@@ -385,15 +382,12 @@ class Saver:
 
     async def _pause(self, save: _Save) -> Event:
         peers, batch, index = self._peers, save.batch, self._finder.index
-        overloaded = isinstance(save.error, OverloadedError)
-        if overloaded:
-            self._batcher.refuse_queued(save.error, _QUEUED_IN_OVERLOAD_S)
-        elif READ_QUORUM <= timing.responsive(self._finder.links()) < WRITE_QUORUM and peers.groups.stand_ins(index):
+        if READ_QUORUM <= timing.responsive(self._finder.links()) < WRITE_QUORUM and peers.groups.stand_ins(index):
             save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
         if save.patience.spent():
             return Event.UNANSWERED
-        if overloaded:  # An edit that may have taken effect is worth finding out about.
-            await (peers.retries.wait() if batch.attempts.exposed else peers.retries.wait_or_raise())
+        if isinstance(save.error, OverloadedError):
+            await save.patience.wait_out_overload()
         else:
             for link in self._finder.links() if batch.edits[0].creates else ():
                 link.send(Reopen(index), lambda reply: None)
