@@ -128,7 +128,7 @@ async def test_edits_wait_out_an_overload_and_pile_up_no_longer_than_the_timeout
     began_s = world.clock()
     assert isinstance(await first, OverloadedError) and isinstance(await queued, OverloadedError)
     assert 10 <= world.clock() - began_s < 15
-    first, queued = (asyncio.create_task(file.append(data)) for data in (b"second", b"third"))
+    first, queued = (file.append(data) for data in (b"second", b"third"))
     await asyncio.sleep(5)
     for overload in overloads:
         del overload._steer
