@@ -6,6 +6,8 @@ when every server is ready and every file has been repaired.
 
 The other plans harm at most three servers at a time, so that seven witnesses stay in reach. `lies` has three more lie
 all the while, and `damage` spoils sectors on every disk at once.
+
+In most rounds, datagrams are also lost, doubled and delayed, or blocked. That counts as harm to no server.
 """
 
 import contextlib
@@ -17,6 +19,14 @@ from tests.audit.record import Log, files_of
 
 PLANS = ("any", "three", "lies", "damage")
 LIES = ("pretend", "disown", "deny", "replay", "freeze", "garble")
+DISORDERS = (
+    {},
+    {"lost": 100},
+    {"lost": 20},
+    {"doubled": 50},
+    {"late": 20},
+    {"lost": 5, "doubled": 10, "late": 10},
+)
 
 
 class Faults:
@@ -44,11 +54,13 @@ class Faults:
                 self.narrow = self.narrow or self.log.begin("narrow")
             else:
                 self._widen()
+            self._disorder()
             kind()
             self._bring_back()
             if self.forgetful:
                 self._mend()
             time.sleep(self.random.uniform(0, 3))
+        self.grid.disorder([])
         self._widen()
         self.grid.corrupt(list(self.liars), [])
         for name in self.liars.values():
@@ -59,6 +71,12 @@ class Faults:
         if self.narrow:
             self.log.end(self.narrow)
             self.narrow = None
+
+    def _disorder(self):
+        nodes = self.random.choice([self.grid.everyone, [network.DEVICES], self._some()])
+        percentages = self.random.choice(DISORDERS)
+        with self._noting(f"datagrams of {nodes}: {percentages}"):
+            self.grid.disorder(nodes, **percentages)
 
     def _three(self):
         three = self.random.sample([index for index in self.holders if index not in self.liars], 3)

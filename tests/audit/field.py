@@ -61,6 +61,9 @@ class FieldGrid(outside.Grid):
             self.cuts.append((host, hosts(receivers)))
             self.field.cut(*self.cuts[-1])
 
+    def disorder(self, nodes, **percentages):
+        """Left out: the field's lines lose packets at rates of their own."""
+
     def heal(self):
         while self.cuts:
             self.field.cut(*self.cuts.pop(), on=False)

@@ -1,6 +1,7 @@
-"""Cuts between servers that all listen on loopback, in a network namespace of the audit's own.
+"""Cuts and bad lines between servers that all listen on loopback, in a network namespace of the audit's own.
 
-Each server runs under a group id of its own, which marks the connections that it opens. So do far devices.
+Each server runs under a group id of its own, which marks the flows that it begins, over TCP or UDP. So do far devices.
+Every rule acts on packets as they arrive, so the sender notices nothing.
 """
 
 import contextlib
@@ -8,28 +9,36 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 DEVICES = "devices"
-FAR_GROUP, RELAY_PORT = 49_999, 999
+FAR_GROUP = 49_999
 MAX_SERVERS = 200
 WAYS = ("both", "packets", "calls")
-"""Lose everything; only what the senders send; or only the connections that they open, as behind a bad router."""
+"""Lose everything; only what the senders send; or only the flows that they begin, as behind a bad router."""
+DELAYED = 1
+"""The mark of a packet that relay.py has sent on."""
 _INSIDE = "TENFOLD_AUDIT_NAMESPACE"
-_RULES = """
-table inet audit {
-  set asks { typeof ct mark . tcp dport; }
-  set answers { typeof ct mark . tcp sport; }
-  map marks { typeof meta skgid : ct mark; }
-  chain out {
+# A flow is marked anew by each packet, since another process may get its UDP port. ICMP errors count as its answers.
+_RULES = f"""
+table ip audit {{
+  set asks {{ type mark . inet_service; }}
+  set answers {{ type mark . inet_service; }}
+  map marks {{ typeof meta skgid : ct mark; }}
+  chain out {{
     type filter hook output priority 0;
-    ct state new ct mark set meta skgid map @marks
-  }
-  chain in {
+    ct direction original meta l4proto {{ tcp, udp }} meta mark != {DELAYED} ct mark set meta skgid map @marks
+  }}
+  chain datagrams {{ }}
+  chain far {{ }}
+  chain in {{
     type filter hook input priority 0;
-    ct direction original ct mark . tcp dport @asks drop
-    ct direction reply ct mark . tcp sport @answers drop
-  }
-}
+    ct direction original ct protocol {{ tcp, udp }} ct mark . ct original proto-dst @asks drop
+    ct direction reply ct protocol {{ tcp, udp }} ct mark . ct original proto-dst @answers drop
+    meta l4proto udp meta mark != {DELAYED} jump datagrams
+    meta l4proto {{ tcp, udp }} meta mark != {DELAYED} jump far
+  }}
+}}
 """
 
 
@@ -40,32 +49,33 @@ def enter():
             "unshare", ["unshare", "--net", "--mount", *sys.orig_argv], {**os.environ, _INSIDE: str(os.getpid())}
         )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    marks = ", ".join(f"{group} : {group}" for group in map(group_of, [DEVICES, *range(MAX_SERVERS)]))
-    _nft(f"{_RULES}add element inet audit marks {{ {marks} }}")
+    groups = [FAR_GROUP, *map(group_of, [DEVICES, *range(MAX_SERVERS)])]
+    _nft(f"{_RULES}add element ip audit marks {{ {', '.join(f'{group} : {group}' for group in groups)} }}")
+    for name in ("udp_timeout", "udp_timeout_stream"):  # Or a paused server's late reply would seem to begin a flow.
+        Path(f"/proc/sys/net/netfilter/nf_conntrack_{name}").write_text("600")
 
 
 @contextlib.contextmanager
 def far_links():
-    """Sends the connections of FAR_GROUP through relay.py. Beyond it they are a device's like any other."""
-    _nft(
-        "add chain inet audit far { type nat hook output priority -100; }\n"
-        f"add rule inet audit far meta skgid {FAR_GROUP} meta l4proto tcp redirect to :{RELAY_PORT}"
-    )
-    with subprocess.Popen([sys.executable, "-m", "tests.audit.relay"], stdin=subprocess.PIPE):
+    """Runs relay.py, and sends the packets of FAR_GROUP's flows through it. `disorder` needs it too."""
+    command, pipes = [sys.executable, "-m", "tests.audit.relay"], dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    with subprocess.Popen(command, **pipes) as relay:
+        assert relay.stdout.readline(), "the relay did not start"
+        _nft(f"add rule ip audit far ct mark {FAR_GROUP} {_copy_to('far')} drop")
         yield
 
 
 def meter(index):
-    """Gives a function that says how many bytes have since come back on the connections that a server opens."""
+    """Gives a function that says how many bytes have since come back on the flows that a server begins."""
 
     def count():
-        listing = json.loads(subprocess.check_output(["nft", "--json", "list", "counter", "inet", "audit", name]))
+        listing = json.loads(subprocess.check_output(["nft", "--json", "list", "counter", "ip", "audit", name]))
         return listing["nftables"][-1]["counter"]["bytes"]
 
     name = f"meter_{os.urandom(4).hex()}"
     _nft(
-        f"add counter inet audit {name}\n"
-        f"add rule inet audit in ct direction reply ct mark {group_of(index)} counter name {name}"
+        f"add counter ip audit {name}\n"
+        f"add rule ip audit in ct direction reply ct mark {group_of(index)} counter name {name}"
     )
     return count
 
@@ -81,12 +91,38 @@ def cut(ports, senders, receivers, how):
     asks = [(sender, receiver) for sender, receiver in pairs if receiver != DEVICES]
     answers = [(receiver, sender) for sender, receiver in pairs if sender != DEVICES and how != "calls"]
     for name, calls in (("asks", asks), ("answers", answers)):
-        if elements := ", ".join(f"{group_of(caller)} . {ports[called]}" for caller, called in calls):
-            _nft(f"add element inet audit {name} {{ {elements} }}")
+        if elements := [f"{group} . {ports[called]}" for caller, called in calls for group in _groups_of(caller)]:
+            _nft(f"add element ip audit {name} {{ {', '.join(elements)} }}")
 
 
 def heal():
-    _nft("flush set inet audit asks\nflush set inet audit answers")
+    """Ends the cuts."""
+    _nft("flush set ip audit asks\nflush set ip audit answers")
+
+
+def disorder(ports, nodes, lost=0, doubled=0, late=0):
+    """Does that to these percentages of the nodes' datagrams, in and out. With all lost, UDP is blocked."""
+    groups = ", ".join(str(group) for node in nodes for group in _groups_of(node))
+    theirs = [f"ct mark {{ {groups} }}"]
+    if called := ", ".join(str(ports[node]) for node in nodes if node != DEVICES):
+        theirs.append(f"ct mark != {{ {groups} }} ct protocol udp ct original proto-dst {{ {called} }}")
+    for match in theirs:
+        for percent, action in ((lost, "drop"), (doubled, _copy_to("stray")), (late, f"{_copy_to('stray')} drop")):
+            if percent:
+                _nft(f"add rule ip audit datagrams {match} numgen random mod 100 <= {percent - 1} {action}")
+
+
+def end_disorder():
+    _nft("flush chain ip audit datagrams")
+
+
+def _groups_of(node):
+    return [group_of(node), FAR_GROUP] if node == DEVICES else [group_of(node)]
+
+
+def _copy_to(device):
+    """Hands a copy of the packet to relay.py. The address only selects its device."""
+    return f"dup to 192.0.2.1 device {device}"
 
 
 def _nft(rules):

@@ -183,9 +183,18 @@ class Grid:
             self.manage("start", *indexes)
         self.stopped.difference_update(indexes)
 
+    @property
+    def ports(self):
+        return {server["index"]: int(server["address"].rpartition(":")[2]) for server in self.servers}
+
     def cut(self, senders, receivers, how="both"):
-        ports = {server["index"]: int(server["address"].rpartition(":")[2]) for server in self.servers}
-        network.cut(ports, senders, receivers, how)
+        network.cut(self.ports, senders, receivers, how)
+
+    def disorder(self, nodes, **percentages):
+        """Replaces the last disorder."""
+        network.end_disorder()
+        if nodes:
+            network.disorder(self.ports, nodes, **percentages)
 
     def heal(self):
         network.heal()

@@ -1,59 +1,59 @@
-"""Delays the connections that network.py sends here, each by 10 to 30 ms each way. It ends with its standard input."""
+"""Holds back the packets that network.py copies to its devices, then sends them on. It ends with its standard input.
 
-import asyncio
-import contextlib
+far: 10 to 30 ms each way, by the server's port, and in order.
+stray: each for a time of its own, mostly under 50 ms, but now and then long enough to outlast a restart.
+"""
+
+import fcntl
+import heapq
 import os
 import random
+import select
 import socket
+import struct
+import subprocess
 import sys
 import time
 
-from tests.audit.network import RELAY_PORT
+from tests.audit.network import DELAYED
 
-_ORIGINAL_DESTINATION = 80
-
-
-async def _carry(reader, writer, delay_s):
-    async def deliver():
-        while True:
-            due, data = await queue.get()
-            await asyncio.sleep(due - time.monotonic())
-            if not data:
-                raise ConnectionError
-            writer.write(data)
-            await writer.drain()
-
-    async def take():
-        with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                await queue.put((time.monotonic() + delay_s, data))
-        await queue.put((0, b""))
-
-    queue = asyncio.Queue(64)
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(take())
-        tasks.create_task(deliver())
+_SET_TUN, _BARE_TUN = 0x400454CA, 0x1001
 
 
-async def _serve(reader, writer):
-    address = writer.get_extra_info("socket").getsockopt(socket.SOL_IP, _ORIGINAL_DESTINATION, 16)
-    delay_s = random.uniform(0.01, 0.03)
-    with contextlib.closing(writer):
-        try:
-            onward_reader, onward = await asyncio.open_connection("127.0.0.1", int.from_bytes(address[2:4]))
-            with contextlib.closing(onward):
-                async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(_carry(reader, onward, delay_s))
-                    tasks.create_task(_carry(onward_reader, writer, delay_s))
-        except* OSError:
-            pass
+def _far_delay_s(packet):
+    """A grid's ports lie below those that the kernel gives to callers."""
+    return 0.01 + min(struct.unpack_from("!HH", packet, 20)) * 13 % 21 / 1000
 
 
-async def main():
-    await asyncio.start_server(_serve, "127.0.0.1", RELAY_PORT)
-    await asyncio.to_thread(sys.stdin.read)
-    os._exit(0)  # Cancelling the open connections would log each one.
+def _stray_delay_s(_):
+    return random.uniform(0, 0.05 if random.random() < 0.9 else 8)
+
+
+def _make_device(name, metric):
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, _SET_TUN, struct.pack("16sH", name.encode(), _BARE_TUN))
+    subprocess.run(["ip", "link", "set", name, "mtu", "65535", "txqueuelen", "10000", "up"], check=True)
+    subprocess.run(["ip", "route", "add", "192.0.2.1", "dev", name, "metric", str(metric)], check=True)
+    return device
+
+
+def main():
+    delays = {_make_device("far", 1): _far_delay_s, _make_device("stray", 2): _stray_delay_s}
+    onward, held = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW), []
+    onward.setsockopt(socket.SOL_SOCKET, socket.SO_MARK, DELAYED)
+    print("ready", flush=True)
+    while True:
+        ready, _, _ = select.select(
+            [sys.stdin, *delays], [], [], max(0, held[0][0] - time.monotonic()) if held else None
+        )
+        if sys.stdin in ready:
+            return
+        for device in ready:
+            if (packet := os.read(device, 1 << 16))[0] >> 4 == 4:  # The kernel also greets a new device, in IPv6.
+                heapq.heappush(held, (time.monotonic() + delays[device](packet), packet))
+        while held and held[0][0] <= time.monotonic():
+            onward.sendto(heapq.heappop(held)[1], ("127.0.0.1", 0))
 
 
 if __name__ == "__main__":
-    asyncio.run(main())
+    main()

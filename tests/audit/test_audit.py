@@ -23,5 +23,10 @@ def test_a_short_audit_holds_and_doctored_records_do_not(tmp_path, pytestconfig)
         assert rule in {violation.rule for violation in checker.check(operations)}, doctor.__name__
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="cutting servers off needs root")
+def test_the_network_faults_do_what_they_say(pytestconfig):
+    subprocess.run([sys.executable, "-m", "tests.audit.probes"], cwd=pytestconfig.rootpath, check=True)
+
+
 def test_every_rule_has_a_doctored_record():
     assert {rule for rule, _ in DOCTORINGS} == set(checker.RULES)
