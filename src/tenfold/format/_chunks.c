@@ -3,6 +3,8 @@
 
 #include "_hash.h"
 
+#include "_checksums.h"
+
 #include <openssl/evp.h>
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -110,6 +112,7 @@ static void join_pieces(u8 *out, int level, const u8 *left, const u8 *right) {
 typedef struct {
     const u8 *key;
     unsigned long long position;
+    uint64_t multiplier;
     EVP_CIPHER_CTX *cipher;
     int share;
     int shares[NEEDED];
@@ -205,6 +208,24 @@ static int code_step(Job *job, u8 *out, const u8 **in) {
     return memcpy(job->extra[0], out + LEAF_AT, HASH), 1;
 }
 
+static int code_new_step(Job *job, u8 *out, const u8 **in) {
+    u8 salt[SALT];
+    uint64_t hidden = checksum(job->multiplier, in[0], CHUNK) ^ mask_of(job->key, in[1]);
+    memcpy(salt, in[1], SEED);
+    for (int i = 0; i < CHECKSUM; i++) salt[SEED + i] = (u8)(hidden >> (56 - 8 * i));
+    return code_step(job, out, (const u8 *[]){in[0], salt});
+}
+
+static int checksum_step(Job *job, u8 *out, const u8 **in) {
+    uint64_t sum = checksum(job->multiplier, in[0], CHUNK);
+    return memcpy(out, &sum, CHECKSUM), 1;
+}
+
+static int hidden_checksum_step(Job *job, u8 *out, const u8 **in) {
+    uint64_t sum = big_endian(in[0] + SEED, CHECKSUM) ^ mask_of(job->key, in[0]);
+    return memcpy(out, &sum, CHECKSUM), 1;
+}
+
 static int all_records_step(Job *job, u8 *out, const u8 **in) {
     for (job->share = 0; job->share < TOTAL; job->share++)
         record_step(job, job->share ? job->extra[job->share - 1] : out, in);
@@ -281,7 +302,19 @@ static PyObject *map_keyed(PyObject *args, Step step, Py_ssize_t in_unit, Py_ssi
     if (!PyArg_ParseTuple(args, inputs == 2 ? "y#Ky#y#" : "y#Ky#", &job.key, &key_length, &job.position, &in[0].data,
                           &in[0].length, &in[1].data, &in[1].length))
         return NULL;
-    return check_key(key_length) ? map(step, &job, out_unit, inputs, in) : NULL;
+    if (!check_key(key_length)) return NULL;
+    job.multiplier = multiplier_of(job.key);
+    return map(step, &job, out_unit, inputs, in);
+}
+
+static PyObject *map_checksums(PyObject *args, Step step, Py_ssize_t in_unit) {
+    Job job = {0};
+    Py_ssize_t key_length;
+    Input in = {.unit = in_unit};
+    if (!PyArg_ParseTuple(args, "y#y#", &job.key, &key_length, &in.data, &in.length) || !check_key(key_length))
+        return NULL;
+    job.multiplier = multiplier_of(job.key);
+    return map(step, &job, CHECKSUM, 1, &in);
 }
 
 static PyObject *map_one(PyObject *args, const char *format, Step step, Py_ssize_t in_unit, Py_ssize_t out_unit) {
@@ -305,6 +338,9 @@ static PyObject *map_three(PyObject *args, Step step, Job *job, Py_ssize_t in_un
 #define FUNCTION(name) static PyObject *py_##name(PyObject *module, PyObject *args)
 FUNCTION(unseal) { return map_keyed(args, unseal_step, SEALED, CHUNK, 1, 0); }
 FUNCTION(code) { return map_keyed(args, code_step, CHUNK, CODED, 2, 1); }
+FUNCTION(code_new) { return map_keyed(args, code_new_step, CHUNK, CODED, 2, 1); }
+FUNCTION(checksums) { return map_checksums(args, checksum_step, CHUNK); }
+FUNCTION(hidden_checksums) { return map_checksums(args, hidden_checksum_step, SALT); }
 FUNCTION(encode) { return map_one(args, "y#", encode_step, SEALED, CODED); }
 FUNCTION(records) { return map_one(args, "y#i", record_step, CODED, RECORD); }
 FUNCTION(all_records) { return map_one(args, "y#", all_records_step, CODED, RECORD); }
@@ -319,10 +355,37 @@ FUNCTION(open_records) {
     return check_key(key_length) ? map_three(shares, open_step, &job, RECORD, CHUNK) : NULL;
 }
 
+/* Slides a window of HEAD bytes along the data. The sieve spares nearly every place a look-up in the dictionary. */
+FUNCTION(find_head) {
+    const u8 *key, *data, *sieve;
+    Py_ssize_t key_length, length, at, sieve_length;
+    PyObject *heads;
+    if (!PyArg_ParseTuple(args, "y#y#ny#O!", &key, &key_length, &data, &length, &at, &sieve, &sieve_length,
+                          &PyDict_Type, &heads) || !check_key(key_length))
+        return NULL;
+    if (at < 0 || sieve_length < 1 || sieve_length > 1 << 28) return PyErr_Format(PyExc_ValueError, "out of range");
+    if (at > length - HEAD) Py_RETURN_NONE;
+    uint64_t m = multiplier_of(key), leaving = 1, sum = polynomial(m, data + at, HEAD, 1), refused = ~0ULL;
+    for (int i = 0; i <= HEAD; i++) leaving *= m;
+    for (;; at++) {
+        uint64_t head = sum >> 32, bit = head * 8 * (uint64_t)sieve_length >> 32;
+        if (sieve[bit >> 3] >> (bit & 7) & 1 && head != refused) {
+            PyObject *number = PyLong_FromUnsignedLongLong(head);
+            int found = number ? PyDict_Contains(heads, number) : -1;
+            Py_XDECREF(number);
+            if (found) return found < 0 ? NULL : Py_BuildValue("nK", at, (unsigned long long)head);
+            refused = head;
+        }
+        if (at == length - HEAD) Py_RETURN_NONE;
+        sum = sum * m + (data[at + HEAD] * m - data[at] * leaving);
+    }
+}
+
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}
 static PyMethodDef methods[] = {
-    METHOD(code),   METHOD(encode), METHOD(records),      METHOD(all_records),  METHOD(leaves),
-    METHOD(decode), METHOD(unseal), METHOD(decode_salts), METHOD(open_records), {NULL},
+    METHOD(code),      METHOD(code_new),  METHOD(encode),           METHOD(records),      METHOD(all_records),
+    METHOD(leaves),    METHOD(decode),    METHOD(unseal),           METHOD(decode_salts), METHOD(open_records),
+    METHOD(checksums), METHOD(find_head), METHOD(hidden_checksums), {NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_chunks", NULL, -1, methods};
 

@@ -10,6 +10,22 @@ def decode(a: tuple[int, bytes], b: tuple[int, bytes], c: tuple[int, bytes], /) 
 def code(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
     """Seal and `encode` in one pass: the coded chunks and their leaves."""
 
+def code_new(key: bytes, first: int, plaintext: bytes, salts: bytes, /) -> tuple[bytes, bytes]:
+    """`code`, after hiding each chunk's checksum in the last 8 bytes of its salt."""
+
+def checksums(key: bytes, plaintext: bytes, /) -> bytes:
+    """One for each chunk, as the machine's 64-bit numbers."""
+
+def hidden_checksums(key: bytes, salts: bytes, /) -> bytes:
+    """The same from the chunks' salts. One that hides none gives a random number."""
+
+def find_head(key: bytes, data: bytes, start: int, sieve: bytes, heads: dict[int, int], /) -> tuple[int, int] | None:
+    """The first offset from `start` at which a chunk with one of these heads may begin, and that head.
+
+    For each head, the sieve has the bit set whose number is head * 8 * len(sieve) >> 32, counting a byte's lowest
+    first.
+    """
+
 def all_records(coded: bytes, /) -> tuple[bytes, ...]:
     """`records` of every share."""
 

@@ -29,6 +29,7 @@ leaves = _chunks.leaves
 decode = _chunks.decode
 decode_salts = _chunks.decode_salts
 code = _chunks.code
+code_new = _chunks.code_new
 all_records = _chunks.all_records
 open_records = _chunks.open_records
 

@@ -134,7 +134,7 @@ class Spool:
         self._leaves[slot * HASH_BYTES : slot * HASH_BYTES + len(leaves)] = leaves
 
     def _write(self, first: int, slot: int, plaintext: bytes) -> bytes:
-        coded, leaves = chunks.code(self.key, first, plaintext, salts_for(self._secret, first, plaintext))
+        coded, leaves = chunks.code_new(self.key, first, plaintext, salts_for(self._secret, first, plaintext))
         left = memoryview(coded)
         for number, offset, length in _stripes(slot, len(coded) // CODED_BYTES):
             self._files[number].write(offset, left[:length])
