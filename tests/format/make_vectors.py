@@ -4,6 +4,7 @@ import hashlib
 import json
 from pathlib import Path
 
+from tests.format import extent_vectors
 from tests.format import reference as ref
 from tests.format.directory_vectors import directory
 from tests.refusals import flipped
@@ -192,8 +193,12 @@ def editors():
     ]
 
 
+def extents():
+    return extent_vectors.extents(READ_KEY, *material("a"))
+
+
 def files():
-    makers = caps, chunk, statements, changes, editors, directory
+    makers = caps, chunk, statements, changes, editors, extents, directory
     return {f"{make.__name__}.json": json.dumps(make(), indent=1, default=bytes.hex) + "\n" for make in makers}
 
 

@@ -47,4 +47,4 @@ def test_the_device_remembers_its_last_save_and_the_chunk(frozen):
     cap = parse_cap(ledger["caps"][1])
     with closing(DeviceCache(frozen.folder / "home")) as cache:
         assert cache.floors.get(cap.index).id.hex() == ledger["version"]
-        assert cache.contents(cap.index, cap.read_key).version_with(0, 1).hex() == ledger["version"]
+        assert cache.contents(cap.index, cap.read_key).ask_for((0, 1))[1].hex() == ledger["version"]

@@ -31,6 +31,17 @@ def test_writing_a_file_anew_sends_only_what_changed(here, root, tmp_path):
     assert stored.read() == data
 
 
+def test_writing_a_file_anew_with_an_insertion_sends_only_that(here, there, root, tmp_path):
+    data = random.Random(0).randbytes(20_000_001)
+    (root / "file").create(data)
+    (tmp_path / "copy").write_bytes(data := data[:50] + b"inserted" + data[50:])
+    with traffic(here.process.pid) as moved:
+        sh(f"cp {tmp_path}/copy file", here.path)
+    assert 4096 * 7 / 3 < moved.sent < SEGMENT_BYTES
+    sh("printf patch | dd of=file bs=1 seek=9000000 conv=notrunc; printf end >> file", there.path)
+    assert (here / "file").read_bytes() == data[:9_000_000] + b"patch" + data[9_000_005:] + b"end"
+
+
 def test_a_large_file_passes_through_in_bounded_memory(here, there, root):
     block = random.Random(0).randbytes(1 << 20)
     with open(here / "file", "wb") as file:

@@ -60,6 +60,19 @@ def test_a_reader_is_shown_appends_but_no_other_change(here, root, size):
         assert log.readall() == b""
 
 
+def test_a_reader_of_a_spliced_file_is_shown_appends_but_no_insertion(here, root):
+    stored = (root / "log").create(content := b"".join(b"line %d\n" % number for number in range(30_000)))
+    stored.splice(0, 0, b"top\n")
+    with open(here / "log", "rb", buffering=0) as log:
+        assert log.readall() == b"top\n" + content
+        for more in b"more", b"x" * 5000:
+            stored.append(more)
+            assert wait_for(log.readall) == more
+        stored.splice(8192, 0, bytes(4096))
+        sh("sleep 1.1", here.path)
+        assert log.readall() == b""
+
+
 def test_a_version_does_not_change_under_a_lock(here, root):
     stored = (root / "file").create(b"old")
     with pytest.raises(OSError, match=STALE), open(here / "file", "r+b", buffering=0) as file:

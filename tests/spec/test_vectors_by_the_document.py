@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.spec import directories
+from tests.spec import directories, extents
 from tests.spec import validator as v
 
 VECTORS = Path(__file__).parents[2] / "docs" / "vectors"
@@ -14,6 +14,7 @@ CAPS, CHUNK, STATEMENTS, CHANGES, EDITORS, DIRECTORY = (
     json.loads((VECTORS / f"{name}.json").read_text())
     for name in ("caps", "chunk", "statements", "changes", "editors", "directory")
 )
+EXTENTS = json.loads((VECTORS / "extents.json").read_text())
 unhex = bytes.fromhex
 SECRET, INDEX, READ_KEY = (unhex(CAPS[name]) for name in ("secret", "index", "read_key"))
 COOPERATIVE = v.public_key(unhex(STATEMENTS["cooperative_seed"]))
@@ -138,3 +139,18 @@ def test_a_directory_without_its_secret():
 @pytest.mark.parametrize("bad", DIRECTORY["bad"], ids=lambda bad: bad["why"])
 def test_bad_pages(bad):
     assert refusal(directories.read, padded([bad["page"]]), unhex(DIRECTORY["secret"])) == bad["reason"]
+
+
+@pytest.mark.parametrize("table", EXTENTS["tables"], ids=lambda table: table["why"])
+def test_tables_of_extents(table):
+    pages = {int(chunk): unhex(raw) for chunk, raw in table["pages"].items()}
+    arguments = READ_KEY, unhex(table["section"]), table["size"], table["chunks"], pages
+    if table["places"]:
+        assert extents.places(*arguments) == table["places"]
+    else:
+        assert refusal(extents.places, *arguments) == "malformed"
+
+
+def test_the_checksum_in_a_salt():
+    stream = hashlib.shake_128(EXTENTS["label"].encode()).digest(4121)
+    assert extents.salt_with_checksum(READ_KEY, stream[:17], stream[25:]).hex() == EXTENTS["salt"]

@@ -100,6 +100,7 @@ class Snapshot(_Twin[snapshot.Snapshot]):
 class Draft(_Twin[draft.Draft]):
     read = _blocking(draft.Draft.read)
     write = _blocking(draft.Draft.write)
+    splice = _blocking(draft.Draft.splice)
     truncate = _blocking(draft.Draft.truncate)
 
     @property
@@ -119,6 +120,7 @@ class File(_Twin[file.File]):
     follow = _iterating(file.File.follow)
     write = _blocking(file.File.write)
     append = _blocking(file.File.append)
+    splice = _blocking(file.File.splice)
     truncate = _blocking(file.File.truncate)
     replace = _blocking(file.File.replace)
     update = _blocking(file.File.update)

@@ -18,7 +18,7 @@ from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.client.write.nearby import Nearby
-from tenfold.client.write.replace import replace
+from tenfold.client.write.replace import replace, write_changes
 from tenfold.client.write.saver import Saver
 from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap
@@ -64,6 +64,29 @@ class File(Reader):
     async def append(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
         return await self._write(None, data, if_version, progress)
 
+    async def splice(
+        self,
+        offset: int,
+        length: int,
+        data: Data = b"",
+        *,
+        if_version: str | None = None,
+        progress: Progress | None = None,
+    ) -> Stat:
+        """Replace `length` bytes at `offset` by `data` of any length. The bytes after them move, and are not sent."""
+        check_place(offset)
+        check_place(0, -1 if length is None else length)
+        self.cap.write_cap()
+        with contextlib.closing(await self._in_turn(data)) as source:
+            check_size(offset + source.size if source.size else 0)
+
+            async def apply(draft: Draft) -> None:
+                await draft.make_room(offset, length, source.size)
+                await source.write_to(draft.write, offset)
+
+            hint = hint_for(offset, max(1, length))
+            return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+
     async def truncate(self, size: int, *, if_version: str | None = None) -> Stat:
         check_place(0, size)
         check_size(size)
@@ -71,11 +94,11 @@ class File(Reader):
         return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version)
 
     async def replace(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
-        """Make `data` the whole content, as one version. Only the chunks that differ are sent."""
+        """Make `data` the whole content, as one version. What the file has already, at any offset, is not sent."""
         self.cap.write_cap()
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
-            edit = Edit(lambda draft: replace(draft, source, draft.spool.key, progress), progress=progress)
+            edit = Edit(lambda draft: replace(draft, source, progress), progress=progress)
             edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
             return await self._change(edit, if_version)
 
@@ -84,12 +107,7 @@ class File(Reader):
 
         async def apply(draft: Draft) -> None:
             old = await draft.read()
-            new = bytes(memoryview(function(old)))
-            await draft.truncate(len(new))
-            for at in range(0, len(new), CHUNK_BYTES):
-                chunk = new[at : at + CHUNK_BYTES]
-                if not old.startswith(chunk, at):
-                    await draft.write(at, chunk)
+            await write_changes(draft, old, bytes(memoryview(function(old))))
 
         await self._in_turn()
         return await self._change(Edit(apply, hint_for(0, None)), None)
@@ -135,7 +153,7 @@ class File(Reader):
     async def replace_in(self, draft: Draft, data: Data) -> None:
         """What `replace` does, for the function given to `commit`."""
         with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
-            await replace(draft, source, draft.spool.key, None)
+            await replace(draft, source, None)
 
     async def create(
         self,
@@ -196,7 +214,7 @@ class File(Reader):
 
         async def is_rotten(header: Header) -> bool:
             saved = header.version == self._finder.floor
-            return await has_lost_chunk(self._peers, header, readable // CHUNK_BYTES, saved=saved)
+            return await has_lost_chunk(self._peers, header, 0 if header.tags else readable // CHUNK_BYTES, saved=saved)
 
         self.cap.write_cap()
         if data is not None:

@@ -5,21 +5,27 @@ the cache has no say in which version is current, and cannot make a read stale.
 """
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
+from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES
 from tenfold.format.crypto import tagged_hash
+from tenfold.format.extents import DamagedTableError, Layout, Missing, spans_under
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.format.tree import EMPTY, Node
+from tenfold.format.tree import EMPTY, Node, Span
 from tenfold.peers.known_tree import KnownTree, root_of
+from tenfold.peers.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
 
 MAX_CHUNKS = 256
 _NODE_BYTES = 7 * HASH_BYTES
 """In memory."""
 _SLACK_BYTES = 64 << 10
+_AIMED_IN_VAIN = 4
 _HOLE = bytes(CHUNK_BYTES)
 
 _Stored = tuple[bytes, dict[bytes, bytes], dict[bytes, bytes]]
@@ -49,14 +55,25 @@ class Contents:
         return _HOLE if leaf == EMPTY else None
 
     def has(self, header: Header, known: dict[Node, bytes], first: int | None, count: int) -> bool:
-        """Whether all of these chunks that a version has are here. A `first` of None is its last chunk."""
+        """Whether all of a hint's bytes that a version has are here. A `first` of None is its last chunk."""
+        if header.tags:
+            return not self.lacking(header, known, first, count)
         first = max(0, header.chunks - 1) if first is None else first
         return all(self.chunk(known, number) for number in range(first, min(first + count, header.chunks)))
 
-    def version_with(self, first: int | None, count: int) -> bytes | None:
-        """The id of the last version, if it `has` these chunks."""
+    def lacking(self, header: Header, known: dict[Node, bytes], first: int | None, count: int) -> list[Span]:
+        """For a version with a table: the chunks that a read of a hint's bytes would fetch next."""
+        needed = (range(at, at + length) for at, length in self._needed(header, known, first, count))
+        return tree.merge((at, 1) for run in needed for at in run if not self.chunk(known, at))
+
+    def ask_for(self, hint: Hint) -> tuple[Hint, bytes | None]:
+        """What to tell servers: the hint by the last version's chunks, and that version's id if it `has` them."""
         header = self.header
-        return header.id if header and self.has(header, root_of(header), first, count) else None
+        if not header:
+            return hint, None
+        known = root_of(header)
+        have = header.id if self.has(header, known, *hint) else None
+        return self._aimed(header, known, hint) if header.tags and hint[1] else hint, have
 
     def keep(self, header: Header, chunks: dict[bytes, bytes]) -> None:
         """Takes plaintext by leaf. The paths must be in the tree already."""
@@ -84,6 +101,28 @@ class Contents:
     def clear(self) -> None:
         self.tree.children, self._chunks, self._swept_bytes = {}, {}, 0
         self._on_change(self)
+
+    def _aimed(self, header: Header, known: dict[Node, bytes], hint: Hint) -> Hint:
+        """A hint counts the file's bytes by 4 KiB. Servers take it as one run of chunks."""
+        spans = self.lacking(header, known, *hint) or self._needed(header, known, *hint)
+        if not spans:
+            return NO_HINT
+        first, count = spans[0][0], sum(spans[-1]) - spans[0][0]
+        if count > tree.total(spans) + _AIMED_IN_VAIN:
+            first, count = max(spans, key=lambda span: span[1])
+        return first, min(count, MAX_HINT_CHUNKS)
+
+    def _needed(self, header: Header, known: dict[Node, bytes], first: int | None, count: int) -> list[Span]:
+        """The chunks that have a hint's bytes, or else the pages of the table that lead to them."""
+        start = header.size - 1 if first is None else first * CHUNK_BYTES
+        try:
+            layout = Layout.open(self.read_key, header.section(Tag.EXTENTS), header.size, header.chunks)
+            found = layout.stretch(start, start + count * CHUNK_BYTES, partial(self.chunk, known))
+        except DamagedTableError:
+            return []
+        if isinstance(found, Missing):
+            return tree.merge((chunk, 1) for chunk in found.chunks)
+        return spans_under(found.places(start, start + count * CHUNK_BYTES))
 
     def _sweep(self, *headers: Header) -> None:
         leaves = self.tree.keep_only(header.root for header in (self.header, *headers) if header)

@@ -1,6 +1,7 @@
 """The caller's bytes, in a form that can be read again if an edit has to be repeated."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable
+import threading
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -24,6 +25,14 @@ def check_size(size: int) -> None:
         raise BadInputError(f"a file holds at most {MAX_FILE_BYTES >> 30} GiB")
 
 
+def windows_of(start: int, stop: int) -> Iterator[tuple[int, int]]:
+    """A range of a file as the offsets and lengths of parts that end on window boundaries."""
+    while start < stop:
+        length = min(stop - start, WINDOW_BYTES - start % WINDOW_BYTES)
+        yield start, length
+        start += length
+
+
 class Source:
     def __init__(self, host: Host, content: bytes | IO[bytes], *, owned: bool = False) -> None:
         self._host = host
@@ -32,6 +41,7 @@ class Source:
         if isinstance(content, bytes):
             self._start, self.size = 0, len(content)
         else:
+            self._seeking = threading.Lock()
             self._start = content.tell()
             self.size = max(0, content.seek(0, 2) - self._start)
 
@@ -56,12 +66,13 @@ class Source:
 
     async def windows(self, offset: int) -> AsyncIterator[bytes]:
         """The bytes in parts that end on window boundaries, when the first byte is written at `offset`."""
-        done = 0
-        while done < self.size:
-            length = min(self.size - done, WINDOW_BYTES - (offset + done) % WINDOW_BYTES)
-            read = partial(self.read, done, length)
-            yield read() if isinstance(self._content, bytes) else await self._host.offload(read)
-            done += length
+        for start, length in windows_of(offset, offset + self.size):
+            yield await self.part(start - offset, length)
+
+    async def part(self, at: int, length: int) -> bytes:
+        """Several may be under way at once."""
+        read = partial(self.read, at, length)
+        return read() if isinstance(self._content, bytes) else await self._host.offload(read)
 
     async def write_to(self, write: Callable[[int, bytes], Awaitable[None]], offset: int) -> None:
         if isinstance(self._content, bytes) and self.size <= WINDOW_BYTES:
@@ -79,13 +90,14 @@ class Source:
         """This blocks, unless the content is in memory."""
         if isinstance(self._content, bytes):
             return self._content[at : at + length]
-        self._content.seek(self._start + at)
         part = b""
-        while len(part) < length:
-            more = self._content.read(length - len(part))
-            if not more:
-                raise BadInputError("the input became shorter while it was being read")
-            part += more
+        with self._seeking:
+            self._content.seek(self._start + at)
+            while len(part) < length:
+                more = self._content.read(length - len(part))
+                if not more:
+                    raise BadInputError("the input became shorter while it was being read")
+                part += more
         return part
 
 

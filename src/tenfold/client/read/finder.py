@@ -127,12 +127,17 @@ class Finder:
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
             survey = self.survey()
-            floor, have = self.floor, self.contents().version_with(*hint)
-            survey.look(hint, have)
+            floor, (chunks, have) = self.floor, self.contents().ask_for(hint)
+            survey.look(chunks, have)
+            last = self.latest
+            beside = last.fetch_beside(hint, chunks) if last and last.header.tags and hint[1] else None
             header = await survey.decide(floor, returned=self._returned)
             if header:
                 self._returned = header.version
-                return await self.snapshot_of(survey, header, offered=header.id != have), survey
+                snapshot = await self.snapshot_of(survey, header, offered=header.id != have)
+                if beside and last and last.header.id == header.id:
+                    await asyncio.wait([beside])
+                return snapshot, survey
             if survey.choice.verdict is Verdict.ABSENT:
                 raise absent_error()
             if survey.choice.verdict is Verdict.BYGONE:

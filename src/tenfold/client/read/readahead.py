@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from tenfold.base.waiting import abandon, ignore_failure
 from tenfold.client.local.source import WINDOW_BYTES
+from tenfold.client.read.places import REGION_BYTES
 
 if TYPE_CHECKING:
     from tenfold.client.read.snapshot import Snapshot
@@ -23,6 +24,7 @@ class ReadAhead:
 
     def __init__(self, snapshot: "Snapshot", wanted: range | None = None) -> None:
         self.snapshot = snapshot
+        self._window_bytes = REGION_BYTES if snapshot.header.tags else WINDOW_BYTES
         self._wanted = wanted or range(snapshot.size)
         self._windows: dict[int, asyncio.Task[bytes]] = {}
         self._run_bytes = SEQUENTIAL_BYTES if wanted else 0
@@ -33,18 +35,18 @@ class ReadAhead:
         """With `by_windows`, a sequential reader gets all from `start` to the end of a window, whatever its `stop`."""
         if start >= min(stop, self._wanted.stop):
             return b""
-        if start != self._run_end and start // WINDOW_BYTES not in self._windows:
+        if start != self._run_end and start // self._window_bytes not in self._windows:
             self._windows, self._run_bytes, self._depth = {}, 0, 1
         sequential = self._run_bytes >= SEQUENTIAL_BYTES
         if sequential and by_windows:
-            stop = (start // WINDOW_BYTES + 1) * WINDOW_BYTES
+            stop = (start // self._window_bytes + 1) * self._window_bytes
         stop = min(stop, self._wanted.stop)
         self._run_bytes += stop - start
         self._run_end = stop
         if not sequential:
             return await self.snapshot.read(start, stop - start)
-        numbers = range(start // WINDOW_BYTES, (stop - 1) // WINDOW_BYTES + 1)
-        ahead = range(numbers.start, min(numbers.stop + self._depth, (self._wanted.stop - 1) // WINDOW_BYTES + 1))
+        numbers = range(start // self._window_bytes, (stop - 1) // self._window_bytes + 1)
+        ahead = range(numbers.start, min(numbers.stop + self._depth, (self._wanted.stop - 1) // self._window_bytes + 1))
         self._windows = {number: task for number, task in self._windows.items() if number >= numbers.start}
         self._windows |= {number: self._fetch(number) for number in ahead if number not in self._windows}
         parts: list[bytes | memoryview] = []
@@ -61,7 +63,9 @@ class ReadAhead:
 
     def _bytes_of(self, number: int) -> range:
         wanted = self._wanted
-        return range(max(wanted.start, number * WINDOW_BYTES), min(wanted.stop, (number + 1) * WINDOW_BYTES))
+        return range(
+            max(wanted.start, number * self._window_bytes), min(wanted.stop, (number + 1) * self._window_bytes)
+        )
 
     def _fetch(self, number: int) -> asyncio.Task[bytes]:
         """A window that is dropped runs to its end, because another read may be waiting for it."""

@@ -9,7 +9,6 @@ from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.client.read.following import Follower
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.errors import OverloadedError, TenfoldError
-from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
@@ -164,9 +163,9 @@ async def _agree(old: Snapshot, new: Snapshot, offset: int, length: int) -> bool
         return True
     if new.size < offset + length:
         return False
-    nodes = tree.cover(*chunks_under(offset, length))
-    if not all(map(old.fetcher.find, nodes)):
-        return False
     with contextlib.suppress(FetchError):
+        nodes = await old.nodes_shared_with(new, offset, length)
+        if nodes is None or not all(map(old.fetcher.find, nodes)):
+            return False
         return await new.fetcher.hashes(nodes) == {node: old.fetcher.nodes.get(node) for node in nodes}
     return False

@@ -4,15 +4,20 @@ import asyncio
 from collections.abc import AsyncGenerator, Container, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 
 from tenfold.client.cache.contents import Contents
+from tenfold.client.read.places import assemble, check_understood, fetch_spans, find_stretch
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.format import chunks, validate
+from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SEALED_BYTES, chunk_count
+from tenfold.format.extents import Layout, Place, Stretch, spans_under
 from tenfold.format.refusal import Refusal
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute
+from tenfold.peers.survey import Hint
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
 
 
@@ -54,6 +59,8 @@ def _unseal(keys: list[bytes], first: int, sealed: bytes) -> bytes:
 
 
 class Snapshot:
+    """`chunks` and `cached` take places in the tree. All else takes the offsets that members see."""
+
     def __init__(self, fetcher: Fetcher, contents: Contents) -> None:
         self.fetcher = fetcher
         self.header = fetcher.header
@@ -68,12 +75,21 @@ class Snapshot:
     def stat(self) -> Stat:
         return Stat.of(self.header)
 
+    @cached_property
+    def layout(self) -> Layout:
+        check_understood(self.header)
+        return Layout.open(self._key, self.header.section(Tag.EXTENTS), self.size, self.header.chunks)
+
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         check_place(offset, length)
         length = self._clip(offset, length)
         first, count = chunks_under(offset, length)
         if count > MAX_RUN_CHUNKS:
             return b"".join([part async for part in self.stream(offset, length)])
+        if self.header.tags:
+            places = await self.places(offset, length)
+            fetch = self.chunks if self.fetcher.is_small(count) else self._fetch
+            return assemble(places, await fetch_spans(spans_under(places), fetch))
         start = offset - first * CHUNK_BYTES
         return (await self.chunks(first, count))[start : start + length]
 
@@ -86,6 +102,20 @@ class Snapshot:
                 part = bytes(await ahead.read(offset, stop, by_windows=True))
                 offset += len(part)
                 yield part
+
+    async def stretch(self, start: int, stop: int) -> Stretch:
+        return await find_stretch(self.layout, start, stop, self.chunks)
+
+    async def places(self, offset: int, length: int) -> list[Place]:
+        """Where some of the file's bytes lie among its chunks."""
+        return (await self.stretch(offset, offset + length)).places(offset, offset + length)
+
+    async def nodes_shared_with(self, other: "Snapshot", offset: int, length: int) -> list[tree.Node] | None:
+        """The nodes over these bytes, or None unless the other version has that range in the same places."""
+        places = await self.places(offset, length)
+        if places != await other.places(offset, length):
+            return None
+        return [node for span in spans_under(places) for node in tree.cover(*span)]
 
     async def chunks(self, first: int, count: int) -> bytes:
         """Up to MAX_RUN_CHUNKS whole chunks."""
@@ -109,9 +139,23 @@ class Snapshot:
 
         async def fetch() -> None:
             with suppress(TenfoldError):
-                await self.chunks(first, min(count, self.header.chunks - first))
+                if self.header.tags:
+                    await self.read(first * CHUNK_BYTES, count * CHUNK_BYTES)
+                else:
+                    await self.chunks(first, min(count, self.header.chunks - first))
 
         return None if self.has(first, count) else self.fetcher.peers.groups.spawn(fetch())
+
+    def fetch_beside(self, hint: Hint, asked: Hint) -> asyncio.Task[None] | None:
+        """A survey brings one run of chunks. This fetches the others that have a hint's bytes, in the background."""
+
+        async def fetch() -> None:
+            with suppress(TenfoldError):
+                await fetch_spans(others, self.chunks)
+
+        lacking = self.contents.lacking(self.header, self.fetcher.nodes, *hint)
+        others = tree.subtract(lacking, [(asked[0] or 0, asked[1])])
+        return self.fetcher.peers.groups.spawn(fetch()) if others else None
 
     def take_offers(self, offers: Sequence[tuple[int, Records]]) -> None:
         """Keep the chunks that came along with a survey, if three shares of them validate."""

@@ -35,6 +35,7 @@ class Author:
             self.signer,
             sequence=sequence,
             size=draft.size,
+            chunks=draft.chunks,
             root=root,
             deed=self._deed(base),
             session=session,

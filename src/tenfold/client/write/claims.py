@@ -35,6 +35,8 @@ class Proposal(Survey):
     request: Callable[[int, int | None, int], Propose]
     floor: Version
     """What this device knew to be saved when it asked."""
+    hint: Hint
+    """The chunks to send along."""
     have: bytes | None
     is_fallback = False
     """It went along with a write, and is answered only by the servers at which that was overtaken."""
@@ -42,12 +44,12 @@ class Proposal(Survey):
     def expects_more(self) -> bool:
         return bool(self.pending)
 
-    def as_fallback(self, hint: Hint) -> Propose:
+    def as_fallback(self) -> Propose:
         """The request for a write to carry. It is seldom answered, so every holder may as well send the chunks."""
         self.is_fallback = True
         self.pending = dict.fromkeys(self.holders.servers, 1)
-        self._hints = dict.fromkeys(self.holders.servers, hint)
-        return self.request(self.holders.stamp, *hint)
+        self._hints = dict.fromkeys(self.holders.servers, self.hint)
+        return self.request(self.holders.stamp, *self.hint)
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
@@ -92,7 +94,7 @@ class Claims:
         """A claim that is signed and not yet sent. `work_s` is how long the last attempt took."""
         finder, host = self._finder, self._peers.host
         proposal = Proposal(self._peers, finder.index, finder.take_let_down())
-        proposal.floor, proposal.have = finder.floor, finder.contents().version_with(*hint)
+        proposal.floor, (proposal.hint, proposal.have) = finder.floor, finder.contents().ask_for(hint)
         self.note(max(proposal.floor.sequence, proposal.least_sequence))
         self._round_trip_s = timing.first_answers_s(finder.links())
         sequence, self._waiting_with = self._waiting_with, 0
@@ -110,7 +112,7 @@ class Claims:
         """One try for the proposal's number, and the base to write on under it."""
         session = proposal.claim.session
         self._turn = session, proposal.holders.servers
-        if base := await self._ask(proposal, edit.hint):
+        if base := await self._ask(proposal):
             return base
         # That a read could not fetch a version is no reason to give it up. Only this session's own attempts may go.
         hidden = any(other.id not in self.unconfirmed for other in proposal.passed_over)
@@ -128,7 +130,7 @@ class Claims:
     async def claim_ahead(self, session: bytes) -> tuple[Snapshot | None, int]:
         """The same, for an edit that may never come. Servers refuse it if another session seems to be at work."""
         proposal = self.prepare(session, NO_HINT, 0, 0, ahead=True)
-        return await self._ask(proposal, NO_HINT), proposal.claim.sequence
+        return await self._ask(proposal), proposal.claim.sequence
 
     def begin(self) -> bool:
         """A save begins. Whether the last one's turn has gone to a rival, and so its standing claim too."""
@@ -154,11 +156,11 @@ class Claims:
         if not self._pause:
             self._withdraw()
 
-    async def _ask(self, proposal: Proposal, hint: Hint) -> Snapshot | None:
+    async def _ask(self, proposal: Proposal) -> Snapshot | None:
         """Gets the claim granted, or raises. Returns the base, or None; the proposal's `choice` then says why."""
         finder, claim = self._finder, proposal.claim
         if not proposal.is_fallback:
-            proposal.ask(proposal.request, hint, patient=True)
+            proposal.ask(proposal.request, proposal.hint, patient=True)
         limit_s = timing.claim_s(finder.links())
         if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
             await proposal.linger()

@@ -1,32 +1,31 @@
-"""The next version of a file, while edits are still being applied to it.
+"""The next version of a file, while edits are still being applied to it."""
 
-A chunk's content is the first of these that has it: the whole chunks in memory, the spool, the base if the chunk
-has not been cut off, zeros. Partial writes lie on top as patches, so that their chunks can be fetched together.
-"""
-
+import asyncio
 from array import array
-from collections.abc import Awaitable, Iterable
+from collections.abc import AsyncIterator, Awaitable
+from contextlib import asynccontextmanager
+from copy import copy
+from typing import Any
 
-from tenfold.base.waiting import together
-from tenfold.client.local.source import check_size
+from tenfold.client.local.source import check_size, windows_of
+from tenfold.client.read.places import assemble, check_understood, fetch_spans, find_stretch
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
+from tenfold.client.write.chunk_draft import ZEROS, ChunkDraft
+from tenfold.client.write.placing import SHIFTED_CHUNKS, Plan, plan_splice
 from tenfold.client.write.spool import Spool
-from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
+from tenfold.format.extents import Layout, Place, spans_under
 from tenfold.format.sections import Tag
-from tenfold.format.tree import Span
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
-_ZEROS = bytes(CHUNK_BYTES)
-_MAX_PATCHES = 64
-_NEAR_CHUNKS = 2
-"""Chunks this close are fetched by one request."""
+_READ_TOGETHER_BYTES = 64 << 10
 
-Mark = tuple[int, int, bool, dict[int, bytes], dict[int, tuple[tuple[int, bytes], ...]], "array[int]"]
+Mark = dict[str, Any]
 
 
-class Draft:
+class Draft(ChunkDraft):
     """What `File.edit` hands to its function. Reads see the draft's own writes."""
+
+    _busy: asyncio.Lock | None = None
 
     def __init__(self, snapshot: Snapshot | None, spool: Spool) -> None:
         self.snapshot = snapshot
@@ -39,127 +38,152 @@ class Draft:
 
     def reset(self) -> None:
         """Undo every change."""
-        self.size = self.snapshot.size if self.snapshot else 0
+        header = self.snapshot.header if self.snapshot else None
+        self.size, self.chunks = (header.size, header.chunks) if header else (0, 0)
         self.deleted = False
         self.modified_us: int | None = None
         """The time to sign, if not the present one."""
-        successor = self.snapshot.header.section(Tag.SUCCESSOR) if self.snapshot else b""
-        self.sections: dict[int, bytes] = {Tag.SUCCESSOR: successor}
-        """Further sections of the header, by tag. A pointer stays one, even in a version that changes nothing."""
-        self.kept_chunks = chunk_count(self.size)
-        self.whole: dict[int, bytes] = {}
-        self.patches: dict[int, tuple[tuple[int, bytes], ...]] = {}
-        self.slots = array("I")
+        self.sections: dict[int, bytes] = {}
+        """Those to sign, which begin as the base's. Without one of extents, the file is plain."""
+        if header and header.tags:
+            check_understood(header)
+            self.sections = {tag: header.section(tag) for tag in header.tags}
+        self.kept_chunks, self.emptied, self.whole, self.patches, self.slots = self.chunks, [], {}, {}, array("I")
         self.checking: Awaitable[object] | None = None
         """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
 
     def mark(self) -> Mark:
-        return self.size, self.kept_chunks, self.deleted, self.whole.copy(), self.patches.copy(), self.slots[:]
+        changing = {"sections": self.sections.copy(), "whole": self.whole.copy(), "patches": self.patches.copy()}
+        return vars(self) | changing | {"slots": self.slots[:]}
 
     def undo(self, mark: Mark) -> None:
-        self.size, self.kept_chunks, self.deleted, self.whole, self.patches, self.slots = mark
+        vars(self).update(mark)
 
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         check_place(offset, length)
-        length = max(0, self.size - offset) if length is None else max(0, min(length, self.size - offset))
-        first, count = chunks_under(offset, length)
-        found = await self._content(range(first, first + count))
-        start = offset - first * CHUNK_BYTES
-        return b"".join(found[at] for at in range(first, first + count))[start : start + length]
+        if not (self._busy or Tag.EXTENTS in self.sections):
+            return await self._read(offset, length)
+        async with self._in_turn():
+            return await self._read(offset, length)
 
     async def write(self, offset: int, data: bytes) -> None:
         check_place(offset)
         if not data:
             return
         check_size(offset + len(data))
-        self.size = max(self.size, offset + len(data))
-        done = 0
-        while done < len(data):
-            chunk, within = divmod(offset + done, CHUNK_BYTES)
-            if not within and not chunk % MAX_RUN_CHUNKS and len(data) - done >= MAX_RUN_CHUNKS * CHUNK_BYTES:
-                part = bytes(data[done : done + MAX_RUN_CHUNKS * CHUNK_BYTES])
-                await self._spool(chunk, part)
-            else:
-                part = bytes(data[done : done + CHUNK_BYTES - within])
-                self._put(chunk, within, part)
-                if len(self.patches.get(chunk, ())) > _MAX_PATCHES:
-                    await self.resolve()
-            done += len(part)
-        if len(self.whole) + len(self.patches) > MAX_RUN_CHUNKS:
-            await self.spill()
+        if not (self._busy or Tag.EXTENTS in self.sections):
+            self.size = max(self.size, offset + len(data))
+            self.chunks = -(-self.size // CHUNK_BYTES)
+            return await self.store(offset, data)
+        async with self._in_turn():
+            await self._write(offset, data)
 
     async def truncate(self, size: int) -> None:
         check_place(0, size)
         check_size(size)
-        if size < self.size:
-            count = chunk_count(size)
-            self.kept_chunks = min(self.kept_chunks, count)
-            self.whole = {at: chunk for at, chunk in self.whole.items() if at < count}
-            self.patches = {at: patches for at, patches in self.patches.items() if at < count}
-            del self.slots[count:]
-            if within := size % CHUNK_BYTES:
-                self._put(count - 1, within, _ZEROS[within:])
-        self.size = size
+        if not (self._busy or Tag.EXTENTS in self.sections):
+            return self.make_plain(size, kept_bytes=min(size, self.size))
+        async with self._in_turn():
+            if not size:
+                self.make_plain(0, kept_bytes=0)  # That works even if the table cannot be read.
+            elif size != self.size:
+                await self._resize_range(min(size, self.size), max(0, self.size - size), max(0, size - self.size))
 
-    def spans(self) -> list[Span]:
-        """The changed chunks that are in memory."""
-        return tree.merge((at, 1) for at in (*self.whole, *self.patches))
+    async def splice(self, offset: int, length: int, data: bytes = b"") -> None:
+        """Replace a range by bytes of any length. A range stops at the file's end."""
+        async with self._in_turn():
+            await self.make_room(offset, length, len(data))
+            if data:
+                await self._write(offset, data)
 
-    async def resolve(self) -> None:
-        """Turn patches into whole chunks."""
-        if self.patches:
-            self.whole |= await self._content(sorted(self.patches))
-            self.patches = {}
+    async def make_room(self, offset: int, length: int, count: int) -> None:
+        """The first half of a splice of so many bytes, which the caller must then write."""
+        check_place(offset, length)
+        length = max(0, min(length, self.size - offset))
+        check_size(max(self.size, offset if count else 0) - length + count)
+        if length != count and offset < self.size:
+            await self._resize_range(offset, length, count)
 
-    async def spill(self) -> None:
-        """Move everything from memory to the spool."""
-        await self.resolve()
-        for first, count in self.spans():
-            await self._spool(first, b"".join(self.whole[at] for at in range(first, first + count)))
+    def make_plain(self, size: int, *, kept_bytes: int) -> None:
+        """Drops the table of extents, and all that lies in the chunks past `kept_bytes`."""
+        was_plain = not self.sections.pop(Tag.EXTENTS, b"")
+        self.resize(chunk_count(kept_bytes))
+        if (within := kept_bytes % CHUNK_BYTES) and not (was_plain and kept_bytes == self.size):
+            self._put(self.chunks - 1, within, ZEROS[within:])
+        self.size, self.chunks = size, chunk_count(size)
 
-    def _put(self, chunk: int, within: int, data: bytes) -> None:
-        if len(data) == CHUNK_BYTES:
-            self.whole[chunk] = data
-            self.patches.pop(chunk, None)
-        else:
-            self.patches[chunk] = (*self.patches.get(chunk, ()), (within, data))
+    async def adopt(self, plan: Plan) -> None:
+        """The plan's fresh bytes read as zeros until they are written."""
+        layout = plan.layout
+        self.empty(plan.emptied)
+        self.resize(layout.chunks)
+        self.size, self.sections[Tag.EXTENTS] = layout.size, layout.sealed(self.spool.key)
+        if layout.is_plain:
+            self.resize(chunk_count(layout.size))
+            del self.sections[Tag.EXTENTS]
+        for chunk, page in plan.pages.items():
+            await self.store(chunk * CHUNK_BYTES, page)
 
-    async def _spool(self, first: int, plaintext: bytes) -> None:
-        stop = first + len(plaintext) // CHUNK_BYTES
-        slot = await self.spool.add(first, plaintext)
-        self.slots.frombytes(bytes(max(0, stop - len(self.slots)) * self.slots.itemsize))
-        self.slots[first:stop] = array("I", range(slot, slot + stop - first))
-        if self.whole or self.patches:
-            for at in range(first, stop):
-                self.whole.pop(at, None)
-                self.patches.pop(at, None)
+    @asynccontextmanager
+    async def _in_turn(self) -> AsyncIterator[None]:
+        """A call that goes through the table takes several steps, so it runs alone, and is undone if one fails."""
+        self._busy = self._busy or asyncio.Lock()
+        async with self._busy:
+            mark = self.mark()
+            try:
+                yield
+            except BaseException:
+                self.undo(mark)
+                raise
 
-    async def _content(self, numbers: Iterable[int]) -> dict[int, bytes]:
-        """The chunks with these ascending numbers, as they now read."""
-        found: dict[int, bytes] = {}
-        fetches: list[list[int]] = []
-        for at in numbers:
-            if at in self.whole:
-                found[at] = self.whole[at]
-            elif at < len(self.slots) and self.slots[at]:
-                found[at] = await self.spool.plaintext(at, self.slots[at], 1)
-            elif not self.snapshot or at >= self.kept_chunks:
-                found[at] = _ZEROS
-            elif cached := self.snapshot.cached(at):
-                found[at] = cached
-            elif fetches and at - fetches[-1][-1] <= _NEAR_CHUNKS and at - fetches[-1][0] < MAX_RUN_CHUNKS:
-                fetches[-1].append(at)
-            else:
-                fetches.append([at])
-        if fetches and (snapshot := self.snapshot):
-            jobs = (snapshot.chunks(run[0], run[-1] + 1 - run[0]) for run in fetches)
-            fetched = await together(jobs, min(len(fetches), 64)) if len(fetches) > 1 else [await next(jobs)]
-            for run, plaintext in zip(fetches, fetched, strict=True):
-                for at in run:
-                    found[at] = plaintext[(at - run[0]) * CHUNK_BYTES : (at - run[0] + 1) * CHUNK_BYTES]
-        for at in found.keys() & self.patches.keys():
-            chunk = bytearray(found[at])
-            for within, data in self.patches[at]:
-                chunk[within : within + len(data)] = data
-            found[at] = bytes(chunk)
-        return found
+    @property
+    def _layout(self) -> Layout:
+        return Layout.open(self.spool.key, self.sections.get(Tag.EXTENTS, b""), self.size, self.chunks)
+
+    async def _places(self, offset: int, length: int) -> list[Place]:
+        stretch = await find_stretch(self._layout, offset, offset + length, self.run)
+        return stretch.places(offset, offset + length)
+
+    async def _read(self, offset: int, length: int | None) -> bytes:
+        length = max(0, self.size - offset) if length is None else max(0, min(length, self.size - offset))
+        if Tag.EXTENTS in self.sections:
+            places = await self._places(offset, length)
+            return assemble(places, await fetch_spans(spans_under(places), self.run))
+        start = offset % CHUNK_BYTES
+        return (await self.run(*chunks_under(offset, length)))[start : start + length]
+
+    async def _write(self, offset: int, data: bytes) -> None:
+        if offset + len(data) > self.size:
+            await self._resize_range(self.size, 0, offset + len(data) - self.size)
+        done = 0
+        for start, length in await self._places(offset, len(data)):
+            await self.store(start, data[done : done + length])
+            done += length
+
+    async def _resize_range(self, offset: int, length: int, count: int) -> None:
+        """Replaces a range inside the file by zeros. The bytes around it that have to change chunks are copied."""
+        old, size, layout = copy(self), self.size - length + count, self._layout
+        old.undo(self.mark())
+        room, kept_bytes = range(offset, offset + count), offset
+        if Tag.EXTENTS in self.sections or self.size - offset - length > SHIFTED_CHUNKS * CHUNK_BYTES:
+            stretch = await find_stretch(layout, offset - 1, offset + length + 1, self.run)
+            plan = plan_splice(layout, stretch, offset, length, count)
+            if plan.is_compact:
+                await self.adopt(plan)
+                for start, fresh_bytes in plan.fresh:
+                    await self._copy_around(old, range(start, start + fresh_bytes), room)
+                return
+            [first, *_] = (await find_stretch(layout, 0, 1, self.run)).places(0, self.size)
+            kept_bytes = 0 if first.start else min(offset, first.length)
+        self.make_plain(size, kept_bytes=kept_bytes)
+        await self._copy_around(old, range(kept_bytes, size), room)
+
+    async def _copy_around(self, old: "Draft", wanted: range, room: range) -> None:
+        """Copies the wanted bytes, but for those in the room that a splice has made, from the draft as it was."""
+        before, after = range(wanted.start, room.start), range(room.stop, wanted.stop)
+        # One read brings the chunks on both sides of a small removal in the same round trip.
+        if before and after and (around := len(wanted) + old.size - self.size) <= _READ_TOGETHER_BYTES:
+            await old._read(wanted.start, around)
+        for side, shift in (before, 0), (after, self.size - old.size):
+            for offset, length in windows_of(side.start, side.stop):
+                await self._write(offset, await old._read(offset - shift, length))

@@ -29,7 +29,7 @@ _PART_WAIT_S = 0.25
 
 def upload_of(peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> Upload:
     """`delivered` holds the (server, slot) of the parts that earlier attempts, or processes, may have got through."""
-    if any(draft.slots) or len(draft.whole) + len(draft.patches) > MAX_RUN_CHUNKS:
+    if any(draft.slots) or len(draft.whole) + len(draft.patches) + len(draft.emptied) > MAX_RUN_CHUNKS:
         return MultipartUpload(peers, draft, contents, delivered)
     del draft.slots[:]
     return SmallUpload(peers, draft, contents)

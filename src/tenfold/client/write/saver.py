@@ -326,7 +326,7 @@ class Saver:
             and self._line.is_first(batch)
         ):
             save.fallback = delivery.fallback = self._claims.prepare(self._name, first.hint, 0, 0)
-            delivery.proposal = save.fallback.as_fallback(first.hint)
+            delivery.proposal = save.fallback.as_fallback()
             self._claims.numbers.used(save.fallback.claim.sequence)
         upload.send(delivery, first.progress, more=more)
         return delivery

@@ -11,7 +11,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import SMALL_BYTES
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES, chunk_count
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
@@ -123,7 +123,7 @@ class Upload(ABC):
         self._contents = contents
         # A version that drops all of its base can be stored without it, also where repair cannot bring it.
         self._base = None if draft.snapshot and draft.snapshot.size and not draft.kept_chunks else draft.snapshot
-        self._chunks = chunk_count(draft.size)
+        self._chunks = draft.chunks
         self._holes: list[Span] = []
         self._tiling: dict[Node, bytes] = {}
 
@@ -161,11 +161,12 @@ class Upload(ABC):
         return (base.header.id, b"" if key in base.held_by else base.header.raw) if base else (None, b"")
 
     def _plan(self, written: list[Span]) -> Change:
-        """Chunks that were cut off and not written again become holes."""
+        """Chunks that were cut off or emptied, and not written again, become holes."""
         kept_chunks = self.draft.kept_chunks
         old_chunks = self._base.header.chunks if self._base else 0
         cut_chunks = min(old_chunks, self._chunks) - kept_chunks
-        self._holes = tree.subtract([(kept_chunks, cut_chunks)], written) if cut_chunks > 0 else []
+        dropped = [*self.draft.emptied, (kept_chunks, cut_chunks)] if cut_chunks > 0 else self.draft.emptied
+        self._holes = tree.subtract(dropped, written) if dropped else []
         return Change(old_chunks, self._chunks, written, self._holes)
 
     def _fold(self, change: Change, known: dict[Node, bytes], written: dict[Node, bytes]) -> None:
@@ -193,7 +194,7 @@ class SmallUpload(Upload):
             plaintext = b"".join([draft.whole[at] for at in range(first, first + count)])
             salts = self._peers.host.random.randbytes(count * SALT_BYTES)
             coded, leaves = await compute(
-                self._peers.host, count, partial(chunks.code, self._contents.read_key, first, plaintext, salts)
+                self._peers.host, count, partial(chunks.code_new, self._contents.read_key, first, plaintext, salts)
             )
             self._coded.append((first, coded))
             written |= tree.leaf_hashes(first, leaves)

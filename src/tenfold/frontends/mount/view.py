@@ -16,8 +16,8 @@ from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError, UnavailableError
-from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES
+from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.frontends.mount.changes import Changes
 from tenfold.frontends.mount.errors import FAILURES, errno_of, os_error
@@ -44,9 +44,10 @@ async def extends(newer: Snapshot, old: Snapshot) -> bool:
     """Whether one version is the other with more at its end."""
     if newer.size <= old.size or newer.header.index != old.header.index:
         return False
-    whole, rest = divmod(old.size, CHUNK_BYTES)
-    nodes = tree.cover(0, whole)
-    if await newer.fetcher.hashes(nodes) != await old.fetcher.hashes(nodes):
+    # Appending rewrites the last chunk, which a table of extents may have begin anywhere.
+    rest = min(old.size, CHUNK_BYTES) if old.header.tags else old.size % CHUNK_BYTES
+    nodes = await old.nodes_shared_with(newer, 0, old.size - rest)
+    if nodes is None or await newer.fetcher.hashes(nodes) != await old.fetcher.hashes(nodes):
         return False
     return await newer.read(old.size - rest, rest) == await old.read(old.size - rest, rest)
 
@@ -138,7 +139,8 @@ class View:
         old, new = self.base.header, snapshot.header
         # Mending a file of 0.2.0 changes the root, and is the only save that keeps the time.
         mended = old.index in self._grid.peers.borrowed_keys and old.modified_us == new.modified_us
-        return old.size == new.size and (old.root == new.root or mended)
+        same = old.root == new.root and old.section(Tag.EXTENTS) == new.section(Tag.EXTENTS)
+        return old.size == new.size and (same or mended)
 
     async def read(self, offset: int, length: int, ahead: ReadAhead | None) -> bytes | memoryview:
         """`ahead` must be of the base."""
