@@ -3,7 +3,8 @@
 import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.wire.messages import Fetch, GetHashes, Propose, Report, Write
+from tenfold.format.statements import Header
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Propose, Report, Stored, Write
 from tests.simulation.world import simulated
 
 CHUNKS = 400
@@ -160,3 +161,19 @@ async def test_a_producer_that_drains_waits_for_the_grid(world):
     assert len(started) < 600
     writes.release()
     assert (await producing).size == 2000
+
+
+@simulated()
+async def test_a_small_edit_follows_one_of_hundreds_of_kilobytes(world):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(1)
+    acknowledgements = world.hold(Stored, targets=[file.device])
+    sequences = set()
+    world.hold(Write, where=lambda write: sequences.add(Header.parse(write.header).sequence))
+    saves = [file.append(bytes(range(256)) * 1500)]
+    await asyncio.sleep(0.2)
+    saves.append(file.append(b"small"))
+    await asyncio.sleep(0.2)
+    assert sequences == {2, 3}
+    acknowledgements.release()
+    await asyncio.gather(*saves)

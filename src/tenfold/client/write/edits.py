@@ -15,7 +15,7 @@ from tenfold.peers.gathering import FetchError
 from tenfold.peers.survey import NO_HINT, Hint
 
 SMALL_BYTES = 72 << 10
-"""More than this takes about as long to send as to confirm, so nothing is gained by sending the next meanwhile."""
+"""A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
 
 Results = list[tuple[object, Exception | None]]
 

@@ -291,7 +291,7 @@ class Saver:
         delivery = self._send(save, upload, more=more)
         sent = self._batcher.tip = upload.successor(delivery)
         session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us())
-        if attempt.base and upload.is_brief and not self._claims.contended:
+        if attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended:
             self._batcher.lead(batch)
         if not await self._is_saved(save, delivery):
             return self._setback(save, delivery)

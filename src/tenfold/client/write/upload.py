@@ -9,9 +9,8 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.edits import SMALL_BYTES
 from tenfold.format import chunks, tree
-from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
+from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
@@ -133,11 +132,6 @@ class Upload(ABC):
         draft = self.draft
         count = len(draft.whole) + len(draft.patches) + len(draft.slots) - draft.slots.count(0)
         return TOTAL_SHARES * (count + 1) * RECORD_BYTES
-
-    @property
-    def is_brief(self) -> bool:
-        """Whether it is sent so quickly that another version may follow it."""
-        return not self.draft.slots and len(self.draft.whole) * CHUNK_BYTES <= SMALL_BYTES
 
     @abstractmethod
     async def seal(self) -> None: ...
