@@ -21,7 +21,8 @@ files were a few chunks and repair ended within a round trip. A script showed th
 | A home slot that councillors remember (chosen) | One more field in a stored view. A returning server displaces its own stand-in, which moves on to the vacancy |
 
 That makes more moves where a partial cut passes slots to and fro: 42 in 40 s in one test, whose limit is 40. The wait between two moves
-of one slot now doubles from 3 to 12 s.
+of one slot now doubles from 3 to 12 s. At first each witness counted only its own invitations, which barely helped, since different
+witnesses invite. They now count the moves that they see in the view.
 
 ## Freeing
 

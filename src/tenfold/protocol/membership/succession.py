@@ -21,6 +21,19 @@ Nine holders can still leave out their two slowest. With fewer, every slow line 
 waits. That moves only the votes: `danger.patience_s` says when the shares follow. A stand-in gets its share of each
 change from the writer, so the returning server can copy that, for a third of the bytes that rebuilding it would take.
 """
+REST_S = (3.0, 12.0)
+"""How long a slot that has changed hands is left alone, at first and at most."""
+
+
+class Rest(NamedTuple):
+    """Witnesses that reach different servers would pass a slot to and fro. Its rest doubles while that goes on."""
+
+    until: float = -math.inf
+    length_s: float = 0.0
+
+    def after_move(self, now: float) -> "Rest":
+        length_s = min(2 * self.length_s, REST_S[1]) if now < self.until + REST_S[1] else REST_S[0]
+        return Rest(now + length_s, length_s)
 
 
 class Change(NamedTuple):

@@ -3,7 +3,7 @@
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.polls import Answers
 from tenfold.protocol.membership import succession
-from tenfold.protocol.membership.view import NO_SLOT, Tenure
+from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import joining
 from tenfold.server.membership.heartbeat import BEAT_TICKS, TICK_S, Heartbeat
@@ -17,9 +17,6 @@ DEPUTY_S = 6.0
 """How long the other witnesses leave a vacancy to the first, which may be a liar or may not see it."""
 PLANNED_S = 1.0
 """How long a move that can wait leaves the group alone after the last one. Each costs about 45 polls."""
-AGAIN_S = (3.0, 12.0)
-"""How soon a slot may be moved again, at first and at most. Witnesses that reach different servers would pass it to and
-fro without rest, so the wait doubles while that goes on."""
 
 
 class Replacer:
@@ -30,8 +27,6 @@ class Replacer:
         self._vacant_since: float | None = None
         self._given_up: list[bytes] = []
         """Silent holders whose slots are to be filled. They get no new grace when fewer are left to replace."""
-        self._invited: dict[int, tuple[Tenure, float, float]] = {}
-        """For each slot, whom the last invitation was to displace, when, and how long the next move must wait."""
 
     def is_calm(self) -> bool:
         """Whether, as far as can be told without a poll, there is nothing to do."""
@@ -75,22 +70,13 @@ class Replacer:
             await joining.hand_over(seat)
             if changes and (early_s := seat.moved_at + PLANNED_S - now) > 0:
                 return early_s, False
-        for change in changes:
-            self._invite(change, view.holders[change.slot], answers[change.server].room)
+        for slot, key, is_urgent in changes:
+            if now >= seat.rests[slot].until:
+                local.send(key, Invite(seat.group, slot, is_urgent, answers[key].room), lambda _: None)
         if changes or any(seen.aim != NO_SLOT for seen in answers.values()):
             return MOVING_S, True
         # Someone who did not answer in time may be the one who should take a slot.
         return rest_s, any(server.key not in (*answers, *view.servers) for server in council[:TOTAL_SHARES])
-
-    def _invite(self, change: succession.Change, incumbent: Tenure, room: int) -> None:
-        now = self._local.host.now()
-        displaced, at, again_s = self._invited.get(change.slot, (incumbent, now, AGAIN_S[0]))
-        if displaced.rank != incumbent.rank:
-            if now - at < again_s:
-                return
-            again_s = min(2 * again_s, AGAIN_S[1]) if now - at < again_s + MOVING_S else AGAIN_S[0]
-        self._invited[change.slot] = incumbent, now, again_s
-        self._local.send(change.server, Invite(self._seat.group, change.slot, change.urgent, room), lambda _: None)
 
     def _vacancies(self, answers: Answers, hurried: bool) -> tuple[list[int], float]:
         """The slots to fill now, and how soon to look again."""

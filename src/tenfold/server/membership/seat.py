@@ -89,6 +89,7 @@ class Seat(Known):
         """The term under which this run has caught up, while its tenure lasts."""
         self.moved_at = -math.inf
         """When a slot last changed hands, or its holder began a new tenure."""
+        self.rests = [succession.Rest()] * TOTAL_SHARES
         self.informed = False
         self.adopting = False
         self.invitation: Invitation | None = None
@@ -190,7 +191,10 @@ class Seat(Known):
         preferred = self.local.book.roster.placement.councillors(self.group)[:TOTAL_SHARES]
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
         if view.holders != before.holders:
-            self.moved_at = self.local.host.now()
+            now = self.moved_at = self.local.host.now()
+            for slot, key in enumerate(view.servers):
+                if key != before.servers[slot]:
+                    self.rests[slot] = self.rests[slot].after_move(now)
         self.restate()
         self._on_rise(self, before)
 
