@@ -36,6 +36,7 @@ _OF_THE_GRID = {
     "partition": 3,
     "cut_device_off": 4,
     "reset": 1,
+    "replay": 1.5,
     "corrupt_writes": 0.5,
     "old_disk": 2,
     "empty_disk": 1,
@@ -232,6 +233,12 @@ class Faults:
         for machine in self._pick("break the connections of", self.world.servers + self.devices):
             for end in list(machine.host.ends if machine.up else ()):
                 end.close()
+
+    async def replay(self):
+        """The network delivers some old requests once more."""
+        count = self.random.choice((3, 30, 300))
+        self.world.note(f"replay {count} sessions")
+        self.world.network.replay(count)
 
     async def corrupt_writes(self):
         """A device with bad memory spoils some records after it has signed them."""
