@@ -4,7 +4,7 @@ import asyncio
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.file import recovery
-from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.messages import Fetch, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.server.repair.jobs import WORKERS
 from tests.history.convergence import eventually
@@ -128,6 +128,7 @@ async def test_files_with_the_fewest_shares_go_first_and_a_waiting_save_before_a
     for server in others[:3]:
         server.kill()
     world.network.heal()
+    world.hold(Write, targets=others[:3])  # The device repeats what went unanswered.
     cut = world.hold(Supply, sources=others[:3])
     for server in others[:3]:
         server.start()
@@ -139,6 +140,7 @@ async def test_files_with_the_fewest_shares_go_first_and_a_waiting_save_before_a
         return sum([bool(await head(slow, file)) for file in files])
 
     await asyncio.sleep(1)
+    assert not any([await head(server, file) for server in others[:3] for file in endangered])
     while await rebuilt(endangered) < 20:
         await asyncio.sleep(0.1)
         assert await rebuilt(safe) < 2 * WORKERS, "only those that were begun before the holders' lists came"
