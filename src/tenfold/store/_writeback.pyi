@@ -3,3 +3,6 @@ def start(descriptor: int, offset: int, length: int, /) -> None:
 
 def finish(descriptor: int, /) -> None:
     """Write a file's dirty pages, and wait for them. An error raised here is not reported again by a sync."""
+
+def is_cached(descriptor: int, offset: int, length: int, /) -> bool:
+    """Whether the page cache has all of this range. It reads nothing."""

@@ -47,7 +47,7 @@ class Disk(Protocol):
         """Short at the end of the file. A missing file raises FileNotFoundError."""
 
     def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
-        """All `length` bytes if that needs no waiting, or else None. Never raises."""
+        """All `length` bytes if that needs no waiting, or else None. Never raises, and leaves the disk alone."""
 
     def write(self, name: str, offset: int, *pieces: bytes) -> None:
         """One after another. Creates the file if need be. ENOSPC may leave a part written."""
@@ -137,6 +137,9 @@ class FolderDisk:
     def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
         descriptor = self._open.get(name)
         if descriptor is None or not hasattr(os, "RWF_NOWAIT"):
+            return None
+        # A read that may not wait still sets the disk going, ahead of the store's queue and of the next save's sync.
+        if not _writeback.is_cached(descriptor.number, offset, length):
             return None
         buffer = bytearray(length)
         try:
