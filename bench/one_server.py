@@ -35,7 +35,7 @@ async def create(home: str, files: int, file_bytes: int) -> list[str]:
 async def record(home: str, caps: list[str], key: bytes, options: argparse.Namespace, file_bytes: int) -> list[bytes]:
     writes = []
 
-    def keep(request, on_reply, *, patient=False):
+    def keep(request, on_reply, **_):
         if isinstance(request, messages.Write):
             writes.append(messages.encode(request))
         asyncio.get_running_loop().call_soon(on_reply, None)

@@ -12,6 +12,8 @@ from tenfold.protocol.wire.messages import Look, Write
 from tenfold.protocol.wire.sync_messages import GetDigests
 from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
+from tests.simulation.slow_processors import capacity as processors_capacity
+from tests.simulation.slow_processors import offer, slow_down
 from tests.simulation.world import simulated
 
 
@@ -83,6 +85,32 @@ async def test_past_the_disks_capacity_most_of_it_is_still_served_and_no_save_is
     assert list(outcomes) == [(bytes, True)] and arcs(world) == [1.0] * 10
     for server in world.servers:
         server.drive.seek_s = 0
+
+
+@simulated(servers=10, converges=False)
+async def test_at_twice_the_processors_capacity_most_of_it_is_still_served_and_no_outcome_is_unknown(world):
+    devices, write_s = [world.device() for _ in range(2 * CROWD)], 0.02
+    files = await asyncio.gather(*(device.create(b"first") for device in devices * 3))
+    await asyncio.sleep(3)
+    slow_down(world, world.servers, write_s)
+    capacity, holder = processors_capacity(write_s), world.servers[0]
+    offering = asyncio.create_task(offer(world, files, 2 * capacity, 14))
+    await asyncio.sleep(6)
+    versions = len(world.headers)
+    await asyncio.sleep(8)
+    assert len(world.headers) - versions > 0.8 * 8 * capacity and holder.busy_until < world.scheduler.now + 1
+    assert {kind for kind, _ in await offering} <= {"Stat", "OverloadedError"}
+    assert list(await offer(world, files, capacity / 2, 2)) == [("Stat", True)]
+
+
+def test_a_pause_is_no_overload():
+    host, store = SimpleNamespace(now=lambda: clock, wall_us=lambda: 0), SimpleNamespace(backlog=(0, 0))
+    clock = 5.0
+    overload = Overload(host, store)
+    for device in range(200):
+        clock += 0.0005
+        overload.admit(Look(0, bytes(32)), device, device / 40)
+    assert overload.arc == 1.0 and not overload.is_overloaded
 
 
 def test_a_crowd_that_waits_for_the_processor_is_refused_and_soon_served_again():

@@ -5,6 +5,7 @@ from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.peers.admission import Admission
+from tenfold.peers.crowding import Crowding
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
 from tenfold.protocol.membership.roster import Identity, Roster
@@ -24,6 +25,7 @@ class Peers:
         self.identity = identity
         self.key = identity.signer.key
         self.timeout_s = timeout_s
+        self.crowding = Crowding(host.now)
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)

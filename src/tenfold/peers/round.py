@@ -4,16 +4,17 @@ from functools import partial
 
 from tenfold.base.waiting import Signal
 from tenfold.config.units import show_size
-from tenfold.errors import RefusedError
+from tenfold.errors import OverloadedError, RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.net.link import Link
+from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.witnesses import Witnesses
 from tenfold.protocol.membership.view import Standing
-from tenfold.protocol.wire.messages import Message, Refused
+from tenfold.protocol.wire.messages import Look, Message, Refused, Stored
 
 _LASTING_REFUSALS = {
     Reason.OVER_QUOTA: "the file's owner is over quota",
@@ -29,6 +30,20 @@ TOO_MANY_SHED = LIARS + 1
 
 def is_shed(reply: Message | None) -> bool:
     return isinstance(reply, Refused) and reply.reason == Reason.OVERLOADED
+
+
+async def wait_for_room(peers: Peers, index: bytes, patience: Patience) -> None:
+    """Before a save that begins with its write: see `crowding.py`. Raises OverloadedError when patience runs out."""
+    while peers.crowding:
+        holders = peers.groups.holders(index)
+        overloaded = peers.crowding.among(holders.servers)
+        if len(overloaded) < TOO_MANY_SHED:
+            return
+        if not is_shed(await peers.ask(peers.host.random.choice(overloaded), Look(holders.stamp, index), LATE_S)):
+            return patience.renew()
+        if patience.spent():
+            raise OverloadedError
+        await patience.wait_out_overload()
 
 
 class Round:
@@ -61,6 +76,8 @@ class Round:
         if reply:
             self.replies[key] = reply
             self.shed += is_shed(reply)
+            if isinstance(reply, Stored):
+                self.peers.crowding.note(key, overloaded=reply.overloaded)
             agrees = self.agrees(key, reply)
             standing: Standing | None = getattr(reply, "standing", None)
             if standing:

@@ -44,7 +44,7 @@ class Server:
         relay = Relay(host, identity, self.peers.groups.book.find)
         self.connections = Connections(host, store, identity.signer.key, lambda: self.membership.roster, relay)
         self.reads = reads = Reads(self.shares, self.membership.standing)
-        self.quota = Quota(self.peers, store, lambda: self.membership.roster)
+        self.quota = Quota(self.shares, lambda: self.membership.roster)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
         self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
         self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair.stats)

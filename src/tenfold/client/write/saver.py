@@ -26,6 +26,7 @@ from tenfold.peers import timing
 from tenfold.peers.admission import Leave
 from tenfold.peers.gathering import FetchError, GoneError
 from tenfold.peers.patience import Patience
+from tenfold.peers.round import wait_for_room
 from tenfold.protocol.file import twins
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step
@@ -179,6 +180,8 @@ class Saver:
             self._announcer.finish(save.delivery, spool)
 
     async def _take_steps(self, save: _Save) -> None:
+        if save.session.claim:
+            await wait_for_room(self._peers, self._finder.index, save.patience)
         step = Step.BEGIN
         while step is not Step.SAVED:
             if step is Step.FAILED:

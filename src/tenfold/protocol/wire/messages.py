@@ -228,6 +228,8 @@ class Stored(Message):
     contended: bool = False
     """Another session is waiting for its turn."""
     report: Report | None = None
+    overloaded: bool = False
+    """The server has lately been refusing new work."""
 
 
 class Hashes(Message):

@@ -5,13 +5,17 @@ make useless. Instead every file has a place on a dial that turns with the time 
 the dial. Holders therefore refuse the same files without talking, and every file's turn comes round. A wrong clock
 only wastes some work.
 
-There are two queues, and an arc for each. The disk's limits only reads of chunks: saying which version is newest and
-granting a claim need no read, and saves share their syncs. The processor's limits every new operation.
+There are two queues, and each narrows an arc as its wait grows. The disk's limits only reads of chunks: saying which
+version is newest and granting a claim need no read, and saves share their syncs. The processor's limits every new
+operation. A refusal comes before any signature is checked.
 
-Writes are never refused: a holder that missed one would have to be repaired, which costs more than the write.
+Writes are never refused. Receiving one is a good part of its cost, a holder that missed it would have to be repaired,
+and its writer would have to find out what became of it. So an acknowledgement says that the server is overloaded, and
+that device then asks one holder before it sends a save to all ten (`peers/crowding.py`).
 """
 
 import logging
+import math
 
 from msgspec.structs import replace
 
@@ -29,12 +33,17 @@ QUEUED_READS = 6
 QUEUED_S = 0.1
 """The disk's arc narrows once its queue is that long and that old, and is shut at three times as much."""
 PROMPT_S = 0.1
-"""The processor's arc narrows while most requests wait longer than this to be begun."""
-PERIOD_S = 0.25
+HALVING_S = 0.15
+"""The processor's arc narrows once requests wait longer than `PROMPT_S`, and halves for each further `HALVING_S`."""
+LASTING_S = 0.25
+"""A queue that is gone sooner, such as the one after a pause, is no overload."""
+SMOOTHING = 16
+"""The wait is averaged over about this many requests, so that a file's holders come to much the same arc."""
 CROWD = 24
 """Fewer devices than this slow down as their answers do, and refusing them would gain nothing."""
+LINGERING_S = 5.0
+"""A server still calls itself overloaded for this long, since its queue may be short only because devices ask first."""
 TURN_US = 4_000_000
-LEAST_ARC = 0.02
 _SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
 
 
@@ -62,12 +71,14 @@ class Overload:
         """The share of new operations that the processor has time for."""
         self._host = host
         self._store = store
-        self._since = host.now()
-        self._prompt = 0
-        self._late = 0
-        self._late_s = 0.0
+        self._wait_s = self._last_wait_s = self._late_since = 0.0
         self._crowd: set[object] = set()
-        """Who has been kept waiting in this period, or has asked while some were being refused."""
+        """Who has asked since the waits were last short."""
+        self._overloaded_until = -math.inf
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self._host.now() < self._overloaded_until
 
     @property
     def disk_arc(self) -> float:
@@ -92,26 +103,24 @@ class Overload:
         return replace(request, count=0) if place >= disk_arc else request
 
     def _note(self, peer: object, waited_s: float) -> None:
-        if waited_s < PROMPT_S:
-            self._prompt += 1
-        else:
-            self._late += 1
-            self._late_s += waited_s
-        if waited_s >= PROMPT_S or self.arc < 1.0:
-            self._crowd.add(peer)
-        self._steer(self._host.now())
+        self._last_wait_s = waited_s
+        self._wait_s += (waited_s - self._wait_s) / SMOOTHING
+        if self._wait_s > PROMPT_S or self._crowd:
+            if not self._crowd:
+                self._late_since = self._host.now()
+            if self._wait_s <= PROMPT_S / 2:
+                self._crowd.clear()
+            elif len(self._crowd) < CROWD:
+                self._crowd.add(peer)
+        if self._crowd or self.arc < 1.0:
+            self._steer(self._host.now())
 
     def _steer(self, now: float) -> None:
-        periods = (now - self._since) / PERIOD_S
-        if periods < 1:
-            return
-        before = self.arc
-        if self._late > self._prompt and len(self._crowd) >= CROWD:
-            self.arc = max(LEAST_ARC, before * min(0.85, max(0.5, PROMPT_S * self._late / self._late_s)))
-        else:
-            # Late requests fell in the first period. Any further ones had no requests at all.
-            self.arc = min(1.0, before + (0.02 if self._late else 0.06) + (periods - 1) * 0.06)
-        if (before == 1.0) != (self.arc == 1.0):
-            log.warning("overloaded; refusing some new work" if before == 1.0 else "no longer overloaded")
-        self._since, self._prompt, self._late, self._late_s = now, 0, 0, 0.0
-        self._crowd.clear()
+        # The average is slow to fall when few requests come, but one that did not wait shows that the queue has gone.
+        is_queued = self._last_wait_s > PROMPT_S / 2 and now > self._late_since + LASTING_S
+        late_s = max(0.0, self._wait_s - PROMPT_S) if is_queued and len(self._crowd) >= CROWD else 0.0
+        self.arc = math.exp2(-late_s / HALVING_S)
+        if late_s:
+            if now >= self._overloaded_until:
+                log.warning("overloaded; refusing some new work")
+            self._overloaded_until = now + LINGERING_S

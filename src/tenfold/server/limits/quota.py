@@ -22,7 +22,6 @@ from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
-from tenfold.peers.peers import Peers
 from tenfold.protocol.file.accounting import over_quota_detail, share_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES, FileState
 from tenfold.protocol.membership.roster import Roster
@@ -30,7 +29,7 @@ from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
 from tenfold.server.limits.audit import Audits
 from tenfold.server.serving.connection import Connection
-from tenfold.store.store import Store
+from tenfold.server.serving.shares import Shares
 
 RESERVED_PART = 5
 MEMORY_PART = 4
@@ -43,8 +42,10 @@ DELETIONS_PER_S = 5
 
 
 class Quota:
-    def __init__(self, peers: Peers, store: Store, roster: Callable[[], Roster]) -> None:
+    def __init__(self, shares: Shares, roster: Callable[[], Roster]) -> None:
+        peers, store = shares.peers, shares.store
         self._store = store
+        self._notices = shares.notices
         self._roster = roster
         self._audits = Audits(peers, store.usage, roster)
         self.deletions_at_once: float = DELETIONS_AT_ONCE
@@ -77,6 +78,8 @@ class Quota:
             growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        if self._store.usage(owner.key) + growth > limit:
+            self._notices.settle_all(but=header.index)
         if (used := self._store.usage(owner.key)) + growth > limit:
             raise Refusal(Reason.OVER_QUOTA, over_quota_detail(used, limit, growth))
         self._audits.check(owner.key, growth, limit)
@@ -90,6 +93,7 @@ class Quota:
         caller, roster = peer.admission.key, self._roster()
         if request.members != [caller] and caller != roster.cooperative and caller not in roster.by_key:
             raise Refusal(Reason.NOT_ADMITTED, "only servers and the cooperative may ask what another member stores")
+        self._notices.settle_all()
         return Usage(list(map(self._store.usage, request.members)))
 
     async def close(self) -> None:

@@ -117,6 +117,7 @@ class Connection:
         self.closed = False
         self.when_closed: dict[object, Callable[[], None]] = {}
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
+        self.overload = connections.overload
         self._all = connections
         self._requests = 0
         self._reading: dict[asyncio.Task[None], None] = {}

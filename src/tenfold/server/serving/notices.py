@@ -49,6 +49,7 @@ class Notices:
                 with suppress(Refusal, DiskFullError, StoreError):
                     self._believe(notice)
 
-    def close(self) -> None:
-        for index in list(self._waiting):
+    def settle_all(self, but: bytes = b"") -> None:
+        """Members are charged for what these would free. `but` is a file whose state is being changed."""
+        for index in [index for index in self._waiting if index != but]:
             self.settle(index)

@@ -134,7 +134,7 @@ class Writes:
 
     def close(self) -> None:
         self.uploads.close()
-        self._shares.notices.close()
+        self._shares.notices.settle_all()
 
     async def _store_version(self, peer: Connection, request: Write | Commit) -> Message:
         header, share = self._shares.header(request.header), request.share
@@ -147,6 +147,7 @@ class Writes:
             if not reply.acknowledged and (rival := accept.highest(state, header)):
                 reply.highest = rival.raw
             reply.contended = self._turns.is_contended(index, header.session)
+            reply.overloaded = peer.overload.is_overloaded
             self._bases.note_written(index)
             if header.deleted:
                 self.uploads.end_all(index)
