@@ -3,14 +3,12 @@
 
 import argparse
 import json
-import re
 import statistics
-import subprocess
 import time
-from collections import Counter
 from pathlib import Path
 
 from localgrid import fresh_grid, memory_mib
+from traffic import Traffic, enter_own_network
 
 
 def precise_cpu_s(pid: int) -> float:
@@ -23,19 +21,6 @@ def proportional_mib(pid: int) -> float:
     return int(Path(f"/proc/{pid}/smaps_rollup").read_text().partition("Pss:")[2].split()[0]) / 1024
 
 
-def traffic() -> tuple[Counter[int], dict[tuple[int, str], int]]:
-    """Each process's number of connections, and the bytes sent on each connection."""
-    listing = subprocess.run(["ss", "-HOtnpi"], capture_output=True, text=True, check=True).stdout
-    connections: Counter[int] = Counter()
-    sent = {}
-    for line in listing.splitlines():
-        if owner := re.search(r"pid=(\d+)", line):
-            connections[int(owner[1])] += 1
-            count = re.search(r"bytes_sent:(\d+)", line)
-            sent[int(owner[1]), " ".join(line.split()[3:5])] = int(count[1]) if count else 0
-    return connections, sent
-
-
 def spread(values: list[float]) -> dict[str, float]:
     return {"median": round(statistics.median(values), 3), "max": round(max(values), 3)}
 
@@ -44,23 +29,21 @@ def measure(servers: int, settle_s: float, length_s: float, scratch: Path | None
     with fresh_grid(servers, scratch) as grid:
         pids = [server["pid"] for server in grid.servers]
         time.sleep(settle_s)
-        _, sent_before = traffic()
+        traffic = Traffic()
         started, cpu_before = time.monotonic(), [precise_cpu_s(pid) for pid in pids]
         time.sleep(length_s)
         cpu = [precise_cpu_s(pid) - before for pid, before in zip(pids, cpu_before, strict=True)]
         length_s = time.monotonic() - started
-        connections, sent_after = traffic()
-        sent: Counter[int] = Counter()
-        for link, count in sent_after.items():
-            sent[link[0]] += count - sent_before.get(link, 0)
+        (sent, _), sockets = traffic.sent_and_received(), traffic.note_sockets()
         return {
             "servers": servers,
             "up_s": round(grid.up_s, 1),
             "cpu_percent": spread([100 * used / length_s for used in cpu]),
             "resident_mib": spread([memory_mib(pid) for pid in pids]),
             "proportional_mib": spread([proportional_mib(pid) for pid in pids]),
-            "connections": spread([connections[pid] for pid in pids]),
+            "sockets": spread([sockets[pid] for pid in pids]),
             "sent_bytes_s": spread([sent[pid] / length_s for pid in pids]),
+            "from_closed_sockets_bytes_s": round(sent[0] / length_s / servers, 3),
         }
 
 
@@ -71,6 +54,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--scratch", type=Path, help="where the grid goes")
     options = parser.parse_args()
+    enter_own_network()
     for servers in options.servers:
         print(json.dumps(measure(servers, options.settle, options.seconds, options.scratch)), flush=True)
 

@@ -6,7 +6,7 @@
   stand-in   four of a file's ten holders are killed, and a device keeps trying to save to it
   storm      the servers in --lost are killed; prints the files by number of shares, for real_size.py to match
 
-Bytes are all that the server's TCP connections received from its start until it had caught up, TLS and joining
+Bytes are all that the server received from its start until it had caught up, packet headers and joining
 included. `start_bytes` is the same for a restart with nothing to fetch.
 """
 
@@ -17,16 +17,15 @@ import io
 import json
 import os
 import random
-import re
 import shutil
 import signal
-import subprocess
 import time
 from collections import Counter
 from pathlib import Path
 
 from figures import summary
 from localgrid import LocalGrid, fresh_grid
+from traffic import Traffic, enter_own_network
 
 import tenfold
 from tenfold.base.waiting import together
@@ -49,12 +48,6 @@ class Noise(io.RawIOBase):
         return os.urandom(size)
 
 
-def received_bytes(pid: int) -> int:
-    listing = subprocess.run(["ss", "-HOtnpi"], capture_output=True, text=True, check=True).stdout
-    lines = (line for line in listing.splitlines() if f"pid={pid}," in line)
-    return sum(int(count) for line in lines for count in re.findall(r"bytes_received:(\d+)", line))
-
-
 async def status(client: tenfold.Grid, server: dict[str, str]) -> Status | None:
     reply = await client.peers.ask(bytes.fromhex(server["id"]), GetStatus(), 10)
     return reply if isinstance(reply, Status) else None
@@ -65,13 +58,14 @@ async def restart(grid: LocalGrid, client: tenfold.Grid, files: int, *, wipe: bo
     if wipe:
         shutil.rmtree(grid.servers[0]["dir"])
         os.mkdir(grid.servers[0]["dir"])
+    traffic = Traffic()
     await asyncio.to_thread(grid.command, "start", 0)
     started, server = time.monotonic(), grid.servers[0]
     while not ((now := await status(client, server)) and now.ready and now.repairs_done >= files):
-        await asyncio.sleep(0.25)
+        await asyncio.gather(asyncio.sleep(0.25), asyncio.to_thread(traffic.note_sockets))
     if not files:
         await asyncio.sleep(5)
-    return time.monotonic() - started, received_bytes(server["pid"])
+    return time.monotonic() - started, traffic.sent_and_received()[1][server["pid"]]
 
 
 async def stop(grid: LocalGrid) -> None:
@@ -169,6 +163,7 @@ def main() -> None:
     parser.add_argument("--bandwidth", help="every server's limit for repair, such as '20 Mbit/s'")
     parser.add_argument("--scratch", type=Path, help="where the grid goes")
     options = parser.parse_args()
+    enter_own_network()
     with fresh_grid(40 if options.scenario in ("stand-in", "storm") else 10, options.scratch) as grid:
         if options.bandwidth:
             grid.command("down")

@@ -34,6 +34,7 @@ from figures import FAILED, summary
 from pacing import Weighted, arrivals, open_loop, popular
 
 import tenfold
+from tenfold.net.udp import Datagrams
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 CHECK_BYTES = 8 << 20
@@ -128,8 +129,24 @@ def bytes_by_socket() -> dict[str, tuple[int, int]]:
     return counts
 
 
+DATAGRAM_BYTES = [0, 0]
+
+
+def count_datagrams() -> None:
+    """Sent and received, since the kernel keeps no count for a UDP socket."""
+
+    def counting(way: int, method: Any) -> Any:
+        def counted(self: Datagrams, data: bytes, *more: object) -> None:
+            DATAGRAM_BYTES[way] += len(data)
+            method(self, data, *more)
+
+        return counted
+
+    Datagrams.send, Datagrams.datagram_received = counting(0, Datagrams.send), counting(1, Datagrams.datagram_received)
+
+
 def socket_bytes() -> tuple[int, int]:
-    counts = bytes_by_socket().values()
+    counts = [*bytes_by_socket().values(), DATAGRAM_BYTES]
     return sum(sent for sent, _ in counts), sum(received for _, received in counts)
 
 
@@ -152,6 +169,7 @@ class Run:
     async def measure(self) -> dict[str, Any]:
         options = self.options
         os.sync()
+        count_datagrams()
         async with tenfold.connect(self.home) as writer, tenfold.connect(self.home) as reader:
             self.ledger = await writer.create(b"")
             for subject in self.subjects:

@@ -56,12 +56,15 @@ def measure(options):
 
 
 def forget_connections(replies_only):
-    """Drops the packets of every open connection, as a router that has lost its table does, or a new network."""
-    listed = subprocess.run(["ss", "-Htn", f"dport = {PORT}"], check=True, capture_output=True, text=True).stdout
-    ports = ", ".join({line.split()[3].rpartition(":")[2] for line in listed.splitlines()} | {"1"})
-    rules = f"chain in {{ type filter hook input priority 0; tcp dport {{ {ports} }} drop; }};"
+    """Drops the packets of every open socket, as a router that has lost its table does, or a new network."""
+    listed = subprocess.run(["ss", "-Htun", f"dport = {PORT}"], check=True, capture_output=True, text=True).stdout
+    sockets = {f"{words[0]} . {words[4].rpartition(':')[2]}" for words in map(str.split, listed.splitlines())}
+    ports = ", ".join(sockets | {"tcp . 1"})
+    rules = f"chain in {{ type filter hook input priority 0; meta l4proto . th dport {{ {ports} }} drop; }};"
     if not replies_only:
-        rules += f"chain out {{ type filter hook postrouting priority 0; tcp sport {{ {ports} }} drop; }};"
+        rules += (
+            f"chain out {{ type filter hook postrouting priority 0; meta l4proto . th sport {{ {ports} }} drop; }};"
+        )
     subprocess.run(["nft", f"flush ruleset; table ip forgotten {{ {rules} }}"], check=True)
 
 
