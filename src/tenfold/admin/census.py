@@ -8,6 +8,7 @@ from tenfold.admin.groups import Blockage, find_blockage
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.host import Host
+from tenfold.net.knock import Ports, knock
 from tenfold.net.link import Links
 from tenfold.protocol.membership.addresses import AddressBook
 from tenfold.protocol.membership.roster import Identity, Roster, ServerEntry
@@ -24,6 +25,7 @@ class Census:
     """Use with `contextlib.closing`."""
 
     def __init__(self, identity: Identity) -> None:
+        self._identity = identity
         self._links = Links(Host(), identity)
         self._turns = asyncio.Semaphore(AT_ONCE)
 
@@ -32,6 +34,10 @@ class Census:
         async with self._turns:
             link = self._links.to(server)
             return await link.ask(request, TIMEOUT_S)
+
+    async def knock(self, server: ServerEntry) -> Ports:
+        async with self._turns:
+            return await knock(server, self._identity)
 
     async def ask_all(self, servers: Sequence[ServerEntry], request: Message) -> list[Message | None]:
         return await asyncio.gather(*(self.ask(server, request) for server in servers))

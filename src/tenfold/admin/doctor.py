@@ -59,6 +59,8 @@ async def examine_device(path: Path) -> AsyncIterator[Finding]:
             statuses = [answers[server] for server in servers]
             for finding in _grid(servers, statuses), *_witnesses(statuses), *_room(answers):
                 yield finding
+            async for finding in _ports(census, [server for server in servers if answers[server]]):
+                yield finding
             if blockage := await _blockage(census, book, answers):
                 yield blockage
     except (TenfoldError, OSError) as error:
@@ -115,6 +117,18 @@ def _grid(servers: list[ServerEntry], statuses: list[Status | None]) -> Finding:
         return _ok(f"all {len(servers)} servers answer")
     text = f"{len(silent)} of {len(servers)} servers cannot be reached: {_names(silent, NAMED_SERVERS)}"
     return _note(text) if len(servers) - len(silent) >= WRITE_QUORUM else _problem(f"{text}; saves need {WRITE_QUORUM}")
+
+
+async def _ports(census: Census, answering: list[ServerEntry]) -> AsyncIterator[Finding]:
+    found = dict(zip(answering, await asyncio.gather(*map(census.knock, answering)), strict=True))
+    for way, grade, effect, shut in (
+        ("UDP", _note, "first requests are slower", [server for server in found if found[server] == (False, True)]),
+        ("TCP", _problem, "large reads and saves fail", [server for server in found if found[server] == (True, False)]),
+    ):
+        if shut and len(shut) == len(found):
+            yield grade(f"this machine's network blocks {way}, so {effect}; let {way} out in its firewall")
+        elif shut:
+            yield _note(f"{way} does not get through to {_names(shut, NAMED_SERVERS)}; their volunteers must open it")
 
 
 def _witnesses(statuses: list[Status | None]) -> Iterator[Finding]:
@@ -209,9 +223,17 @@ async def _reachability(census: Census, others: list[ServerEntry], server: Serve
     verdicts = [reply for reply in replies if isinstance(reply, Reached)]
     if not verdicts:
         return _problem("no other server answers, so none could try this one's port")
-    if any(verdict.answered for verdict in verdicts):
-        return _ok(f"other servers reach it at {server.address}")
+    address = verdicts[0].address
+    by_udp, by_tcp = any(verdict.by_udp for verdict in verdicts), any(verdict.by_tcp for verdict in verdicts)
+    if by_udp and by_tcp:
+        return _ok(f"other servers reach it at {address}, by UDP and TCP")
+    if by_udp or by_tcp:
+        works, shut = ("UDP", "TCP") if by_udp else ("TCP", "UDP")
+        return _problem(
+            f"other servers reach {address} by {works}, but not by {shut}. Forward that port to "
+            f"{server.settings.listen} for {shut} too, in the router and the firewall"
+        )
     return _problem(
-        f"its port is unreachable: other servers get no answer at {verdicts[0].address}. Forward that port to "
+        f"its port is unreachable: other servers get no answer at {address}. Forward that port, for UDP and TCP, to "
         f"{server.settings.listen} in the router and the firewall, or correct 'address' in the settings"
     )

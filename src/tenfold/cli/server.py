@@ -63,7 +63,8 @@ def _join(arguments: argparse.Namespace) -> None:
     values |= {name: value for name in CHOSEN_ON_JOINING if (value := getattr(arguments, name))}
     create_server(arguments.dir, invitation, values)
     print(f"Joined as {entry.name}. The settings are in {arguments.dir / SETTINGS_FILE}.")
-    print(f"Others must be able to reach {arguments.address or entry.address}. Start it with 'tenfold server run'.")
+    print(f"Others must be able to reach {arguments.address or entry.address} by both UDP and TCP.")
+    print("Start it with 'tenfold server run'.")
 
 
 async def _ask(server: ServerFolder, request: Message) -> Message:
@@ -109,6 +110,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     print_table(
         [
             ("Server", f"{server.entry.name} at {server.address}"),
+            ("Port", "must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
             ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
             ("Disk", f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} in {server.settings.data}"),
             ("Groups", status.groups),

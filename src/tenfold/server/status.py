@@ -1,10 +1,9 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
 from collections.abc import Callable
-from contextlib import closing
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.net.link import Link
+from tenfold.net.knock import knock
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.summary import Summary, exists
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
@@ -25,8 +24,6 @@ from tenfold.server.repair.service import Stats
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.sync import table
 from tenfold.store.store import Store
-
-REACH_S = 2.0
 
 
 class Reporter:
@@ -102,5 +99,4 @@ class Reporter:
         entry = self._membership.book.find(peer.admission.key)
         if not entry:
             raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
-        with closing(Link(peers.host, peers.identity, entry)) as link:
-            return Reached(entry.address, isinstance(await link.ask(GetStatus(), REACH_S), Status))
+        return Reached(entry.address, *await knock(entry, peers.identity))

@@ -40,7 +40,8 @@ class Reach(Message):
 
 class Reached(Message):
     address: str
-    answered: bool
+    by_udp: bool
+    by_tcp: bool
 
 
 class Status(Message):
