@@ -25,22 +25,6 @@ def fail(number):
     raise OSError(number, os.strerror(number))
 
 
-class Moves(Disk):
-    def rename(self, source, target):
-        """Between two hard links of one file, POSIX does nothing. A move removes the source."""
-        super().rename(source, target)
-        if source != target and (self.folder / source).is_file():
-            os.unlink(self.folder / source)
-
-
-class MovesInto(Moves):
-    """As the program `mv`, whose target may be a directory to move into."""
-
-    def rename(self, source, target):
-        inside = (self.folder / target).is_dir()
-        super().rename(source, f"{target}/{os.path.basename(source)}" if inside else target)
-
-
 class Commands:
     CAUSES = (
         ("does not exist", errno.ENOENT),
@@ -49,9 +33,20 @@ class Commands:
         ("is a directory", errno.EISDIR),
         ("is not empty", errno.ENOTEMPTY),
         ("into itself", errno.EINVAL),
+        ("are the same file", errno.EINVAL),
     )
 
-    class Expected(MovesInto):
+    class Expected(Disk):
+        """As the programs `mv` and `ln`, whose target may be a directory to go into."""
+
+        def _into(self, source, target):
+            return f"{target}/{os.path.basename(source)}" if (self.folder / target).is_dir() else target
+
+        def rename(self, source, target):
+            super().rename(source, target := self._into(source, target))
+            if source != target and (self.folder / source).exists():  # They are hard links of one file.
+                fail(errno.EINVAL)
+
         def append(self, path, data):
             (self.folder / path).stat()
             super().append(path, data)
@@ -60,8 +55,7 @@ class Commands:
             return [os.path.basename(path)] if (self.folder / path).is_file() else super().list(path)
 
         def link(self, source, target):
-            inside = (self.folder / target).is_dir()
-            super().link(source, f"{target}/{os.path.basename(source)}" if inside else target)
+            super().link(source, self._into(source, target))
 
         def unlink(self, path):
             (super().rmdir if (self.folder / path).is_dir() else super().unlink)(path)
@@ -121,7 +115,7 @@ class Linking:
 
 
 class Fsspec(Linking):
-    class Expected(Moves):
+    class Expected(Disk):
         """Directories are made as they are needed, and one that is moved onto another is merged into it."""
 
         def _make_parents(self, path):

@@ -103,7 +103,16 @@ async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
     targets = dict(await _pairs(grid, sources, arguments.target))
     if len({fold(target.name) for target in targets.values()}) < len(targets):
         raise BadInputError("two of the sources have the same name, perhaps in different Unicode forms")
-    await _for_each(list(targets), lambda source: source.rename(targets[source], replace=arguments.force))
+
+    async def move(source: GridPath) -> None:
+        target = targets[source]
+        if not await source.rename(target, replace=arguments.force) and arguments.force:
+            # A rename between hard links of one file does nothing, which must not pass for a move.
+            left, there = await each([source, target], GridPath.find)
+            if left and there and left != there and left.cap and left.names_same(there):
+                raise BadInputError(f"{source} and {target} are the same file; rm takes one of its names away")
+
+    await _for_each(list(targets), move)
 
 
 def add_ln(parser: argparse.ArgumentParser) -> None:
