@@ -46,9 +46,9 @@ far_sharers_of_forty = on_forty(far_sharers)
 
 
 @contextlib.contextmanager
-def mounted(grid, cap):
+def mounted(grid, cap, home=None):
     """Gives the mount point and the process."""
-    home = grid.new_home()
+    home = home or grid.new_home()
     (point := home.with_suffix(".mount")).mkdir()
     with subprocess.Popen([TENFOLD, "mount", cap, point, "--home", home], stdout=subprocess.DEVNULL) as process:
         try:

@@ -2,7 +2,7 @@
 
 Disks forget as much as docs/membership.md allows, and no more: three amid any other faults, or four while all other
 servers stay up. (A fifth could take the third share of a save that seven acknowledged.) The count starts again only
-when every server is ready and every file has been repaired.
+when every server is ready and every file has been repaired. `outages` leaves the disks alone.
 
 The other plans harm at most three servers at a time, so that seven witnesses stay in reach. `lies` has three more lie
 all the while, and `damage` spoils sectors on every disk at once.
@@ -17,7 +17,7 @@ from random import Random
 from tests.audit import network, outside
 from tests.audit.record import Log, files_of
 
-PLANS = ("any", "three", "lies", "damage")
+PLANS = ("any", "three", "lies", "damage", "outages")
 LIES = ("pretend", "disown", "deny", "replay", "freeze", "garble")
 DISORDERS = (
     {},
@@ -41,6 +41,7 @@ class Faults:
         harsh = [self._mixed] * 4 + [self._blackout, self._four_forget, self._long]
         kinds = {
             "any": [*harsh, self._three, self._three],
+            "outages": [self._mixed, self._blackout, self._three, self._three],
             "three": [self._three],
             "lies": [self._lies],
             "damage": [self._damage, self._three],
@@ -178,7 +179,7 @@ class Faults:
                 self.grid.flip_bits(index, self.random.choice([1, 20, 300]), self.random)
 
     def _may_forget(self, index, limit):
-        if len(self.forgetful) < limit:
+        if len(self.forgetful) < limit and self.plan != "outages":
             self.forgetful.add(index)
         return index in self.forgetful
 

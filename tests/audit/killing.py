@@ -10,10 +10,10 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from random import Random
 
 from tests.audit.devices import mounted
+from tests.audit.network import sent
 from tests.audit.outside import HUNG_S, TENFOLD, wait_until
 from tests.audit.scripting import MIB, on_a_device, script
 
@@ -60,9 +60,9 @@ def used_bytes(grid):
     return json.loads(grid.do("usage", "--json"))["used_bytes"]
 
 
-def insist(grid, *arguments, home=None):
+def insist(grid, *arguments, **options):
     def attempt():
-        result = grid.run(*arguments, home=home)
+        result = grid.run(*arguments, **options)
         assert result.returncode in (0, 3, 5), result.stderr
         return result.returncode == 0 and result
 
@@ -191,10 +191,6 @@ def cut_off_commands(grid, watch, random):
 @script(10)
 def put_repeated(grid, watch, random):
     """A large `put` is stopped twice and repeated. The source of a replacement is changed each time."""
-
-    def sent():
-        """The script has its network namespace to itself."""
-        return int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
 
     def stop_midway(command):
         start = sent()

@@ -6,6 +6,7 @@ import time
 
 import tenfold
 from tests.audit import network
+from tests.audit.killing import insist
 from tests.audit.outside import SECTOR_BYTES, each, flip_bits_in, is_alive, wait_until
 from tests.audit.recording import is_whole
 from tests.audit.recoveries import creates
@@ -202,6 +203,41 @@ def disks_return(grid, watch, random):
     watch.within(40, "both whole", lambda: old.is_whole() and new.is_whole())
 
 
+def _limit_repair(grid, rate):
+    """On loopback a stand-in could otherwise have a whole share within seconds."""
+    grid.kill(*grid.everyone)
+    for index in grid.everyone:
+        with (grid.keys(index) / "server.conf").open("a") as settings:
+            settings.write(f"\nbandwidth = {rate}\n")
+    grid.start(*grid.everyone)
+    grid.wait_until_ready()
+
+
+@script(14)
+def returning_servers(grid, watch, random):
+    """Holders are off in turn while a large file is saved and repair is slow. It stays readable, and no less safe."""
+    _limit_repair(grid, random.choice(["2 Mbit/s", "4 Mbit/s"]))
+    content = bytearray(random.randbytes(96 * MIB))
+    cap = grid.put(content)
+    wait_until(lambda: grid.check(cap)["shares"] == 10, "ten shares")
+    first = random.sample(grid.holders(cap), 10)
+    for turn, away in enumerate([first[:3], first[3:6], first[6:9], [first[9], *first[:3]]]):
+        grid.kill(*away)
+        content[turn * 4 * MIB : (turn + 1) * 4 * MIB] = data = random.randbytes(4 * MIB)
+        insist(grid, "write", cap, "-", "--offset", turn * 4 * MIB, data=data)
+        time.sleep(12)
+        grid.start(*away)
+        grid.wait_until_ready()
+        assert grid.do("get", cap) == content
+    for _ in range(3):
+        time.sleep(10)
+        assert grid.do("get", cap) == content
+        grid.kill(*random.sample(first, 5))  # What no save has changed was on all ten, so it must outlast these.
+        assert grid.do("get", cap, "--salvage", "--offset", 16 * MIB) == content[16 * MIB :]
+        grid.start(*grid.stopped)
+        grid.wait_until_ready()
+
+
 @script(22)
 def stand_ins_with_only_changes(grid, watch, random):
     """Stand-ins take edits to a large file that they lack. Then first holders die, and all lose power, amid edits."""
@@ -211,12 +247,7 @@ def stand_ins_with_only_changes(grid, watch, random):
             wait_until(file.write, "a save", 60)
             assert len(file.allowed) < 8, "too many saves were of unknown outcome"
 
-    grid.kill(*grid.everyone)
-    for index in grid.everyone:  # On loopback a stand-in could otherwise have it all within seconds.
-        with (grid.keys(index) / "server.conf").open("a") as settings:
-            settings.write("\nbandwidth = 1 MB/s\n")
-    grid.start(*grid.everyone)
-    grid.wait_until_ready()
+    _limit_repair(grid, "1 MB/s")
     file = File(grid, random, 48 * MIB)
     first = file.holders
     grid.kill(*first[:4])

@@ -80,6 +80,11 @@ def meter(index):
     return count
 
 
+def sent():
+    """How many bytes everyone has sent so far."""
+    return int(Path("/proc/net/dev").read_text().partition("lo:")[2].split()[0])
+
+
 def group_of(node):
     return os.getgid() if node == DEVICES else 50_000 + node
 

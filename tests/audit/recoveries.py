@@ -24,6 +24,12 @@ def publish(grid):
     grid.do("publish", grid.path / "cooperative/roster")
 
 
+def new_member(grid, name, *options):
+    """Gives the device folder."""
+    grid.do("join", "-", data=cooperative(grid, "invite", name, *options), home=grid.folder / name)
+    return grid.folder / name
+
+
 def retire(grid, indexes, *options):
     for index in indexes:
         cooperative(grid, "retire", f"server-{index}", *options)
@@ -191,8 +197,7 @@ def retiring(grid, watch, random):
 @script(10)
 def revoked_member(grid, watch, random):
     """A revoked member is shut out, also by servers that were down at the time. Others go on with the files."""
-    home = grid.folder / "sam"
-    grid.do("join", "-", data=cooperative(grid, "invite", "Sam"), home=home)
+    home = new_member(grid, "Sam")
     cap = grid.do("put", "-", data=b"Sam's", home=home).decode().strip()
     grid.kill(0, 1, 2)
     cooperative(grid, "revoke", "Sam")

@@ -15,11 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from tests.audit import devices, killing, losses, network, outside, recoveries, rotting, scripts
+from tests.audit import answers, devices, killing, losses, network, outside, recoveries, renames, rotting, scripts
 
 SCRIPTS = {
     name: each
-    for module in (scripts, recoveries, rotting, losses, devices, killing)
+    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers)
     for name, each in vars(module).items()
     if hasattr(each, "servers")
 }
