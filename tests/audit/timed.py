@@ -15,11 +15,23 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from tests.audit import answers, devices, killing, losses, network, outside, recoveries, renames, rotting, scripts
+from tests.audit import (
+    answers,
+    devices,
+    killing,
+    losses,
+    network,
+    outside,
+    recoveries,
+    renames,
+    rotting,
+    scripts,
+    splicing,
+)
 
 SCRIPTS = {
     name: each
-    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers)
+    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers, splicing)
     for name, each in vars(module).items()
     if hasattr(each, "servers")
 }

@@ -10,6 +10,8 @@ import tenfold
 from tests.audit import contents, outside
 from tests.audit.record import kind_of
 
+SPLICED = ("sheet-1", "sheet-3", "sheet-4")
+
 
 class EndingError(Exception):
     def __init__(self, outcome, note, **fields):
@@ -25,10 +27,17 @@ class Api:
         self.grid, self.caps, self.random = grid, caps, random
 
     async def write(self, target, name, cell):
+        async def by_splices(draft):
+            """Gives the sheet a table of extents, which every other way then meets."""
+            await draft.splice(cell * contents.STRIDE_BYTES, 0, contents.cell(name))
+            await draft.splice(cell * contents.STRIDE_BYTES + contents.CELL_BYTES, contents.CELL_BYTES)
+
         if kind_of(target) == "folder":
             await (self.grid.path(self.caps[target]) / name).create(b"")
             return {}
         file = await self.grid.open(self.caps[target])
+        if target in SPLICED and self.random.random() < 0.3:
+            return stamp(await file.commit(by_splices))
         if kind_of(target) == "sheet":
             return stamp(await file.write(cell * contents.STRIDE_BYTES, contents.cell(name)))
         if kind_of(target) == "page":
