@@ -1,5 +1,6 @@
-"""Timed scripts about answers that must be true: "saved" from copies of a device, and "refused" across a revocation."""
+"""Timed scripts about answers that must be true: to copied devices, revoked members, thieves and the keeper."""
 
+import json
 import shutil
 import threading
 import time
@@ -8,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import tenfold
 from tests.audit import network
 from tests.audit.faults import DISORDERS
-from tests.audit.outside import each
+from tests.audit.outside import each, wait_until
 from tests.audit.recoveries import cooperative, new_member, publish
-from tests.audit.scripting import script
+from tests.audit.scripting import File, script
 from tests.audit.tally import DONE, Tally, amid_outages
 
 
@@ -74,3 +75,48 @@ def refused_is_true(grid, watch, random):
         time.sleep(8)  # Until the last stray datagram has come.
     grid.disorder([])
     tally.check(watch, [grid.do("get", cap) for cap in caps])
+
+
+@script(10)
+def stolen_laptop(grid, watch, random):
+    """A rekeyed laptop stays out, though the keeper goes on from an older copy. Its member recovers everything."""
+
+    def is_shut_out():
+        return grid.run("get", "home:note", home=shutil.copytree(stolen, grid.new_home() / "thief")).returncode == 4
+
+    stolen, keeper, code = new_member(grid, "Sam"), grid.path / "cooperative", grid.folder / "new-key"
+    grid.do("alias", "create", "home", home=stolen)
+    grid.do("put", "-", "home:note", data=b"Sam's", home=stolen)
+    recovery, older = grid.do("recovery-code", home=stolen), shutil.copytree(keeper, grid.folder / "older")
+    code.write_bytes(cooperative(grid, "rekey", "Sam"))
+    publish(grid)
+    wait_until(is_shut_out, "the thief shut out", 20)
+    shutil.rmtree(keeper)
+    older.rename(keeper)
+    home = grid.new_home()
+    for name in ("Ann", "Bo", "Cy"):
+        cooperative(grid, "invite", name)
+        cooperative(grid, "revoke", name)
+        assert grid.run("publish", keeper / "roster", home=home).returncode == 4
+        assert is_shut_out()
+    cooperative(grid, "catch-up", home / "servers-roster")
+    publish(grid)
+    grid.kill(*grid.everyone)
+    grid.start(*grid.everyone)
+    grid.wait_until_ready()
+    assert is_shut_out()
+    grid.do("join", "-", "--rekey", code, data=recovery, home=grid.folder / "replacement")
+    assert grid.do("get", "home:note", home=grid.folder / "replacement") == b"Sam's"
+
+
+@script(10)
+def true_reports(grid, watch, random):
+    """The reports print JSON, and their exit codes say whether files can be read and saved."""
+    File(grid, random)
+    for report in (["status"], ["usage"], ["alias", "list"]):
+        json.loads(grid.do(*report, "--json"))
+    assert json.loads(grid.do("server", "status", "--json", "--dir", grid.keys(0)))["id"] == grid.servers[0]["id"]
+    grid.do("doctor")
+    grid.kill(*grid.everyone[:8])
+    assert (result := grid.run("status", "--json")).returncode == 3 and json.loads(result.stdout)
+    assert grid.run("doctor").returncode

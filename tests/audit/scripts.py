@@ -46,6 +46,24 @@ def any_four(grid, watch, random):
         network.heal()
 
 
+@script(10, cuts=True)
+def other_routes(grid, watch, random):
+    """With UDP blocked everywhere, or with only five servers in the devices' reach, saves and repair go on."""
+    file = File(grid, random, 300_000)
+    for blocked, unreachable in ((grid.everyone, []), ([], file.holders[:5]), (grid.everyone, file.holders[:5])):
+        grid.disorder(blocked, lost=100)
+        grid.cut([network.DEVICES], unreachable)
+        file.save()
+        assert file.reads()
+        grid.heal()
+        grid.kill(file.holders[0])
+        grid.wipe(file.holders[0])
+        grid.start(file.holders[0])
+        watch.start()
+        watch.within(20, f"whole ({len(blocked)} without UDP)", file.is_whole)
+        grid.wait_until_ready()
+
+
 @script(10)
 def six_down(grid, watch, random):
     """A grid of ten reads with six down, for as long as that lasts. `check` counts what is left."""
