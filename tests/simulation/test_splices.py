@@ -401,3 +401,27 @@ async def test_a_splice_that_an_edit_gives_up_on_changes_nothing(world):
 
     await other.edit(apply)
     assert await file.read() == b"!" + content[1:]
+
+
+@simulated(seeds=range(2), converges=False)
+async def test_random_changes_while_packets_are_lost_and_servers_restart(world):
+    random = world.random
+    first, content = await random_file(world, 300)
+    await scatter(world, first, content, 60)
+    files = [first, await opened(world, first.cap)]
+    world.network.loss, world.network.resets = 0.02, 0.005
+
+    async def restart():
+        while True:
+            await asyncio.sleep(random.uniform(0, 0.3))
+            (server := random.choice(world.servers)).kill(power=True)
+            await asyncio.sleep(random.uniform(0, 0.3))
+            server.start()
+            await world.until(lambda server=server: server.server and server.server.membership.ready)
+
+    restarting = asyncio.create_task(restart())
+    for _ in range(40):
+        await change_somehow(random, random.choice(files), content)
+        await asyncio.sleep(0.1)
+    restarting.cancel()
+    assert await (await opened(world, first.cap)).read() == content
