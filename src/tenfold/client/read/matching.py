@@ -102,7 +102,7 @@ class Matcher:
 
     def _heads(self) -> Heads:
         sums = self._pieces.checksums
-        missing = [at for at, offset in enumerate(self._offsets) if offset == _NOWHERE and sums[at] < UNWANTED]
+        missing = array("I", (at for at, own in enumerate(sums) if self._offsets[at] == _NOWHERE and own < UNWANTED))
         return Heads(self._pieces.key, [(at, sums[at]) for at in missing[:: len(missing) // _MAX_HEADS + 1]])
 
     async def _search(self, gap: _Gap, heads: Heads) -> None:

@@ -42,7 +42,7 @@ class Pieces:
 
     async def load(self) -> None:
         by_chunk = await self._checksums_by_chunk()
-        self.checksums = array("Q", [by_chunk[at] if at < self.limit else UNWANTED for at in self.chunks])
+        self.checksums = array("Q", (by_chunk[at] if at < self.limit else UNWANTED for at in self.chunks))
 
     def length(self, numbers: range) -> int:
         return self.starts[numbers.stop] - self.starts[numbers.start]

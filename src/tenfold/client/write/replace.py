@@ -10,7 +10,7 @@ from collections.abc import Iterator
 
 from tenfold.base.waiting import ignore_failure
 from tenfold.client.local.source import WINDOW_BYTES, Progress, Source, windows_of
-from tenfold.client.read.matching import Match, Matcher
+from tenfold.client.read.matching import Match, Matcher, batches
 from tenfold.client.read.pieces import Pieces, RemotePieces
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
@@ -127,12 +127,13 @@ def _in_place(matches: list[Match], pieces: Pieces, size: int) -> list[Span]:
     chunks, starts, kept = pieces.chunks, pieces.starts, []
     for offset, numbers in matches:
         shift = offset - starts[numbers.start]
-        kept += [
-            (chunks[at], 1)
-            for at in numbers
-            if starts[at] + shift == chunks[at] * CHUNK_BYTES
-            and starts[at + 1] + shift == min(size, (chunks[at] + 1) * CHUNK_BYTES)
-        ]
+        for batch in batches(numbers):  # A list of every chunk of a large file would take too much memory.
+            kept += tree.merge(
+                (chunks[at], 1)
+                for at in batch
+                if starts[at] + shift == chunks[at] * CHUNK_BYTES
+                and starts[at + 1] + shift == min(size, (chunks[at] + 1) * CHUNK_BYTES)
+            )
     return tree.merge(kept)
 
 
