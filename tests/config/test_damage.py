@@ -8,8 +8,9 @@ import subprocess
 import pytest
 
 from tenfold import connect_blocking
-from tenfold.config.cooperative import Cooperative, Offer, read_members
+from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.config.device import create_device, load_device
+from tenfold.config.members import read_members
 from tenfold.config.server import create_server, load_server
 from tenfold.errors import BadInputError
 from tests.frozen.archive import ARCHIVES, unpack

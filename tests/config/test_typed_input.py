@@ -7,8 +7,9 @@ from pathlib import Path
 import pytest
 
 from tenfold.config.codes import decode_code, encode_code
-from tenfold.config.cooperative import Applicant, Offer
-from tenfold.config.offers import read_applicants, read_offers
+from tenfold.config.cooperative import Offer
+from tenfold.config.members import Applicant
+from tenfold.config.offers import members_table, read_applicants, read_offers
 from tenfold.config.settings import Settings, format_settings, parse_settings, read_settings
 from tenfold.config.units import parse_rate, parse_size, show_size
 from tenfold.errors import BadInputError
@@ -165,10 +166,16 @@ def test_amounts():
 
 def test_a_table_of_members(tmp_path):
     (path := tmp_path / "members.csv").write_text("Name;Mail;Quota (GB)\nZoë;z@example.org;50\nSam;s@example.org;\n")
-    assert read_applicants(path, 10**9) == [Applicant("Zoë", 50 * 10**9), Applicant("Sam", 10**9)]
-    path.write_text("name,space\nZoë,50 GB\n")
-    with pytest.raises(BadInputError, match="line 1: if 'space' is the quota"):
-        read_applicants(path, None)
+    assert read_applicants(members_table(path), 10**9) == [
+        Applicant("Zoë <z@example.org>", 50 * 10**9),
+        Applicant("Sam <s@example.org>", 10**9),
+    ]
+    path.write_text("name,E-mail address,phone,flat\nZoë,z@example.org,555 0101,4 B\n")
+    assert read_applicants(members_table(path), None) == [Applicant("Zoë <z@example.org>", 15 * 10**9)]
+    for heading, cell in ("space", "50 GB"), ("Space (GB)", "50"), ("Storage quota", "50"):
+        path.write_text(f"name,{heading}\nZoë,{cell}\n")
+        with pytest.raises(BadInputError, match=r"line 1: if '.*' is the quota"):
+            read_applicants(members_table(path), None)
 
 
 @pytest.mark.parametrize(
@@ -177,4 +184,4 @@ def test_a_table_of_members(tmp_path):
 def test_what_a_spreadsheet_writes_by_itself_is_nobodys_name(tmp_path, name):
     (path := tmp_path / "members.csv").write_text(f"name,quota\nTotal Recall Club,5 GB\n#choir,1 GB\n{name},6 GB\n")
     with pytest.raises(BadInputError, match=r"line 4: .* is not a name"):
-        read_applicants(path, None)
+        read_applicants(members_table(path), None)

@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import subprocess
 
 import pytest
@@ -217,10 +218,35 @@ def test_members_are_invited_from_a_table_all_or_none(shared_grid, tmp_path):
     assert (jun[:3], kai[3]) == (["Ito, Jun", "j@example.org", "2 GB"], coop(shared_grid, "code", "kai").text)
     assert coop(shared_grid, "code", "--table", table).text == printed
     tenfold("join", jun[3], "--home", tmp_path / "jun")
-    table.write_text("name\nLou\nKai\n")
-    assert b"already a member named 'Kai'" in coop(shared_grid, "invite", "--table", table, code=2).stderr
+    table.write_text("name\nLou\nKai\n#N/A\n")
+    assert b"is not a name" in coop(shared_grid, "invite", "--table", table, code=2).stderr
     listed = coop(shared_grid, "list").text
-    assert re.search("Ito, Jun +2 GB.*\nKai +15 GB", listed) and "Lou" not in listed
+    assert re.search("Ito, Jun <j@example.org> +2 GB.*\nKai <k@example.org> +15 GB", listed) and "Lou" not in listed
+
+
+def test_a_table_is_imported_again_with_new_rows_and_namesakes(shared_grid, tmp_path):
+    def invited(rows, code=0):
+        table.write_text(f"Name,Email,Phone\n{rows}")
+        result = coop(shared_grid, "invite", "--table", table, code=code)
+        return {row[1]: row[3] for row in list(csv.reader(result.text.splitlines()))[1:]}
+
+    table, rows = tmp_path / "members.csv", "Noa,noa@example.org,1\nUma,uma@example.org,2\n"
+    coop(shared_grid, "invite", "Uma")
+    first = invited(rows)
+    assert first.keys() == {"noa@example.org"} and invited(rows) == {}
+    assert invited(f"{rows}Uma,other@example.org,3\n", code=2) == invited(f"{rows}NOA,noa@example.org,\n", code=2) == {}
+    second = invited(f"Noa,noa2@example.org,3\n{rows}")
+    assert second.keys() == {"noa2@example.org"} and second["noa2@example.org"] != first["noa@example.org"]
+    assert coop(shared_grid, "code", "Noa <noa@example.org>").text == first["noa@example.org"]
+    assert b"could be" in coop(shared_grid, "code", "Noa", code=2).stderr
+
+    folder = shutil.copytree(shared_grid.folder / "cooperative", tmp_path / "copy")
+    tenfold("coop", "revoke", "Uma", "nobody", "--dir", folder, code=2)
+    assert not re.search("Uma.*revoked", tenfold("coop", "list", "--dir", folder).text)
+    table.write_text("name,mail\nNoa,noa2@example.org\n")
+    tenfold("coop", "revoke", "Uma", "--table", table, "--dir", folder)
+    listed = tenfold("coop", "list", "--dir", folder).text
+    assert re.findall(r"^(Uma|Noa \S+) .*revoked", listed, re.MULTILINE) == ["Uma", "Noa <noa2@example.org>"]
 
 
 @pytest.mark.parametrize("role", ["server", "member", "keeper"])

@@ -34,7 +34,8 @@ def test_the_handbook_rehearses_a_whole_cooperative(tmp_path):
     assert shell.returncode == 0, said
     assert "other servers reach it" in said
     assert "tenfold_ready 1.0" in said
-    assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad +30 GB.*\nJun Ito +15 GB.*\nSam +15 GB.* revoked", said)
+    assert re.search(r"Zoë Okafor +80 GB.*\nAmal Haddad <\S+> +30 GB.*\nJun Ito <jun\S+> +15 GB *\n", said)
+    assert re.search(r"Jun Ito <ito\S+> +15 GB +revoked\nSam +15 GB +revoked", said)
     assert len(re.findall(r"Zoë Okafor +80 GB +1\d\.?\d* kB", said)) == 2
     assert "devices without it are shut out" in said
     assert "Every share is handed over" in said

@@ -42,8 +42,9 @@ class Census:
     async def ask_all(self, servers: Sequence[ServerEntry], request: Message) -> list[Message | None]:
         return await asyncio.gather(*(self.ask(server, request) for server in servers))
 
-    async def statuses(self, servers: Sequence[ServerEntry]) -> list[Status | None]:
-        return [reply if isinstance(reply, Status) else None for reply in await self.ask_all(servers, GetStatus())]
+    async def statuses(self, servers: Sequence[ServerEntry], silent: Sequence[bytes] = ()) -> list[Status | None]:
+        replies = await self.ask_all(servers, GetStatus(tuple(silent)))
+        return [reply if isinstance(reply, Status) else None for reply in replies]
 
     async def all_statuses(self, book: AddressBook) -> dict[ServerEntry, Status | None]:
         servers = listed_servers(book)

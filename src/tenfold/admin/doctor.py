@@ -84,6 +84,8 @@ async def examine_server(path: Path) -> AsyncIterator[Finding]:
             yield await _roster(census, book, server)
             others = [other for other in listed_servers(book) if other.key != server.entry.key]
             if isinstance(status, Status):
+                if lacking := sorted({*book.roster.features} - {*status.features}):
+                    yield _problem(f"release {status.release} lacks {', '.join(lacking)}, which the grid uses; upgrade")
                 yield await _reachability(census, others, server)
     except (TenfoldError, OSError) as error:
         yield _problem(str(error))

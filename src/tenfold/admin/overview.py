@@ -1,6 +1,7 @@
 """The whole grid at a glance, added up from what each server says of itself."""
 
 import contextlib
+from datetime import UTC, datetime, timedelta
 from typing import Self
 
 import msgspec
@@ -27,12 +28,27 @@ class ServerLine(msgspec.Struct):
     used_bytes: int
     disk_bytes: int
     repairs_waiting: int
+    contact: str = ""
+    release: str = ""
+    features: tuple[str, ...] = ()
+    down_since: datetime | None = None
+    """None if it answers, or if no other server saw it go."""
 
     @classmethod
-    def of(cls, server: ServerEntry, status: Status | None) -> Self:
+    def of(cls, server: ServerEntry, status: Status | None, silent_s: int | None = None) -> Self:
         name = server.name or server.key[:4].hex()
         figures = (status.used_bytes, status.disk_bytes, status.repairs_waiting) if status else (0, 0, 0)
-        return cls(name, server.key.hex(), server.address, server.zone, state_of(status, server.retired), *figures)
+        state = state_of(status, server.retired)
+        line = cls(name, server.key.hex(), server.address, server.zone, state, *figures, contact=server.contact)
+        if status:
+            line.release, line.features = status.release, status.features
+        elif silent_s is not None:
+            line.down_since = datetime.now(UTC).replace(microsecond=0) - timedelta(seconds=silent_s)
+        return line
+
+    @property
+    def standing(self) -> str:
+        return f"down since {self.down_since.astimezone():%Y-%m-%d %H:%M %Z}" if self.down_since else self.state
 
 
 class Overview(msgspec.Struct):
@@ -54,15 +70,19 @@ class Overview(msgspec.Struct):
     """These two are the `Losses`."""
     blocked_groups: int = 0
     """Groups whose files wait for servers that are down."""
+    features_on: tuple[str, ...] = ()
 
     @classmethod
     def of(cls, serial: int, answers: list[tuple[ServerEntry, Status | None]]) -> Self:
         """Retired servers that have gone quiet are left out."""
         statuses = [status for _, status in answers if status]
         losses = Losses.of(statuses)
+        # Whoever heard from a server last knows best when it went.
+        silent_s = dict(sorted((pair for status in statuses for pair in status.silent_s), reverse=True))
+        listed = [(server, status) for server, status in answers if status or not server.retired]
         return cls(
             roster=serial,
-            servers=[ServerLine.of(server, status) for server, status in answers if status or not server.retired],
+            servers=[ServerLine.of(server, status, silent_s.get(server.key)) for server, status in listed],
             servers_up=len(statuses),
             servers_full=sum(bool(what_is_full(status)) for status in statuses),
             used_bytes=sum(status.used_bytes for status in statuses),
@@ -101,7 +121,11 @@ async def take_overview(census: Census, book: AddressBook) -> Overview:
     with contextlib.suppress(UnavailableError):
         await census.exchange_news(book)
     statuses = await census.all_statuses(book)
+    if silent := [server.key for server, status in statuses.items() if not status]:
+        answering = [server for server, status in statuses.items() if status]
+        statuses.update(zip(answering, await census.statuses(answering, silent), strict=True))
     overview = Overview.of(book.roster.serial, list(statuses.items()))
-    if not all(statuses.values()):
+    overview.features_on = book.roster.features
+    if silent:
         overview.blocked_groups = (await census.blockage(book.roster, statuses)).groups
     return overview

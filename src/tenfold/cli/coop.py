@@ -8,21 +8,32 @@ from collections.abc import Callable
 from contextlib import closing, redirect_stdout
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import replace
 
 from tenfold.admin.census import ENOUGH_FOR_NEWS, Census
+from tenfold.admin.groups import counted
+from tenfold.admin.overview import Overview, take_overview
+from tenfold.admin.upgrades import check_enough_have
 from tenfold.cli.members import ask_usage, print_members
 from tenfold.cli.options import Verbs, add_home, checked
 from tenfold.cli.table import print_table
-from tenfold.config.cooperative import Applicant, Cooperative, Offer
+from tenfold.config.cooperative import Cooperative, Offer
 from tenfold.config.device import load_device
-from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, keep_roster, read_roster
-from tenfold.config.offers import DEFAULT_QUOTA_BYTES, parse_zone, read_applicants, read_offers
+from tenfold.config.offers import (
+    DEFAULT_QUOTA_BYTES,
+    full_names,
+    members_table,
+    parse_contact,
+    parse_zone,
+    read_applicants,
+    read_offers,
+)
 from tenfold.config.private import make_private_folder, write_private
 from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
-from tenfold.config.text import parse_address, parse_name
+from tenfold.config.text import MAX_LIST_BYTES, parse_address, parse_name, read_text
 from tenfold.config.units import show_size
 from tenfold.errors import BadInputError, OutcomeUnknownError, RefusedError
 from tenfold.format.refusal import Refusal
@@ -51,7 +62,9 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
         command = verbs.add(verb, run, summary)
         either = command.add_mutually_exclusive_group(required=True)
         either.add_argument("name", nargs="?", type=checked(parse_name), metavar="NAME")
-        either.add_argument("--table", type=Path, metavar="MEMBERS.csv", help="rows of name,quota; printed with codes")
+        either.add_argument(
+            "--table", type=Path, metavar="MEMBERS.csv", help="rows of name,mail,quota; printed with codes"
+        )
         return command
 
     size = checked(parse_disk)
@@ -59,7 +72,9 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
     invite.add_argument("--quota", type=size, metavar="SIZE", help=f"default: {show_size(DEFAULT_QUOTA_BYTES)}")
     named("quota", _quota, "change a member's quota").add_argument("quota", type=size, metavar="SIZE")
     named("rekey", _rekey, "shut a member's lost device out, and print the new key for their other devices")
-    named("revoke", _revoke, "shut a member out; their files stay")
+    revoke = verbs.add("revoke", _revoke, "shut members out; their files stay")
+    revoke.add_argument("names", nargs="*", type=checked(parse_name), metavar="NAME")
+    revoke.add_argument("--table", type=Path, metavar="LEAVERS.csv", help="rows of name,mail")
     for verb, run, summary in (
         ("admit", _admit, "admit a server and write its invitation"),
         ("change", _change, "change what the roster says of a server"),
@@ -68,9 +83,13 @@ def add_coop(parser: argparse.ArgumentParser) -> None:
         command.add_argument("--address", type=checked(parse_address), required=required, metavar="HOST:PORT")
         command.add_argument("--disk", type=size, required=required, metavar="SIZE", help="how much it gives")
         command.add_argument("--zone", type=checked(parse_zone), help="shared by servers that may fail together")
+        command.add_argument("--contact", type=checked(parse_contact), help="whom to write to; members can see it")
     retire = named("retire", _retire, "have a server hand its shares over")
     retire.add_argument("--gone", action="store_true", help="it has left, died or been stolen: shut its key out too")
     named("recall", _recall, "let a server that was retired with --gone run again, to hand its groups over")
+    enable = verbs.add("enable", _enable, "switch a new release's feature on, if enough servers have it")
+    enable.add_argument("feature", metavar="FEATURE", help="as 'tenfold status' names it")
+    enable.add_argument("--status", type=Path, metavar="FILE", help="from 'tenfold status --json', to stay offline")
     catch_up = verbs.add("catch-up", _catch_up, "bring an outdated copy of the folder up to the servers' roster")
     catch_up.add_argument("roster", type=Path, metavar="ROSTER", help="the file that 'tenfold publish' names")
     code = name_or_table("code", _code, "print an invitation again")
@@ -90,7 +109,8 @@ def _found(arguments: argparse.Namespace) -> None:
 
 def _admit(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, arguments.zone or "")])
+        zone, contact = arguments.zone or "", arguments.contact or ""
+        cooperative.admit([Offer(arguments.name, arguments.address, arguments.disk, zone, contact)])
         print(f"Send the volunteer {_write_invitation(cooperative, arguments.name)}, privately.")
     print("The server brings the new roster to the others when it starts.")
 
@@ -106,9 +126,14 @@ def _write_invitation(cooperative: Cooperative, name: str) -> Path:
 
 
 def _change(arguments: argparse.Namespace) -> None:
-    given = {"address": arguments.address, "capacity_bytes": arguments.disk, "zone": arguments.zone}
+    given = {
+        "address": arguments.address,
+        "capacity_bytes": arguments.disk,
+        "zone": arguments.zone,
+        "contact": arguments.contact,
+    }
     if not (changes := {field: value for field, value in given.items() if value is not None}):
-        raise BadInputError("say what changes, with --address, --disk or --zone")
+        raise BadInputError("say what changes, with --address, --disk, --zone or --contact")
     with Cooperative.open(arguments.dir) as cooperative:
         cooperative.change_servers([replace(cooperative.server(arguments.name), **changes)])
     _say_signed(cooperative)
@@ -130,27 +155,49 @@ def _recall(arguments: argparse.Namespace) -> None:
 
 
 def _invite(arguments: argparse.Namespace) -> None:
-    if arguments.table:
-        applicants = read_applicants(arguments.table, arguments.quota)
-    else:
-        applicants = [Applicant(arguments.name, arguments.quota or DEFAULT_QUOTA_BYTES)]
     with Cooperative.open(arguments.dir) as cooperative:
-        cooperative.invite_all(applicants)
-        _print_codes(cooperative.member_invitation, arguments)
+        if arguments.table:
+            _invite_new_rows(cooperative, members_table(arguments.table), arguments.quota)
+        else:
+            print(cooperative.invite(arguments.name, arguments.quota or DEFAULT_QUOTA_BYTES).code())
+
+
+def _invite_new_rows(cooperative: Cooperative, table: Table, quota_bytes: int | None) -> None:
+    """A member's code is not printed again, so a mail merge cannot send it to a newcomer of the same name."""
+    applicants = read_applicants(table, quota_bytes)
+    members = cooperative.members.of_rows([applicant.name for applicant in applicants])
+    rows = list(zip(applicants, members, strict=True))
+    cooperative.invite_all(new := [applicant for applicant, member in rows if not member])
+    _print_codes(table, [None if member else cooperative.member_invitation(row.name).code() for row, member in rows])
+    with redirect_stdout(sys.stderr):
+        for row, member in rows:
+            if member and member.name.casefold() != row.name.casefold():
+                print(f"{row.name} is taken to be the member {member.name}.")
+        if old := len(rows) - len(new):
+            print(f"{len(new):,} invited. Members already: {counted(old, 'row')}, left out, with quotas unchanged.")
 
 
 def _code(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        _print_codes(cooperative.server_invitation if arguments.server else cooperative.member_invitation, arguments)
+        invitation = cooperative.server_invitation if arguments.server else cooperative.member_invitation
+        if not arguments.table:
+            print(invitation(arguments.name).code())
+            return
+        table = members_table(arguments.table)
+        names = (
+            table.parse(lambda cells: parse_name(cells["name"])) if arguments.server else _names_in(cooperative, table)
+        )
+        _print_codes(table, [invitation(name).code() for name in names])
 
 
-def _print_codes(invitation: Callable[[str], Invitation], arguments: argparse.Namespace) -> None:
+def _names_in(cooperative: Cooperative, table: Table) -> list[str]:
+    """Each row's name in the list of members, or its own if it is not there."""
+    names = full_names(table)
+    return [one.name if one else name for name, one in zip(names, cooperative.members.of_rows(names), strict=True)]
+
+
+def _print_codes(table: Table, codes: list[str | None]) -> None:
     """A table keeps its other columns, such as the addresses to mail the codes to."""
-    if not arguments.table:
-        print(invitation(arguments.name).code())
-        return
-    table = Table(arguments.table, ["name"])
-    codes = table.parse(lambda cells: invitation(parse_name(cells["name"])).code())
     sys.stdout.buffer.write(table.with_column("invitation", codes).encode())
 
 
@@ -170,8 +217,28 @@ def _rekey(arguments: argparse.Namespace) -> None:
 
 
 def _revoke(arguments: argparse.Namespace) -> None:
+    if not (arguments.names or arguments.table):
+        raise BadInputError("name the members to revoke, or give a table of them with --table")
     with Cooperative.open(arguments.dir) as cooperative:
-        cooperative.revoke(arguments.name)
+        listed = _names_in(cooperative, members_table(arguments.table)) if arguments.table else []
+        cooperative.revoke(*arguments.names, *listed)
+    _say_signed(cooperative)
+
+
+async def _enable(arguments: argparse.Namespace) -> None:
+    with Cooperative.open(arguments.dir) as cooperative:
+        if arguments.feature in cooperative.roster.features:
+            raise RefusedError(f"{arguments.feature!r} is already on in this folder's roster")
+        if arguments.status:
+            try:
+                overview = msgspec.json.decode(read_text(arguments.status, MAX_LIST_BYTES), type=Overview)
+            except (msgspec.DecodeError, RecursionError) as error:
+                raise BadInputError(f"{arguments.status} is not from 'tenfold status --json': {error}") from None
+        else:
+            with closing(Census(cooperative.identity())) as census:
+                overview = await take_overview(census, AddressBook(cooperative.roster, cooperative.roster_raw))
+        check_enough_have(arguments.feature, cooperative.roster, overview)
+        cooperative.enable(arguments.feature)
     _say_signed(cooperative)
 
 
@@ -180,7 +247,7 @@ def _catch_up(arguments: argparse.Namespace) -> None:
         own = cooperative.roster
         grid, raw = read_roster(arguments.roster, own.cooperative)
         rekeyed = cooperative.catch_up(grid, raw)
-    names, roster = {member.key: member.name for member in cooperative.members.values()}, cooperative.roster
+    names, roster = {member.key: member.name for member in cooperative.members.all}, cooperative.roster
     for key, quota_bytes in own.quotas.items():
         if roster.quotas[key] != quota_bytes:
             print(f"The quota of {names.get(key, key.hex())} is the servers': {show_size(roster.quotas[key])}.")
@@ -200,7 +267,7 @@ def _catch_up(arguments: argparse.Namespace) -> None:
 
 def _server_row(roster: Roster, server: ServerEntry) -> tuple[str, ...]:
     state = "gone" if server.key in roster.barred else "retired" if server.retired else ""
-    return server.name, server.address, show_size(server.capacity_bytes), server.zone, state
+    return server.name, server.address, show_size(server.capacity_bytes), server.zone, server.contact, state
 
 
 def _say_signed(cooperative: Cooperative) -> None:
@@ -211,13 +278,16 @@ def _say_signed(cooperative: Cooperative) -> None:
 
 async def _list(arguments: argparse.Namespace) -> None:
     with Cooperative.open(arguments.dir) as cooperative:
-        roster, members = cooperative.roster, list(cooperative.members.values())
+        roster, members = cooperative.roster, cooperative.members.all
     used = None
     if arguments.usage:
         used = await ask_usage(cooperative.identity(), roster, cooperative.roster_raw, members)
     print(f"Roster {roster.serial}\n")
     print_table(
-        [("SERVER", "ADDRESS", "DISK", "ZONE", ""), *(_server_row(roster, server) for server in roster.servers)]
+        [
+            ("SERVER", "ADDRESS", "DISK", "ZONE", "CONTACT", ""),
+            *(_server_row(roster, server) for server in roster.servers),
+        ]
     )
     print()
     print_members(members, roster, used)

@@ -5,7 +5,7 @@ from contextlib import closing
 from tenfold.admin.census import Census
 from tenfold.cli.table import print_table
 from tenfold.client.api.usage import usage_of
-from tenfold.config.cooperative import Member
+from tenfold.config.members import Member
 from tenfold.config.units import show_size
 from tenfold.net.host import Host
 from tenfold.peers.peers import Peers

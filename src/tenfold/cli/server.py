@@ -18,7 +18,7 @@ from tenfold.admin.overview import state_of
 from tenfold.cli.options import SERVER_FOLDER, Verbs, checked, folder
 from tenfold.cli.pasted import add_code, read_invitation
 from tenfold.cli.table import print_table
-from tenfold.config.cooperative import read_members
+from tenfold.config.members import read_members
 from tenfold.config.running import running_pid
 from tenfold.config.server import ServerFolder, create_server, load_server, mount_point_of
 from tenfold.config.settings import SETTINGS, SETTINGS_FILE, default_listen
@@ -102,7 +102,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     state = state_of(status, server.entry.retired)
     if arguments.json:
         facts = {"name": server.entry.name, "id": server.entry.key.hex(), "address": server.address, "state": state}
-        print(json.dumps(facts | msgspec.structs.asdict(status), indent=2))
+        print(json.dumps(facts | msgspec.structs.asdict(status), indent=2, default=bytes.hex))
         return
     rate = server.settings.bandwidth_bytes_s
     limit = f"at most {show_size(rate)}/s" if rate else "no bandwidth limit"
@@ -110,6 +110,7 @@ async def _status(arguments: argparse.Namespace) -> None:
     print_table(
         [
             ("Server", f"{server.entry.name} at {server.address}"),
+            ("Release", status.release),
             ("Port", "must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
             ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
             ("Disk", f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} in {server.settings.data}"),

@@ -1,6 +1,7 @@
 """`tenfold status`: the whole grid, as text, as JSON or as a web page."""
 
 import argparse
+from collections import Counter
 from contextlib import closing
 from functools import partial
 
@@ -52,16 +53,20 @@ async def _status(arguments: argparse.Namespace) -> int:
 
 
 def _print(grid: Overview) -> None:
-    rows = [("SERVER", "STATE", "ZONE", "ADDRESS", "DISK")]
+    rows = [("SERVER", "STATE", "ZONE", "ADDRESS", "DISK", "RELEASE", "CONTACT")]
     for server in grid.servers:
         disk = "" if server.state == "down" else f"{show_size(server.used_bytes)} of {show_size(server.disk_bytes)}"
-        rows.append((server.name, server.state, server.zone, server.address, disk))
+        rows.append((server.name, server.standing, server.zone, server.address, disk, server.release, server.contact))
     print_table(rows)
     print(f"\n{verdict(grid)[1]}.")
     if advice := grid.losses.advice:
         print(advice)
     print(f"Files:  {_describe_files(grid.files_by_shares)}")
     print(f"Repair: {grid.repairs_waiting:,} waiting, {grid.repairs_done:,} done")
+    having = Counter(feature for server in grid.servers for feature in set(server.features))
+    for feature in sorted({*having, *grid.features_on}):
+        state = "on" if feature in grid.features_on else "off"
+        print(f"Feature {feature}: {state}, and {having[feature]} of {len(grid.servers)} servers have it")
 
 
 def _describe_files(files_by_shares: list[int]) -> str:

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from tenfold.config.invitations import Invitation
 from tenfold.config.keys import ROSTER_FILE, Keys, read_roster
+from tenfold.config.members import Applicant, Member, Members, read_members, write_members
 from tenfold.config.private import locked, make_private_folder, write_private
 from tenfold.config.records import damaged, read_record, write_record
-from tenfold.config.text import MAX_LIST_BYTES
 from tenfold.errors import BadInputError
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.crypto import KEY_BYTES, Signer, tagged_hash
@@ -34,31 +34,11 @@ class Offer(msgspec.Struct, frozen=True):
     address: str
     capacity_bytes: int
     zone: str
-
-
-class Applicant(msgspec.Struct, frozen=True):
-    """Someone who is to become a member."""
-
-    name: str
-    quota_bytes: int
-
-
-class Member(msgspec.Struct, frozen=True):
-    name: str
-    key: Key
-    quota_bytes: int
+    contact: str = ""
 
 
 class _Secret(msgspec.Struct):
     seed: Key
-
-
-class _Members(msgspec.Struct):
-    members: list[Member]
-
-
-def read_members(path: Path) -> list[Member]:
-    return read_record(path, _Members, MAX_LIST_BYTES).members
 
 
 class Cooperative:
@@ -68,7 +48,7 @@ class Cooperative:
         self.path = path
         self.roster = roster
         self.roster_raw = raw
-        self.members = {member.name.casefold(): member for member in members}
+        self.members = Members(members)
         self._signer = signer
 
     @classmethod
@@ -83,7 +63,7 @@ class Cooperative:
             if (path / KEY_FILE).exists():
                 raise BadInputError(f"{path} already holds a cooperative; its key was left as it is")
             cooperative._issue(servers=servers)
-            cooperative._keep_members({})
+            cooperative._keep_members([])
             write_record(path / KEY_FILE, _Secret(signer.seed))
         return cooperative
 
@@ -130,20 +110,19 @@ class Cooperative:
 
     def invite_all(self, applicants: Sequence[Applicant]) -> None:
         """Admits them all, or none. A member's key follows from the name, so no two may have the same."""
-        members = dict(self.members)
+        members: dict[str, Member] = {}
         for applicant in applicants:
             name = applicant.name
             member = Member(name, Signer(self._seed(Role.MEMBER, name)).key, applicant.quota_bytes)
-            if members.setdefault(name.casefold(), member) is not member:
+            if self.members.find(name) or members.setdefault(name.casefold(), member) is not member:
                 raise BadInputError(
-                    f"there is already a member named {name!r}; 'tenfold coop code' shows their code again"
+                    f"there is already a member named {name!r}; 'tenfold coop code' shows their code again,"
+                    " and another person of that name can be invited as 'NAME <MAIL>'"
                 )
-        self._keep_members(members)
+        self._keep_members([*self.members.all, *members.values()])
 
     def member(self, name: str) -> Member:
-        if member := self.members.get(name.casefold()):
-            return member
-        raise BadInputError(f"there is no member named {name!r}")
+        return self.members.named(name)
 
     def identity(self) -> Identity:
         """For asking servers what members store. Its pass has no quota, so it can store nothing itself."""
@@ -151,9 +130,9 @@ class Cooperative:
 
     def member_invitation(self, name: str) -> Invitation:
         member = self.member(name)
-        if Signer(self._seed(Role.MEMBER, name)).key != member.key:
+        if Signer(self._seed(Role.MEMBER, member.name)).key != member.key:
             raise damaged(self.path / MEMBERS_FILE, f"the key of {member.name!r} does not follow from the name")
-        keys = self._keys(Role.MEMBER, name, member.quota_bytes)
+        keys = self._keys(Role.MEMBER, member.name, member.quota_bytes)
         if serial := self._rekeyed_at(self.roster, member.key):
             keys = replace(keys, device_seed=self._device_seed(member.key, serial))
         return Invitation.for_member(keys, self.roster)
@@ -170,9 +149,14 @@ class Cooperative:
         """Files keep the pass that they were made with, so the roster overrides it."""
         self._issue(quotas=self.roster.quotas | {self.member(name).key: quota_bytes})
 
-    def revoke(self, name: str) -> None:
-        if (key := self.member(name).key) not in self.roster.barred:
-            self._issue(revoked=(*self.roster.revoked, key))
+    def revoke(self, *names: str) -> None:
+        """All in one roster, or none."""
+        keys = dict.fromkeys(self.member(name).key for name in names)
+        if fresh := [key for key in keys if key not in self.roster.barred]:
+            self._issue(revoked=(*self.roster.revoked, *fresh))
+
+    def enable(self, feature: str) -> None:
+        self._issue(features=tuple(sorted({*self.roster.features, feature})))
 
     def catch_up(self, grid: Roster, raw: bytes) -> list[bytes]:
         """Takes in a roster that was signed from another copy of the folder. Returns the members who got a new key.
@@ -232,9 +216,9 @@ class Cooperative:
         write_private(self.path / ROSTER_FILE, raw)
         self.roster, self.roster_raw = roster, raw
 
-    def _keep_members(self, members: dict[str, Member]) -> None:
-        write_record(self.path / MEMBERS_FILE, _Members(list(members.values())))
-        self.members = members
+    def _keep_members(self, members: list[Member]) -> None:
+        write_members(self.path / MEMBERS_FILE, members)
+        self.members = Members(members)
 
 
 def _check_distinct(servers: Sequence[ServerEntry]) -> None:

@@ -3,7 +3,8 @@
 import re
 from pathlib import Path
 
-from tenfold.config.cooperative import Applicant, Offer
+from tenfold.config.cooperative import Offer
+from tenfold.config.members import Applicant, full_name
 from tenfold.config.settings import parse_disk
 from tenfold.config.table import Table
 from tenfold.config.text import parse_address, parse_name
@@ -16,32 +17,47 @@ _NOT_A_NAME = re.compile(
 )
 """What a spreadsheet writes by itself: a formula's error, or the label of a row that adds the others up."""
 _UNIT = re.compile(r"\b[kmgtp]i?b\b")
+_SPEAKS_OF_SIZE = re.compile(r"quota|\b[kmgtp]i?b\W+[\d.,]+\s*$|\s[\d.,]+ ?([kmgtp]i?b|[gt])\s*$", re.IGNORECASE)
+"""A heading and a cell, as in `Space (GB) 50` or `Space 50 GB`."""
 
 
 def read_offers(path: Path) -> list[Offer]:
-    table = Table(path, ["name", "address", "disk"], ["zone"])
+    table = Table(path, ["name", "address", "disk"], ["zone", "contact"])
     table.check_not_misnamed("zone", "add an empty column of that name")
     names: set[str] = set()
 
     def offer(cells: dict[str, str]) -> Offer:
-        name, address = _new_name(cells["name"], names), parse_address(cells["address"])
-        return Offer(name, address, _size(cells["disk"], table.note("disk")), parse_zone(cells["zone"]))
+        name, address = _unrepeated(_name(cells["name"]), names, "a name of its own"), parse_address(cells["address"])
+        disk_bytes = _size(cells["disk"], table.note("disk"))
+        return Offer(name, address, disk_bytes, parse_zone(cells["zone"]), parse_contact(cells["contact"]))
 
     return table.parse(offer)
 
 
-def read_applicants(path: Path, quota_bytes: int | None) -> list[Applicant]:
+def members_table(path: Path) -> Table:
+    return Table(path, ["name"], ["mail", "quota"])
+
+
+def full_names(table: Table) -> list[str]:
+    seen: set[str] = set()
+
+    def row(cells: dict[str, str]) -> str:
+        full = full_name(_name(cells["name"]), parse_contact(cells["mail"]).strip("<>"))
+        return _unrepeated(full, seen, "a 'mail' of their own, if they are two people")
+
+    return table.parse(row)
+
+
+def read_applicants(table: Table, quota_bytes: int | None) -> list[Applicant]:
     """`quota_bytes` is for those whose row names none."""
-    table = Table(path, ["name"], ["quota"])
     if not quota_bytes:
-        table.check_not_misnamed("quota", "give everyone's with --quota")
-    names: set[str] = set()
+        table.check_not_misnamed("quota", "give everyone's with --quota", _SPEAKS_OF_SIZE.search)
+    quotas = table.parse(lambda cells: _size(cells["quota"], table.note("quota")) if cells["quota"] else quota_bytes)
+    return [Applicant(name, own or DEFAULT_QUOTA_BYTES) for name, own in zip(full_names(table), quotas, strict=True)]
 
-    def applicant(cells: dict[str, str]) -> Applicant:
-        own = cells["quota"] and _size(cells["quota"], table.note("quota"))
-        return Applicant(_new_name(cells["name"], names), own or quota_bytes or DEFAULT_QUOTA_BYTES)
 
-    return table.parse(applicant)
+def parse_contact(text: str) -> str:
+    return parse_name(text) if text.strip() else ""
 
 
 def parse_zone(text: str) -> str:
@@ -49,12 +65,16 @@ def parse_zone(text: str) -> str:
     return parse_name(text).casefold() if text.strip() else ""
 
 
-def _new_name(cell: str, seen: set[str]) -> str:
+def _name(cell: str) -> str:
     name = parse_name(cell)
     if not any(map(str.isalnum, name)) or _NOT_A_NAME.fullmatch(name):
         raise BadInputError(f"{name!r} is not a name; remove the row")
+    return name
+
+
+def _unrepeated(name: str, seen: set[str], remedy: str) -> str:
     if name.casefold() in seen:
-        raise BadInputError(f"an earlier row is named {name!r} too; give each a name of its own")
+        raise BadInputError(f"an earlier row is named {name!r} too; give each {remedy}")
     seen.add(name.casefold())
     return name
 

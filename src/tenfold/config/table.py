@@ -17,6 +17,7 @@ T = TypeVar("T")
 SEPARATORS = ",;\t|"
 
 _HEADING = re.compile(r"\W*(?P<column>[a-z]+)[^\w(\[]*(?:[(\[](?P<note>[^()]*)[)\]]\W*)?")
+_MAIL = re.compile(r"\b(e-?)?mail([ _-]?address(es)?)?")
 
 
 class Table:
@@ -54,18 +55,26 @@ class Table:
         match = _match(self._heading[self._columns.index(column)]) if column in self._columns else None
         return (match and match["note"]) or ""
 
-    def check_not_misnamed(self, column: str, otherwise: str) -> None:
-        """An optional column that is missing may be there under another heading, and must not be dropped."""
-        filled = {at for _, row in self._rows for at, cell in enumerate(row) if cell.strip()}
-        unknown = [repr(cell) for at, cell in enumerate(self._heading) if at in filled and not self._columns[at]]
+    def check_not_misnamed(self, column: str, otherwise: str, fits: Callable[[str], object] = bool) -> None:
+        """An optional column that is missing may be there under another heading, and must not be dropped.
+
+        `fits` is given a heading and a cell under it, joined by a space, and says whether that could be the column.
+        """
+        unknown = [
+            repr(heading)
+            for at, heading in enumerate(self._heading)
+            if not self._columns[at]
+            and any(row[at:] and row[at].strip() and fits(f"{heading} {row[at]}") for _, row in self._rows)
+        ]
         if unknown and column not in self._columns:
             with self._on_line(self._heading_line):
                 raise BadInputError(f"if {' or '.join(unknown)} is the {column}, name it {column}; if not, {otherwise}")
 
-    def with_column(self, heading: str, cells: Sequence[str]) -> str:
-        """The table as text, with one more column."""
+    def with_column(self, heading: str, cells: Sequence[str | None]) -> str:
+        """The table as text, with one more column. Rows whose cell is None are left out."""
         text, width = io.StringIO(), len(self._heading)
-        rows = ([*[*row, *[""] * width][:width], cell] for (_, row), cell in zip(self._rows, cells, strict=True))
+        pairs = zip(self._rows, cells, strict=True)
+        rows = ([*[*row, *[""] * width][:width], cell] for (_, row), cell in pairs if cell is not None)
         csv.writer(text, delimiter=self._separator, lineterminator="\n").writerows([[*self._heading, heading], *rows])
         return text.getvalue()
 
@@ -103,4 +112,4 @@ class Table:
 
 
 def _match(heading: str) -> re.Match[str] | None:
-    return _HEADING.fullmatch(unicodedata.normalize("NFKC", heading).casefold())
+    return _HEADING.fullmatch(_MAIL.sub("mail", unicodedata.normalize("NFKC", heading).casefold()))

@@ -1,12 +1,15 @@
 """What a server says of itself, to `tenfold server status`, the status page and Prometheus."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from functools import cache
+from importlib.metadata import version
 
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.knock import knock
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.summary import Summary, exists
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
+from tenfold.protocol.wire.features import FEATURES
 from tenfold.protocol.wire.messages import Done
 from tenfold.protocol.wire.status_messages import (
     GetGroups,
@@ -25,6 +28,8 @@ from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.sync import table
 from tenfold.store.store import Store
 
+_version = cache(version)
+
 
 class Reporter:
     def __init__(
@@ -34,7 +39,7 @@ class Reporter:
         quota: Quota,
         membership: Membership,
         connections: Connections,
-        repair: Callable[[], Stats],
+        repair: Callable[[Collection[bytes]], Stats],
     ) -> None:
         self._peers = peers
         self._store = store
@@ -43,9 +48,10 @@ class Reporter:
         self._connections = connections
         self._repair = repair
         self._started = peers.host.now()
+        self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
 
-    async def status(self) -> Status:
-        store, membership, repair = self._store, self._membership, self._repair()
+    async def status(self, silent: Collection[bytes] = ()) -> Status:
+        store, membership, repair = self._store, self._membership, self._repair(silent)
         held = membership.held()
         old_files = [(seat.group.prefix, await self._old_files(seat)) for seat in held if seat.witness and seat.since]
         return Status(
@@ -69,6 +75,9 @@ class Reporter:
             damage_found=repair.damage_found,
             bereft_groups=tuple(seat.group.prefix for seat in held if seat.awaits_disks),
             old_files=tuple(old_files),
+            release=self._release,
+            features=tuple(sorted(FEATURES)),
+            silent_s=tuple(membership.silent_s().items()),
         )
 
     async def _old_files(self, seat: Seat) -> int:
@@ -85,7 +94,7 @@ class Reporter:
         return GroupStatuses([GroupStatus(s.group, s.witness, s.holders, tuple(s.awaited)) for s in held])
 
     async def get_status(self, peer: Connection, request: GetStatus) -> Status:
-        return await self.status()
+        return await self.status(frozenset(request.silent))
 
     async def leave(self, peer: Connection, request: Leave) -> Done:
         if peer.admission.key != self._peers.key:

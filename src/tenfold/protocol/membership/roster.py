@@ -45,6 +45,8 @@ class ServerEntry(msgspec.Struct, frozen=True):
     """Groups that prefer it although the rings make it only a stand-in. See `balance.py`."""
     sheds: tuple[Group, ...] = ()
     """Groups in which it makes way for such a server."""
+    contact: str = ""
+    """Whom to write to about it."""
 
 
 class Roster(msgspec.Struct, frozen=True, dict=True):

@@ -13,11 +13,13 @@ from tenfold.protocol.wire.message import Message
 MAX_USAGE_MEMBERS = 8192
 
 Count = Number
+Word = Annotated[str, msgspec.Meta(max_length=64, pattern=r"^[!-~]*\Z")]
 ByShares = Annotated[list[Count], msgspec.Meta(min_length=TOTAL_SHARES + 1, max_length=TOTAL_SHARES + 1)]
 
 
 class GetStatus(Message):
-    pass
+    silent: tuple[Key, ...] = ()
+    """Servers that did not answer the asker. Files are counted without them, even if they have only just gone."""
 
 
 class GetGroups(Message):
@@ -70,6 +72,11 @@ class Status(Message):
     list_bytes: Count = 0
     list_limit_bytes: Count = 0
     """The memory that its list of files takes, and the size past which it refuses new files and growth."""
+    release: Word = ""
+    features: Annotated[tuple[Word, ...], msgspec.Meta(max_length=256)] = ()
+    """Those that its build has, whether or not they are switched on."""
+    silent_s: tuple[tuple[Key, Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], ...] = ()
+    """Fellow holders that it saw fall silent, and how long ago."""
 
 
 class GroupStatus(Record, frozen=True):

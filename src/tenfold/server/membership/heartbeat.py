@@ -8,6 +8,7 @@ from tenfold.peers.canvass import Canvass
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.group_messages import MAX_MARKS, Beat
 from tenfold.protocol.wire.message import Message
+from tenfold.server.membership.absences import Absences
 from tenfold.server.membership.local import Local
 from tenfold.server.membership.seat import Seat
 
@@ -25,6 +26,7 @@ class Heartbeat:
         self, local: Local, seats: Callable[[], list[Seat]], on_beat: Callable[[bytes, Beat, bool], None]
     ) -> None:
         self._local = local
+        self.absences = Absences(local)
         self._seats = seats
         self._on_beat = on_beat
         self._shared: dict[bytes, list[Seat]] | None = None
@@ -78,6 +80,7 @@ class Heartbeat:
         if isinstance(beat, Beat):
             back = self.is_absent(key) or self._boots.get(key, beat.boot) != beat.boot
             self._boots[key] = beat.boot
+            self.absences.end(key)
             if key in self._quiet:
                 self._quiet[key] = 0
                 if beat.mine:
@@ -98,5 +101,7 @@ class Heartbeat:
             if due and (quiet <= ABSENT_TICKS or not quiet % RETRY_TICKS):
                 self.send(key)
             if quiet == ABSENT_TICKS:
+                if key in self._boots:  # If not, it fell silent before this server knew it.
+                    self.absences.begin(key, quiet * TICK_S)
                 for seat in seats:
                     seat.wake.set()

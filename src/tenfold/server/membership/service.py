@@ -127,6 +127,9 @@ class Membership:
     def is_absent(self, key: bytes) -> bool:
         return self._heartbeat.is_absent(key)
 
+    def silent_s(self) -> dict[bytes, int]:
+        return self._heartbeat.absences.silent_s()
+
     def present(self, holders: Sequence[bytes]) -> dict[int, bytes]:
         """The other holders that are not known to be away, by share number."""
         return {at: key for at, key in enumerate(holders) if key != self._local.key and not self.is_absent(key)}

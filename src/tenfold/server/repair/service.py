@@ -1,6 +1,7 @@
 """A server's repair: its parts, wired together."""
 
 import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 
 import msgspec
@@ -87,9 +88,9 @@ class Repair:
         self.inward.close()
         self.outward.close()
 
-    def stats(self) -> Stats:
+    def stats(self, silent: Collection[bytes] = ()) -> Stats:
         return Stats(
-            self.tallies.files_by_shares(),
+            self.tallies.files_by_shares(silent),
             len(self.jobs.jobs),
             self.mender.rebuilt,
             self.inward.moved_bytes,

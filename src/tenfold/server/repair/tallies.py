@@ -6,6 +6,7 @@ compared only with the files that this server has had for longer than a count ta
 
 import math
 from collections import deque
+from collections.abc import Collection
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.file import danger
@@ -38,19 +39,20 @@ class Tallies:
         shared = {seat.group for seat in self._membership.seats() if sender in seat.view.everyone}
         self._tallies.setdefault(sender, {}).update((one.group, one) for one in tallies if one.group in shared)
 
-    def files_by_shares(self) -> list[int]:
+    def files_by_shares(self, silent: Collection[bytes]) -> list[int]:
         """Of the groups in which this server is the first holder present, so that a grid's totals are plain sums."""
         counts = [0] * (TOTAL_SHARES + 1)
-        for seat in filter(self._keeps_count, self._membership.seats()):
-            own, present = tally_of(self._store, seat.group), self._membership.present(seat.holders)
+        for seat in (seat for seat in self._membership.seats() if self._keeps_count(seat, silent)):
+            own = tally_of(self._store, seat.group)
+            present = [key for key in self._membership.present(seat.holders).values() if key not in silent]
             settled = min([own.files, *(then.get(seat.group, 0) for _, then in self._own_counts)])
-            told = filter(None, (self._tallies.get(key, {}).get(seat.group) for key in present.values()))
+            told = filter(None, (self._tallies.get(key, {}).get(seat.group) for key in present))
             lacking = [max(0, max(settled, tally.files) - tally.current) for tally in (own, *told)]
             lacking += [own.files] * (TOTAL_SHARES - 1 - len(present))
             counts = [sum(pair) for pair in zip(counts, danger.estimate(own.files, lacking), strict=True)]
         return counts
 
-    def _keeps_count(self, seat: Seat) -> bool:
+    def _keeps_count(self, seat: Seat, silent: Collection[bytes]) -> bool:
         in_turn = succession.in_turn(seat.view, seat.group.prefix)
-        first = next((key for key in in_turn if not self._membership.is_absent(key)), None)
+        first = next((key for key in in_turn if key not in silent and not self._membership.is_absent(key)), None)
         return seat.slot != NO_SLOT and first == seat.holders[seat.slot]

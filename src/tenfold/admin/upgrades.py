@@ -1,0 +1,33 @@
+"""Whether enough servers have a feature for it to be switched on."""
+
+from tenfold.admin.groups import counted
+from tenfold.admin.overview import Overview
+from tenfold.errors import RefusedError
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.file.reading import WRITE_QUORUM
+from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.roster import Roster
+
+NAMED_SERVERS = 10
+
+
+def check_enough_have(feature: str, roster: Roster, overview: Overview) -> None:
+    """Nine in ten must, and enough of every group for a save. A server that is down is taken to lack it."""
+    ids = {server.id for server in overview.servers if feature in server.features}
+    having = {key for key in roster.by_key if key.hex() in ids}
+    placement = roster.placement
+    lacking = [server.name for server in placement.servers if server.key not in having]
+    short = sum(
+        len(having.intersection(placement.councillors(group)[:TOTAL_SHARES])) < WRITE_QUORUM
+        for group in Group(0, 0).at(placement.bits)
+    )
+    if 10 * len(lacking) > len(placement.servers):
+        cause = "it needs nine servers in ten"
+    elif short:
+        cause = f"{counted(short, 'group')} of files would have fewer than {WRITE_QUORUM} holders with it"
+    else:
+        return
+    names = ", ".join(lacking[:NAMED_SERVERS]) + (", ..." if lacking[NAMED_SERVERS:] else "")
+    raise RefusedError(
+        f"{feature!r} stays off: {cause}, and {len(lacking)} of {len(placement.servers)} lack it or are down ({names})"
+    )

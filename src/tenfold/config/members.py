@@ -1,0 +1,89 @@
+"""The cooperative's members, and how one is named.
+
+A member's key follows from their full name. That is `Jun Ito <jun@example.org>` if they were invited with a mail
+address, which tells two people of one name apart.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+
+from tenfold.config.records import read_record, write_record
+from tenfold.config.text import MAX_LIST_BYTES
+from tenfold.errors import BadInputError
+from tenfold.protocol.membership.roster import Key
+
+_WITH_MAIL = re.compile(r"(.+) <([^<>]+)>")
+
+
+class Applicant(msgspec.Struct, frozen=True):
+    """Someone who is to become a member."""
+
+    name: str
+    quota_bytes: int
+
+
+class Member(msgspec.Struct, frozen=True):
+    name: str
+    key: Key
+    quota_bytes: int
+
+
+class _Members(msgspec.Struct):
+    members: list[Member]
+
+
+def read_members(path: Path) -> list[Member]:
+    return read_record(path, _Members, MAX_LIST_BYTES).members
+
+
+def write_members(path: Path, members: list[Member]) -> None:
+    write_record(path, _Members(members))
+
+
+def full_name(name: str, mail: str) -> str:
+    return f"{name} <{mail}>" if mail else name
+
+
+def _name_and_mail(full: str) -> tuple[str, str]:
+    match = _WITH_MAIL.fullmatch(full := full.casefold())
+    return (match[1], match[2]) if match else (full, "")
+
+
+class Members:
+    def __init__(self, members: Iterable[Member]) -> None:
+        self.all = list(members)
+        self._by_full_name = {member.name.casefold(): member for member in self.all}
+        self._by_part: dict[str, list[Member]] = defaultdict(list)
+        for member in self.all:
+            for part in set(filter(None, _name_and_mail(member.name))):
+                self._by_part[part].append(member)
+
+    def find(self, text: str) -> Member | None:
+        """By full name, or else by name or mail address alone. Raises an error if that fits several."""
+        if member := self._by_full_name.get(text.casefold()):
+            return member
+        found = self._by_part.get(text.casefold(), [])
+        if len(found) > 1:
+            raise BadInputError(f"{text!r} could be {' or '.join(repr(one.name) for one in found)}; say which")
+        return found[0] if found else None
+
+    def named(self, text: str) -> Member:
+        if member := self.find(text):
+            return member
+        raise BadInputError(f"there is no member named {text!r}")
+
+    def of_rows(self, full_names: list[str]) -> list[Member | None]:
+        """Who each row of a table is. A row may have gained or lost its mail address since the member was invited."""
+        found = [self.find(full) or self._by_full_name.get(_name_and_mail(full)[0]) for full in full_names]
+        rows: dict[Member, str] = {}
+        for full, member in zip(full_names, found, strict=True):
+            if member and (other := rows.setdefault(member, full)) != full:
+                raise BadInputError(
+                    f"the rows {other!r} and {full!r} could both be the member {member.name!r}; "
+                    "invite the newcomer alone, as 'NAME <MAIL>', and try again"
+                )
+        return found

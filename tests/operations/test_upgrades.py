@@ -1,0 +1,120 @@
+"""A grid goes to the next release one server at a time, and the roster then switches its feature on."""
+
+import asyncio
+import os
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import tenfold as api
+from tenfold.admin.overview import Overview
+from tenfold.admin.upgrades import check_enough_have
+from tenfold.config.cooperative import Cooperative, Offer
+from tenfold.protocol.membership.placement import Group
+from tests.live_grid import is_alive, tenfold, wait_for
+
+ADDITIONS = {
+    "protocol/wire/features.py": 'FEATURES |= {"wave"}',
+    "protocol/wire/status_messages.py": "class Wave(Message): pass\nStatusRequest |= Wave",
+    "server/server.py": """
+import asyncio, logging
+
+class Server(Server):
+    async def start(self, *arguments):
+        self.handle(status_messages.Wave, self.on_wave)
+        await super().start(*arguments)
+        self.membership.contacts.spawn(self.wave())
+
+    async def on_wave(self, peer, request):
+        return messages.Done()
+
+    async def wave(self):
+        while await asyncio.sleep(0.5, True):
+            for key in self.membership.roster.by_key if "wave" in self.membership.roster.features else ():
+                reply = await self.peers.ask(key, status_messages.Wave(), 5)
+                logging.getLogger(__name__).info(f"waved to {key.hex()}: {type(reply).__name__}")
+""",
+}
+
+
+def next_release(folder):
+    """The environment that runs a copy of this release, with a new message that servers send each other."""
+    package = shutil.copytree(Path(api.__file__).parent, folder / "tenfold")
+    for path, code in ADDITIONS.items():
+        with (package / path).open("a") as file:
+            file.write(f"\n{code}\n")
+    (folder / "tenfold-99.0.dist-info").mkdir()
+    (folder / "tenfold-99.0.dist-info" / "METADATA").write_text("Name: tenfold\nVersion: 99.0\n")
+    return {"PYTHONPATH": str(folder)}
+
+
+async def keep_saving(home, stop):
+    """Small and large appends, none of which may fail. Returns how many were made."""
+
+    async def append(size):
+        file, records = await grid.create(b""), []
+        while not stop.is_set():
+            records.append(os.urandom(size))
+            await file.append(records[-1])
+            await asyncio.sleep(0.02 + size / 1e6)
+        async with api.connect(home) as reader:
+            assert await (await reader.open(file.cap)).read() == b"".join(records)
+        return len(records)
+
+    async with api.connect(home) as grid:
+        return await asyncio.gather(*map(append, (100, 4096, 200_000)))
+
+
+def test_a_grid_under_load_is_upgraded_one_server_at_a_time_with_no_failed_save(make_grid, tmp_path):
+    def upgrade(index):
+        os.kill(pid := grid.servers[index].pid, signal.SIGTERM)
+        wait_for(lambda: not is_alive(pid))
+        grid.command("start", index, env=release)
+        tenfold("server", "status", "--wait", "--dir", grid.settings_folder(index))
+
+    def enable(*options, code=0):
+        return tenfold("coop", "enable", "wave", "--dir", cooperative, *options, code=code).stderr.decode()
+
+    grid, release, stop = make_grid(), next_release(tmp_path / "next"), threading.Event()
+    cooperative, last = grid.folder / "cooperative", grid.servers[9].id
+    with ThreadPoolExecutor(1) as pool:
+        load = pool.submit(asyncio.run, keep_saving(grid.home, stop))
+        try:
+            for index in range(8):
+                upgrade(index)
+            assert "2 of 10 lack it or are down (server-8, server-9)" in enable(code=4)
+            report = grid.cli("status").text
+            assert "Feature wave: off, and 8 of 10" in report and report.count(" 99.0") == 8
+            upgrade(8)
+            assert "waved" not in grid.log(0)
+            (saved := tmp_path / "status.json").write_bytes(grid.cli("status", "--json").stdout)
+            assert "is not from" in enable("--status", cooperative / "members.json", code=2)
+            enable("--status", saved)
+            grid.cli("publish", cooperative / "roster")
+            wait_for(lambda: f"{last}: Refused" in grid.log(0) and f"{grid.servers[1].id}: Done" in grid.log(0))
+            assert "lacks wave" in tenfold("doctor", "--dir", grid.settings_folder(9), code=1).text
+            upgrade(9)
+            wait_for(lambda: f"{last}: Done" in grid.log(0))
+            assert "Feature wave: on, and 10 of 10" in grid.cli("status").text
+        finally:
+            stop.set()
+        assert min(load.result()) > 1
+
+
+def test_a_feature_stays_off_while_one_group_could_not_save_with_it(tmp_path):
+    roster = Cooperative.found(tmp_path / "coop", [Offer(f"s{n}", f"s{n}:1", 10**12, "") for n in range(50)]).roster
+    holders = roster.placement.councillors(Group(roster.placement.bits, 0))
+
+    def check(lacking):
+        overview = Overview.of(roster.serial, [(server, None) for server in roster.servers])
+        for line in overview.servers:
+            line.features = () if bytes.fromhex(line.id) in lacking else ("wave",)
+        check_enough_have("wave", roster, overview)
+
+    check(holders[:3])
+    with pytest.raises(api.RefusedError, match="fewer than 7 holders"):
+        check(holders[:4])
