@@ -5,7 +5,7 @@ from unittest import mock
 from tenfold.format.chunks import CHUNK_BYTES
 
 _RUN_CHUNKS = 2
-_SPLITTING_RUNS = "write.draft", "write.multipart", "read.snapshot", "local.source"
+_SPLITTING_RUNS = "write.chunk_draft", "write.multipart", "read.snapshot", "local.source"
 _SPLITTING_WINDOWS = "local.source", "read.reader", "read.readahead"
 LIMITS = (
     {
