@@ -161,6 +161,8 @@ class MemoryFile:
     async def delete(self, *, if_version=None, missing_ok=False, itself=False):
         await self.grid.turn()
         file = self if itself else self._followed()
+        if missing_ok and self._versions.get(file.cap.index, (b"",))[0] is None:
+            return
         if (file.cap.index in self._versions or not missing_ok) and if_version not in (str(file._state()[1]), None):
             raise ConflictError("the file has changed")
         await file._save(None)

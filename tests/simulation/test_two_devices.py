@@ -281,3 +281,12 @@ async def test_a_spare_copy_does_not_count_toward_calling_a_version_saved(world)
     assert {(header.parent, header.saved) for header in headers(writes)} == {(draft.header.id, base.version)}
     world.calm()
     await saving
+
+
+@simulated()
+async def test_deleting_again_is_an_error_unless_the_file_may_be_missing(world):
+    device = world.device()
+    file = await device.run(device.grid.create(b"_"))
+    deletion = await device.run(file.delete())
+    assert isinstance(await outcome(device.run(file.delete())), NotFoundError)
+    assert await device.run(file.delete(missing_ok=True)) == deletion

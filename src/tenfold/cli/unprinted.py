@@ -20,7 +20,7 @@ from tenfold.client.directory.upkeep import STALLED_UPLOAD_S
 from tenfold.client.local.fingerprints import Fingerprinted
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.local.tickets import Ticket, parse_ticket, ticket_name
-from tenfold.errors import BadInputError, NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap, parse_cap
 from tenfold.format.crypto import KEY_BYTES
 
@@ -119,8 +119,7 @@ async def unprinted_caps(grid: Grid) -> AsyncIterator[Cap]:
             if found is Presence.EXISTS:
                 yield cap
             elif found is Presence.DELETED:
-                with suppress(NotFoundError):  # The notice that frees its space may not have left.
-                    await grid.file(cap).delete(missing_ok=True)
+                await grid.file(cap).delete(missing_ok=True)  # The notice that frees its space may not have left.
                 _forget(note)
             elif time.time() > note.stat().st_mtime + STALLED_UPLOAD_S:
                 await _give_up(grid, note)

@@ -20,7 +20,14 @@ from tenfold.client.write.edits import Edit
 from tenfold.client.write.nearby import Nearby
 from tenfold.client.write.replace import replace, write_changes
 from tenfold.client.write.saver import Saver
-from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import (
+    BadInputError,
+    ConflictError,
+    DeletedError,
+    OutcomeUnknownError,
+    TenfoldError,
+    UnavailableError,
+)
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.sections import Tag
@@ -115,6 +122,7 @@ class File(Reader):
     async def delete(self, *, if_version: str | None = None, missing_ok: bool = False, itself: bool = False) -> Stat:
         """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was.
 
+        It may then also be deleted already, and the notice on which servers free it is sent again.
         With `itself`, a file that has been replaced is deleted, and not its successor.
         """
 
@@ -123,7 +131,9 @@ class File(Reader):
             draft.deleted, draft.sections = True, {}
 
         await self._in_turn()
-        return await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
+        with contextlib.suppress(*[DeletedError] * missing_ok):
+            return await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
+        return self.last_seen or Stat(0, 0, "")
 
     async def point(self, section: Callable[[Draft], Awaitable[bytes]]) -> None:
         """Give up the content, and become a pointer with this section. `format/pointer.py` makes those."""

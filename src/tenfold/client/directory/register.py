@@ -9,7 +9,6 @@ A token that is removed before it was added is listed as negative, so that it ca
 """
 
 from collections.abc import Awaitable
-from contextlib import suppress
 
 import msgspec
 
@@ -76,8 +75,7 @@ class Register:
             try:
                 return await self.file.edit(remove)
             except DeletedError:
-                with suppress(NotFoundError):  # Servers free it only on a notice, which may not have left.
-                    await self.file.delete(missing_ok=True)
+                await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
                 return False
             except NotFoundError:
                 if token == FIRST:
