@@ -12,6 +12,7 @@ import urllib.request
 import pytest
 
 import tenfold
+from tests.live_grid import wait_for
 from tests.wheels.devices import Arm, Linux, Windows
 
 pytestmark = pytest.mark.timeout(600)
@@ -21,7 +22,7 @@ AWKWARD = b"\r\n\n\x1a\0\xff" * 1000
 INTERRUPTED_BY_INPUT = """
 import os, signal, sys, threading
 from tenfold.cli.main import main
-import tenfold.frontends.webdav.serve
+import tenfold.cli.sync, tenfold.frontends.webdav.serve
 threading.Thread(target=lambda: (os.read(0, 1), signal.raise_signal(signal.SIGINT))).start()
 sys.exit(main())
 """
@@ -109,6 +110,32 @@ def test_webdav(device, directory, unused_tcp_port):
             output = server.communicate(timeout=120)[0]
         assert (server.returncode, output) == (0, b"")
     assert (directory / "f").open().read() == AWKWARD
+
+
+def test_a_synced_folder(device, directory, tmp_path):
+    def on_grid():
+        return {entry.name: (directory / entry.name).open().read() for entry in directory.entries()}
+
+    (top := tmp_path / "été").mkdir()
+    for name in "edited", "removed", "renamed", "both":
+        (top / name).write_bytes(AWKWARD)
+    command = ["sync", directory.cap(), device.path(top)]
+    device.cli(*command, "--once")
+    (directory / "edited").put(b"new"), (directory / "both").put(b"theirs"), (top / "both").write_bytes(b"mine")
+    (directory / "removed").remove(), (directory / "renamed").rename(directory / "Renamed")
+    device.cli(*command, "--once")
+    assert {path.name: path.read_bytes() for path in top.iterdir() if path.is_file()} == on_grid()
+    assert sorted(on_grid().values()) == [AWKWARD, b"mine", b"new", b"theirs"]
+    with device.start(*device.python, "-c", INTERRUPTED_BY_INPUT, *command) as running:
+        try:
+            assert running.stdout.readline().startswith(b"Syncing")
+            for content in b"one", b"two":
+                (top / "edited").write_bytes(content)
+                wait_for(lambda: on_grid()["edited"] == content)  # noqa: B023
+            wait_for(lambda: b"files, all synced (running)" in device.cli("sync", "--status", device.path(top)).stdout)
+        finally:
+            output = running.communicate(timeout=120)[0]
+        assert (running.returncode, output) == (0, b"")
 
 
 def test_the_keys_are_private_and_the_other_commands_run(device, tmp_path):

@@ -110,8 +110,8 @@ class Windows(Device):
             quiet = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
             subprocess.run(command, env=self.environment, check=True, **quiet)
         pip("download", "--dest", folder / "wheels", "--no-deps", wheel("*win_amd64.whl"), platforms=["win_amd64"])
-        # Later releases of cryptography need a library of Windows 10 that Wine 8 lacks.
-        wanted = [*_requirements("win32"), "cryptography==42.0.4"]
+        # Later releases of these two need a library of Windows 10 that Wine 8 lacks.
+        wanted = [*_requirements("win32"), "cryptography==42.0.4", "watchfiles==0.21.0"]
         pip("download", "--dest", folder / "wheels", *wanted, platforms=["win_amd64"])
         self.run("wine", prefix / "python.exe", "-m", "venv", folder / "venv")
         self.python, self.tenfold = (["wine", folder / f"venv/Scripts/{name}.exe"] for name in ("python", "tenfold"))

@@ -43,6 +43,7 @@ COMMANDS: dict[str, tuple[str, str]] = {
     "usage": ("space", "show how much of your quota is used"),
     "tidy": ("space", "free at once what interrupted commands have left behind"),
     "alias": ("alias", "keep short names for caps, the same on all your devices"),
+    "sync": ("sync", "keep a local folder and a directory the same, in both directions"),
     "mount": ("serving", "show a directory as a local folder, for any program to use"),
     "webdav": ("serving", "serve a directory to file managers"),
     "join": ("join", "set this device up from an invitation or a recovery code"),

@@ -21,7 +21,9 @@ class Tag(IntEnum):
     EDITORS = 1
     EXTENTS = 2
     SUCCESSOR = 3
+    CHANGE_LOG = 128
     OVERDRAFT = 129
+    REVIVAL = 130
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

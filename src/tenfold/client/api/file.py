@@ -242,6 +242,7 @@ class File(Reader):
                 if draft.snapshot and not await is_rotten(draft.snapshot.header):
                     raise FileExistsError
                 await draft.truncate(0)
+                draft.sections[Tag.REVIVAL] = self._peers.host.random.randbytes(8)
                 if data is not None:
                     return await source.write_to(draft.write, 0)
                 snapshot = await salvage(self._peers, self.cap.read_cap())

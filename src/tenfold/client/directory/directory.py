@@ -18,7 +18,7 @@ from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, 
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
-from tenfold.client.directory.removing import PASSES, Removal
+from tenfold.client.directory.removing import PASSES, Removal, change_log_cap
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.upkeep import Upkeep
@@ -357,6 +357,8 @@ class Directory(Upkeep):
             await self.get(entry.name)  # Finding it gone starts the chore that frees the register.
         else:
             self.later(entry.name, partial(ended, None))
+        log = change_log_cap(entry.write_cap)
+        self._chores.start(self.cap, entry.name, partial(Removal(self.session).delete_if_made, log))
         return True
 
     async def _take_holds(self, child: Cap) -> None:

@@ -30,6 +30,11 @@ def lease_cap(cap: WriteCap) -> WriteCap:
     return WriteCap(tagged_hash("lease", cap.body))
 
 
+def change_log_cap(cap: WriteCap) -> WriteCap:
+    """The file in which the devices that sync this directory announce changes. It goes when this one does."""
+    return WriteCap(tagged_hash("change-log", cap.body))
+
+
 class Removal:
     """One removal, of a file or of a whole tree."""
 
@@ -59,6 +64,7 @@ class Removal:
                     await self.delete_directory(cap, "a directory", above, recursive=True)
                 except NotFoundError:
                     await self._delete(cap, missing_ok=True)
+                    await self.delete_if_made(change_log_cap(cap))
             else:
                 await self.delete_file(cap, missing_ok=True)
             if register:
@@ -66,13 +72,14 @@ class Removal:
         self._freed.add(row)
 
     async def delete_file(self, cap: WriteCap, *, missing_ok: bool) -> None:
-        async def delete_lease() -> None:
-            if await presence(self._session.file(lease_cap(cap))) is not Presence.ABSENT:
-                await self._delete(lease_cap(cap), missing_ok=True)
-
         self._session.chores.new_keys.discard(cap)
         async with self._session.chores.freeing:
-            await together((job() for job in (partial(self._delete, cap, missing_ok=missing_ok), delete_lease)), 2)
+            jobs = partial(self._delete, cap, missing_ok=missing_ok), partial(self.delete_if_made, lease_cap(cap))
+            await together((job() for job in jobs), 2)
+
+    async def delete_if_made(self, cap: WriteCap) -> None:
+        if await presence(self._session.file(cap)) is not Presence.ABSENT:
+            await self._delete(cap, missing_ok=True)
 
     async def delete_directory(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> None:
         """Only a version that was seen empty is deleted, so an entry that another device adds is seen or refused."""
@@ -80,7 +87,7 @@ class Removal:
             with suppress(ConflictError):
                 version = await self.empty(cap, name, above, recursive=recursive)
                 await self._session.file(cap).delete(if_version=version)
-                return
+                return await self.delete_if_made(change_log_cap(cap.write_cap()))
         raise NotEmptyError(f"{name} is not empty")
 
     async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> str:

@@ -1,0 +1,205 @@
+"""The loop of a synced folder: read again what may have changed, plan, and hand the steps to the workers."""
+
+import asyncio
+import logging
+import math
+import time
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+
+from tenfold.base import system, waiting
+from tenfold.base.tasks import until_one_ends
+from tenfold.client.api.grid import Grid
+from tenfold.errors import BadInputError, DeletedError, TenfoldError
+from tenfold.format.caps import Cap
+from tenfold.frontends.sync.folder import LINGER_S, Folder
+from tenfold.frontends.sync.ignoring import IGNORE_FILE
+from tenfold.frontends.sync.planner import Do, Step, plan
+from tenfold.frontends.sync.record import UnwritableError
+from tenfold.frontends.sync.remote import RemoteTree, identity_of
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
+from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.sweep import Sweep
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Synced
+from tenfold.frontends.sync.watching import watch
+from tenfold.frontends.sync.workers import Workers, paths_of
+
+log = logging.getLogger(__name__)
+
+DELETION_S = 1.0
+"""Deletions wait until no more have come for this long: an editor may be saving, or the whole folder being emptied."""
+RESCAN_S = 300.0
+"""The system does not report every change, such as those made through a memory map."""
+IDLE_S = 15.0
+"""Connections are kept for this long after a step, since saves come in sittings."""
+RETRY_S = 5.0
+MOST_TRIES = 5
+"""How often a single pass takes up a path that keeps changing."""
+_NOTES = Do.RECORD, Do.FORGET
+
+
+class Engine:
+    def __init__(self, grid: Grid, trail: list[Cap], folder: Folder) -> None:
+        self._folder, self._record = folder, folder.record
+        self.local = LocalTree(folder.top, self._record.synced, grid.folder)
+        self.remote = RemoteTree(grid, trail, self._record.synced)
+        self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended)
+        self._dirty = {TOP}
+        self._woken = asyncio.Event()
+        self._status = Status(files=-1)
+        self._missing: set[str] = set()
+        self._deleting_at = self._worked_at = -math.inf
+        self._tries: Counter[str] | None = None
+
+    async def once(self) -> tuple[Status, int]:
+        """Returns what is left, and the exit code that goes with it."""
+        await self.remote.logs.start()
+        await until_one_ends(self._pass_once(), self._workers.work())
+        with suppress(TenfoldError):
+            await self.remote.logs.flush()
+        errors = [*self.remote.failures.values(), *(failure.error for failure in self._workers.failures.values())]
+        codes = [error.exit_code for error in errors if isinstance(error, TenfoldError)]
+        code = max((code for code in codes if code != BadInputError.exit_code), default=TenfoldError.exit_code)
+        return self._status, code if self._status.problems or self._status.waiting else 0
+
+    async def forever(self) -> None:
+        """Raises `MissingError` if the folder goes, and `DeletedError` if the directory does."""
+        await self.remote.logs.start()
+        await until_one_ends(
+            self._pass_for_ever(),
+            self._workers.work(),
+            watch(self._folder.top, self._on_local),
+            Sweep(self.remote, self._woken.set, self._is_idle).run(),
+            self._keep_house(),
+            self.remote.logs.keep_sending(),
+            self.remote.logs.listen(self._on_hints),
+        )
+
+    async def _pass_once(self) -> None:
+        tries = self._tries = Counter()
+        while True:
+            steps = await self._plan()
+            due = [step for step in steps if tries[step.path] < MOST_TRIES and not self._workers.has_failed(step)]
+            self._start(due)
+            self._show(steps)
+            if not self._workers.is_idle:
+                await self._woken.wait()
+            elif not self._dirty and self.remote.is_current:
+                await asyncio.sleep(LINGER_S if self._folder.is_lingering else 0)
+                await self._clear_replaced()
+                if not self._dirty:
+                    return
+
+    async def _pass_for_ever(self) -> None:
+        while True:
+            began_s = time.process_time()
+            try:
+                steps = await self._plan()
+            except UnwritableError as error:
+                log.warning("%s", error)
+                self._workers.give([])
+                await asyncio.sleep(RETRY_S)
+                continue
+            now = system.now()
+            self._start([step for step in steps if step.do is not Do.REMOVE_REMOTE or now >= self._deleting_at])
+            self._show(steps)
+            await asyncio.sleep(min(time.process_time() - began_s, RETRY_S) / 2)  # Planning must not crowd out work.
+            times = [self._deleting_at, *(failure.until_s for failure in self._workers.failures.values())]
+            busy = self._workers.queued > 0
+            next_s = min((at for at in times if at > now), default=now + RESCAN_S) - system.now()
+            if busy or self.remote.is_current:
+                await waiting.wait(self._woken, RETRY_S if busy else max(0, next_s))
+
+    # ---- One pass ----
+
+    async def _plan(self) -> list[Step]:
+        """Reads both sides, records where they agree, and returns the steps that are left."""
+        self._woken.clear()
+        self._workers.ended.clear()
+        dirty, self._dirty = self._dirty, set()
+        self._folder.check_present()
+        await asyncio.to_thread(self.local.scan, dirty)
+        self._folder.check_present()
+        synced = self._record.synced
+        if self._record.notes.get("folder") != self._folder.identity:
+            # It has been copied or restored, with its database. What it lacks may never have arrived.
+            self._record.put(dict.fromkeys(synced.keys() - self.local.nodes.keys()))
+            self._record.note("folder", self._folder.identity)
+        await self.remote.refresh(self.local.rules)
+        if isinstance(self.remote.failures.get(identity_of(self.remote.top)), DeletedError):
+            raise DeletedError("the directory has been deleted, or its cap taken back; the folder stays as it is")
+        steps = plan(self.local.nodes, self.remote.nodes, synced)
+        while notes := self._workers.free([step for step in steps if step.do in _NOTES]):
+            self._record.put({step.path: _agreement(step) for step in notes})
+            steps = plan(self.local.nodes, self.remote.nodes, synced)
+        self._record.flush()
+        missing = synced.keys() - self.local.nodes.keys() - self._workers.ended
+        if missing - self._missing:
+            self._deleting_at = system.now() + DELETION_S
+        self._missing = missing
+        steps = [step for step in steps if step.do not in _NOTES]
+        self._workers.keep_failures_of(steps)
+        return steps
+
+    def _start(self, steps: list[Step]) -> None:
+        """The list of what to leave out comes first, or a new device would send what the others leave out."""
+        first = [step for step in steps if step.path == IGNORE_FILE and step.do is Do.FETCH]
+        self._workers.give(self._workers.free(first if first and IGNORE_FILE not in self._workers.failures else steps))
+
+    def _show(self, steps: list[Step]) -> None:
+        problems = {path: node.skip for path, node in self.remote.nodes.items() if node.skip not in ("", LEFT_OUT)}
+        waits = {step.path: step.do.value for step in steps}
+        if not self.remote.is_checked:
+            waits.setdefault(TOP, CHECKING)
+        for path, failure in self._workers.failures.items():
+            (waits if failure.is_overtaken else problems)[path] = failure.reason
+        status = describe(self.local.nodes, self._record.synced, waits, problems)
+        if status != self._status:
+            for path, reason in status.problems.items() - self._status.problems.items() if self._tries is None else ():
+                log.warning("%s%s", f"{path!r}: " if path else "", reason)
+            with suppress(OSError):  # The disk may be full.
+                write_status(self._folder.top, status)
+            self._status = status
+
+    # ---- Between passes ----
+
+    def _is_idle(self) -> bool:
+        return self._workers.is_idle and self.remote.is_current and system.now() > self._worked_at + IDLE_S
+
+    def _on_ended(self, step: Step) -> None:
+        self._dirty.update(paths_of(step))
+        self._worked_at = system.now()
+        if self._tries is not None:
+            self._tries[step.path] += 1
+        if not self._workers.has_more_like(step):
+            self._woken.set()
+
+    def _on_local(self, paths: Iterable[str]) -> None:
+        self._dirty.update(paths)
+        self._woken.set()
+
+    def _on_hints(self, hints: set[str] | None) -> None:
+        self.remote.take_hints(hints)
+        self._woken.set()
+
+    async def _clear_replaced(self) -> None:
+        for place in await self._folder.clear_replaced():
+            log.warning("a program wrote to a file while it was being replaced; that version is now %r", place)
+            self._on_local([TOP])
+
+    async def _keep_house(self) -> None:
+        scanned_at = system.now()
+        while True:
+            await asyncio.sleep(2 * LINGER_S)
+            self._folder.check_present()
+            with suppress(OSError, UnwritableError):
+                await self._clear_replaced()
+            if system.now() > scanned_at + RESCAN_S:
+                scanned_at = system.now()
+                self._on_local([TOP])
+
+
+def _agreement(step: Step) -> Synced | None:
+    return Synced(step.local, step.remote) if step.do is Do.RECORD and step.local and step.remote else None

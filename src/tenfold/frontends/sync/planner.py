@@ -1,0 +1,243 @@
+"""What to do next, as a pure function of the three trees. Every rule of a synced folder is here.
+
+A side has *changed* a path if its node differs from the one that it had when the sides last agreed.
+
+| The folder | The grid | Step |
+|---|---|---|
+| changed the file | did not | Send it, on condition that the grid still has that version |
+| either | changed the file | Fetch it. If the contents differ and both changed, the folder's gets a conflict name |
+| removed it | did not change it | Remove it from the grid, on the same condition |
+| removed it | changed it | Fetch it: an edit beats a deletion |
+| moved it | still has it in the old place | Move it on the grid |
+| has one kind of thing | has another | Remove the unchanged one, or else give the folder's a conflict name |
+
+The rules for removing and moving also hold with the sides swapped. A directory is removed only once it is empty, and
+it counts as changed if anything under it is.
+
+A plan holds only the steps that can start now, in any order. The caller carries some out, looks again, and asks for a
+new plan. So no list of work is kept, and being killed is no special case. The trees may be out of date, since each step
+checks that what it destroys is what the plan saw.
+"""
+
+import enum
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tenfold.client.directory.entry import Kind
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Local, Remote, Synced, above, is_within, parent_of
+
+
+class Do(enum.Enum):
+    """Each value is what a member is told of a step that waits."""
+
+    RECORD = "record"
+    FORGET = "forget"
+    REFILL = "fetch everything again, because the folder was emptied"
+    MERGE = "compare it afresh, because it was revived"
+    SEND = "send the change"
+    FETCH = "fetch"
+    ADD_REMOTE = "add to the grid"
+    ADD_LOCAL = "add to the folder"
+    REMOVE_REMOTE = "remove from the grid"
+    REMOVE_LOCAL = "remove from the folder"
+    MOVE_REMOTE = "move on the grid"
+    MOVE_LOCAL = "move in the folder"
+    MOVE_RECORD = "note that both sides have moved it"
+    MODE_REMOTE = "set the mode on the grid"
+    MODE_LOCAL = "set the mode in the folder"
+    SET_ASIDE = "give it a conflict name"
+
+
+class Step(NamedTuple):
+    do: Do
+    path: str
+    local: Local | None = None
+    remote: Remote | None = None
+    synced: Synced | None = None
+    to: str = ""
+    """Where a move leads."""
+
+
+def plan(local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced]) -> list[Step]:
+    planning = _Planning(local, remote, synced)
+    if revived := planning.revived():
+        return [Step(Do.MERGE, path) for path in revived]
+    if planning.is_emptied():
+        return [Step(Do.REFILL, TOP)]
+    # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
+    return planning.steps(patient=True) or planning.steps(patient=False)
+
+
+def has_changed(node: Local | Remote, was: Local | Remote | None) -> bool:
+    """Editors give a local file a new identity at each save, so only its content counts."""
+    if was is None or (node.kind, node.content) != (was.kind, was.content):
+        return True
+    return isinstance(node, Remote) and node.kind is Kind.FILE and (node.identity != was.identity or not node.content)
+
+
+def is_revived(node: Remote, was: Remote) -> bool:
+    return node.identity == was.identity and node.revival != was.revival
+
+
+def _with_notice(step: Step) -> Step:
+    """A deletion is recorded before it is followed.
+
+    Otherwise, if the step were cut off and the deleted thing came back, the other side would seem to have deleted it.
+    This way whatever comes back counts as changed, and stays.
+    """
+    assert step.synced
+    local, remote = step.synced.local, step.synced.remote
+    if step.do is Do.REMOVE_LOCAL:
+        remote = replace(remote, content=UNKNOWN)
+    else:
+        local = replace(local, content=UNKNOWN, settled=False)
+    return step if Synced(local, remote) == step.synced else Step(Do.RECORD, step.path, local, remote, step.synced)
+
+
+def _is_same(node: Local | Remote | None, was: Local | Remote) -> bool:
+    """A symlink on the grid has no identity, only its target."""
+    return node is not None and (node.kind, node.identity or node.content) == (was.kind, was.identity or was.content)
+
+
+class _Side:
+    """The folder or the grid, with the steps that bring its changes to the other."""
+
+    def __init__(self, tree: Mapping[str, Local | Remote], synced: Mapping[str, Synced], *, is_local: bool) -> None:
+        self.tree = tree
+        self.was: dict[str, Local | Remote] = {p: s.local if is_local else s.remote for p, s in synced.items()}
+        self.add_there = Do.ADD_REMOTE if is_local else Do.ADD_LOCAL
+        self.move_there = Do.MOVE_REMOTE if is_local else Do.MOVE_LOCAL
+        self.remove_here = Do.REMOVE_LOCAL if is_local else Do.REMOVE_REMOTE
+        self.unlike = [path for path, node in tree.items() if node != self.was.get(path)]
+        self.gone = self.was.keys() - tree.keys()
+        changed = [path for path in self.unlike if not tree[path].skip and has_changed(tree[path], self.was.get(path))]
+        self.kept = {*changed, *(directory for path in changed for directory in above(path))}
+        """What must outlast a deletion on the other side."""
+
+    @cached_property
+    def parents(self) -> set[str]:
+        return {parent_of(path) for path in self.tree}
+
+    def is_directory(self, path: str) -> bool:
+        return path in self.tree and self.tree[path].kind is Kind.DIRECTORY
+
+    def moves(self) -> Iterator[tuple[str, str]]:
+        """A name that is used again has been saved to, as editors do it, so only one that is gone can have moved."""
+        sources = {(self.was[path].kind, self.was[path].identity): path for path in sorted(self.gone)}
+        for path in sorted(self.unlike):
+            node = self.tree[path]
+            new = node.identity and path not in self.was and node.skip != LEFT_OUT
+            if new and (source := sources.pop((node.kind, node.identity), None)):
+                yield source, path
+
+
+class _Planning:
+    def __init__(self, local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced]) -> None:
+        self._local, self._remote, self._synced = local, remote, synced
+        self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
+        self._sides = (self._here, self._there), (self._there, self._here)
+        skips = [(path, side.tree[path].skip) for side, _ in self._sides for path in side.unlike]
+        self._skipped = {path for path, skip in skips if skip}
+        self._left_out = {path for path, skip in skips if skip == LEFT_OUT}
+        self._paths = sorted({path for side, _ in self._sides for path in (*side.unlike, *side.gone)})
+
+    def revived(self) -> list[str]:
+        """What these lack on the grid was lost with its disks. Nobody has deleted it, and it may be only here."""
+        pairs = ((path, self._remote[path], self._synced.get(path)) for path in self._there.unlike)
+        return [path for path, node, was in pairs if was and not node.skip and is_revived(node, was.remote)]
+
+    def is_emptied(self) -> bool:
+        """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them."""
+
+        def shown(tree: Mapping[str, Local | Remote]) -> list[str]:
+            files = (path for path, node in tree.items() if node.kind is not Kind.DIRECTORY and not node.skip)
+            return [path for path in files if not path.startswith(".")]
+
+        here = self._here
+        if not here.gone or not (had := shown(here.was)):
+            return False
+        moved = {source for source, _ in here.moves()}
+        if any(path in here.tree or path in moved or is_within(path, self._skipped) for path in had):
+            return False
+        return len(had) > 1 or not shown(here.tree)
+
+    def steps(self, *, patient: bool) -> list[Step]:
+        held = set(self._skipped)
+        steps = self._moves(held, patient=patient)
+        for path in self._paths:
+            if not is_within(path, held):
+                do = self._decide(path)
+            else:
+                # Or taking a pattern out again would delete what was removed here while it was left out.
+                do = Do.FORGET if path in self._synced and is_within(path, self._left_out) else None
+            if do:
+                steps.append(self._step(do, path))
+            if do is Do.SET_ASIDE:
+                held.add(path)
+        return steps
+
+    def _moves(self, held: set[str], *, patient: bool) -> list[Step]:
+        """Adds both ends of each move to `held`, whether it starts now or has to wait."""
+        steps: list[Step] = []
+        moving: set[str] = set()
+        unmatched = []
+        found = [(source, to, side, other) for side, other in self._sides for source, to in side.moves()]
+        for source, to, side, other in sorted(found, key=lambda move: move[:2]):
+            was, old, new = other.was[source], other.tree.get(source), other.tree.get(to)
+            # The grid has both names after a move that was cut off, and then the move is repeated.
+            to_do = old and old.kind is was.kind and not new
+            to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))
+            if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):
+                held |= {source, to}
+            elif not (to_do or _is_same(new, was)):
+                unmatched.append((source, to))
+            elif other.is_directory(parent_of(to)):
+                steps.append(self._step(side.move_there if to_do else Do.MOVE_RECORD, source, to))
+                moving |= {source, to}
+            elif patient:
+                held |= {source, to}
+        held |= moving
+        held.update([to for source, to in unmatched if is_within(source, held)])
+        return steps
+
+    def _decide(self, path: str) -> Do | None:
+        local, remote = self._local.get(path), self._remote.get(path)
+        if not (local or remote):
+            return Do.FORGET
+        if local and remote and local.kind is remote.kind:
+            if local.kind is Kind.FILE:
+                return self._decide_file(local, remote, self._synced.get(path))
+            if local.content == remote.content:
+                return Do.RECORD
+        for side, other in self._sides:
+            if path in side.tree and path not in side.kept:
+                if path not in side.parents:
+                    return side.remove_here
+                if path not in other.tree or not any(path in above(skipped) for skipped in self._skipped):
+                    return None  # What it holds goes first. What is skipped never does.
+        if local and remote:
+            return Do.SET_ASIDE
+        side, other = self._sides[not local]
+        if not other.is_directory(parent_of(path)):
+            return None
+        return Do.FETCH if remote and remote.kind is Kind.FILE else side.add_there
+
+    @staticmethod
+    def _decide_file(local: Local, remote: Remote, was: Synced | None) -> Do:
+        if not was or has_changed(remote, was.remote):
+            return Do.FETCH
+        if has_changed(local, was.local):
+            return Do.SEND
+        if local.executable != remote.executable:
+            if local.executable != was.local.executable:
+                return Do.MODE_REMOTE
+            if remote.executable != was.remote.executable:
+                return Do.MODE_LOCAL
+        return Do.RECORD
+
+    def _step(self, do: Do, path: str, to: str = "") -> Step:
+        step = Step(do, path, self._local.get(path), self._remote.get(path), self._synced.get(path), to)
+        return _with_notice(step) if do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE) else step

@@ -1,0 +1,259 @@
+"""The grid's tree: each directory's entries and each file's version, read again only when there is reason to."""
+
+import itertools
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from stat import S_IXUSR
+
+from tenfold.base import system
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.names import fold
+from tenfold.client.read.snapshot import Stat
+from tenfold.errors import DeletedError, TenfoldError
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.sections import Tag
+from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
+from tenfold.frontends.sync.content import ChangedError
+from tenfold.frontends.sync.ignoring import Rules
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Remote, Synced, above, child_of, name_of, parent_of
+
+FILES_AT_ONCE = 256
+"""So many are checked between two plans, so that checking a large tree holds up no change."""
+_MOST_NAMES = 2
+"""A directory has two while it is being moved. With no limit, one that holds itself would make an endless tree."""
+
+
+def identity_of(cap: Cap) -> str:
+    return cap.index.hex()
+
+
+def node_of(entry: Entry, version: str = "", revival: bytes = b"") -> Remote:
+    if not entry.cap:
+        return Remote(entry.kind, entry.target.encode())
+    executable = entry.kind is Kind.FILE and bool(entry.mode & S_IXUSR)
+    return Remote(entry.kind, version.encode(), identity_of(entry.cap), executable, revival)
+
+
+class RemoteTree:
+    """`trail` is the directories on the path to the one that is synced, which is the last."""
+
+    def __init__(self, grid: Grid, trail: list[Cap], synced: Mapping[str, Synced]) -> None:
+        self.grid, self.top = grid, trail[-1]
+        self.logs = ChangeLogs(grid, self.top)
+        self._trail = [grid.file(cap) for cap in trail]
+        self._paths: dict[str, str] = {}
+        self._with_logs: set[str] = set()
+        self._revivals: dict[str, bytes] = {}
+        self.nodes: dict[str, Remote] = {}
+        self.entries: dict[str, Entry] = {}
+        self.caps: dict[str, Cap] = {}
+        """By identity, as are the next two."""
+        self.stats: dict[str, Stat] = {}
+        self.failures: dict[str, TenfoldError] = {}
+        self._synced = synced
+        self._listings: dict[str, list[Entry]] = {}
+        self._deleted: set[str] = set()
+        """Found so since the tree was last built."""
+        self._stale: set[str] = set()
+        self._unchecked: set[str] = set()
+        """Files that are less likely to have changed than the stale ones."""
+        self._hints: set[str] = set()
+        self._unannounced: set[str] = set()
+        self._rules: Rules | None = None
+        self._outdated = True
+
+    # ---- Reasons to look ----
+
+    @property
+    def is_current(self) -> bool:
+        return not (self._stale or self._unchecked or self._hints or self._outdated)
+
+    @property
+    def is_checked(self) -> bool:
+        return not self._unchecked
+
+    def suspect(self, identity: str, *, unannounced: bool = False) -> None:
+        self._stale.add(identity)
+        if unannounced:
+            self._unannounced.add(identity)
+
+    def take_hints(self, hints: set[str] | None) -> None:
+        if hints is None:
+            self._stale.update(self._listings)
+            self._unchecked.update(self.stats.keys() - self._listings.keys())
+        else:
+            self._hints |= hints
+
+    def note(self, identity: str, stat: Stat, revival: bytes = b"") -> None:
+        """A step has read or saved this version."""
+        self.stats[identity], self._revivals[identity] = stat, revival
+        self._outdated = True
+
+    # ---- For steps ----
+
+    def announce(self, identity: str) -> None:
+        """Tells every folder that has this file or directory, also those that sync a directory above or below."""
+        path = self._paths.get(identity, TOP)
+        around = (self.entries[at].cap for at in (path, *above(path)) if at in self.entries)
+        inside = [cap for cap in around if cap and identity_of(cap) in self._with_logs]
+        self.logs.announce(identity, [self.top, *inside, *(file.cap for file in self._trail if log_of(file))])
+
+    def entry(self, path: str, seen: Remote) -> Entry:
+        entry = self.entries.get(path)
+        if not entry or node_of(entry).identity != seen.identity:
+            raise ChangedError
+        return entry
+
+    def holder(self, path: str) -> Directory:
+        """The directory that has, or is to have, this path's name."""
+        entry = self.entries.get(parent_of(path))
+        if not (entry and entry.cap and entry.cap.directory):
+            raise ChangedError
+        return self.grid.directory(entry.cap)
+
+    @contextmanager
+    def doubting(self, identity: str) -> Iterator[None]:
+        """Around a use of a file. If that fails, the file may have changed, or a save have taken effect after all."""
+        try:
+            yield
+        except BaseException:
+            self.suspect(identity, unannounced=True)
+            raise
+
+    @contextmanager
+    def changing(self, directory: Directory) -> Iterator[None]:
+        """Around a change to its names."""
+        with self.doubting(identity_of(directory.cap)):
+            yield
+        self.suspect(identity_of(directory.cap))
+        self.announce(identity_of(directory.cap))
+
+    def spelling(self, path: str) -> str:
+        return self.entries[path].name if path in self.entries else name_of(path)
+
+    # ---- Looking ----
+
+    async def refresh(self, rules: Rules) -> None:
+        """The tree changes only at the very end, so the steps that run meanwhile see the one that was planned on."""
+        if self._hints:
+            self._stale.update(identity for identity in self.caps if identity[:HINT_DIGITS] in self._hints)
+            self._hints = set()
+        due = self._stale | set(itertools.islice(self._unchecked, FILES_AT_ONCE))
+        self._stale, self._unchecked = set(), self._unchecked - due
+        await each([self.caps[identity] for identity in due if identity in self.caps], self._look)
+        if rules is not self._rules or self._outdated:
+            self._rules = rules
+            while unlisted := self._build(rules):
+                await each(unlisted, self._look)
+
+    async def _look(self, cap: Cap) -> None:
+        identity, file = identity_of(cap), self.grid.file(cap)
+        revival = self._revivals.get(identity, b"")
+        before, unannounced = self.stats.get(identity), identity in self._unannounced
+        self._unannounced.discard(identity)
+        try:
+            if cap.directory:
+                changed = await self._list(cap, unannounced=unannounced)
+            stat = (cap.directory and file.last_seen) or await file.stat()
+        except TenfoldError as error:
+            if isinstance(error, DeletedError) and not isinstance(self.failures.get(identity), DeletedError):
+                self._deleted.add(identity)
+            self.failures[identity], self._outdated = error, True
+            return
+        self._revivals[identity] = file.latest.header.section(Tag.REVIVAL) if file.latest else b""
+        if log_of(file):
+            self._with_logs.add(identity)
+        if not cap.directory:
+            changed = not before or before.version != stat.version
+        if self.stats.get(identity) is before:
+            self.stats[identity] = stat
+        else:
+            self._stale.add(identity)  # A step has noted a version meanwhile, and either may be the newer.
+        if self.failures.pop(identity, None) or changed or self._revivals[identity] != revival:
+            self._outdated = True
+        if changed and unannounced:
+            self.announce(identity)
+
+    async def _list(self, cap: Cap, *, unannounced: bool) -> bool:
+        """Returns whether the entries have changed."""
+        identity, directory = identity_of(cap), self.grid.directory(cap)
+        deleted = {what for what, error in self.failures.items() if isinstance(error, DeletedError)}
+        old, entries = self._listings.get(identity), []
+        for entry in await directory.entries():
+            if not (entry.cap and identity_of(entry.cap) in deleted and entry.counted and not entry.next_cap):
+                entries.append(entry)
+            elif isinstance(cap, WriteCap):
+                with suppress(TenfoldError):  # A device has deleted the file, and not yet removed its name.
+                    await directory.remove(entry.name, seen=entry)
+        if unannounced and {entry.cap for entry in old or ()} - {entry.cap for entry in entries}:
+            # What is gone may have been moved, and nobody has said where.
+            others = [self.caps[other] for other in self._listings if other != identity and other in self.caps]
+            await each(others, self._look)
+        self._listings[identity] = entries
+        return entries != old
+
+    def _build(self, rules: Rules) -> list[Cap]:
+        """Returns the directories that have to be listed first, if there are any."""
+        nodes: dict[str, Remote] = {}
+        entries, caps, unlisted = {}, {}, []
+        entered: Counter[str] = Counter()
+        waiting = [(TOP, Entry.for_cap("", self.top, owned=True))]
+        for path, entry in waiting:
+            identity = identity_of(entry.cap) if entry.cap else ""
+            if identity in self._deleted and path != TOP:
+                self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
+            if skip := _reason_to_skip(path, entry, rules):
+                nodes[path] = Remote(entry.kind, skip=skip)
+                continue
+            entries[path] = entry
+            if identity in self.failures:
+                nodes[path] = Remote(entry.kind, identity=identity, skip=str(self.failures[identity]))
+            elif entry.kind is Kind.FILE:
+                nodes[path] = self._file_node(path, identity, entry)
+            elif entry.kind is Kind.SYMLINK:
+                nodes[path] = node_of(entry)
+            elif entered[identity] >= _MOST_NAMES:
+                nodes[path] = Remote(entry.kind, identity=identity, skip="this directory has too many other names")
+            elif identity in self._listings:
+                entered[identity] += 1
+                nodes[path] = node_of(entry, revival=self._revivals[identity])
+                waiting += [(child_of(path, fold(below.name)), below) for below in self._listings[identity]]
+            elif entry.cap:
+                unlisted.append(entry.cap)
+            if entry.cap:
+                caps[identity] = entry.cap
+        if not unlisted:
+            self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
+            self._paths = {node.identity: path for path, node in nodes.items()}
+            self._deleted.clear()
+            for known in self._listings, self.stats, self.failures, self._revivals:
+                for identity in known.keys() - caps.keys():
+                    del known[identity]
+        return unlisted
+
+    def _file_node(self, path: str, identity: str, entry: Entry) -> Remote:
+        """A file that was synced is taken to be unchanged until it has been checked. A new one needs no check."""
+        synced = self._synced.get(path)
+        was = synced.remote if synced and synced.remote.identity == identity else None
+        if was and identity not in self.stats:
+            self.stats[identity] = Stat(0, 0, "" if was.content == UNKNOWN else was.content.decode())
+            self._unchecked.add(identity)
+        version = self.stats[identity].version if identity in self.stats else ""
+        return node_of(entry, version, self._revivals.get(identity, was.revival if was else b""))
+
+
+def _reason_to_skip(path: str, entry: Entry, rules: Rules) -> str:
+    if path == TOP:
+        return ""
+    if rules.leaves_out(path, entry.kind is Kind.DIRECTORY):
+        return LEFT_OUT
+    if fault := system.fault_in_name(entry.name):
+        return f"the grid has it, but it cannot be a name here: {fault}"
+    if entry.kind is Kind.DIRECTORY and not entry.counted:
+        # Deleting it here would otherwise delete someone else's files.
+        return "it is a link to a directory that lives elsewhere; sync that as a folder of its own"
+    return ""

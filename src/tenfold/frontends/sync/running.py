@@ -1,0 +1,99 @@
+"""Starting a synced folder, for one pass or for good."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing, suppress
+from pathlib import Path
+
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.errors import NotDirectoryError
+from tenfold.client.directory.path import GridPath
+from tenfold.errors import BadInputError, DeletedError, NotFoundError, UnavailableError
+from tenfold.format.caps import Cap
+from tenfold.frontends.sync.engine import RETRY_S, Engine
+from tenfold.frontends.sync.folder import Folder, MissingError, mark_of
+from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
+from tenfold.frontends.sync.trees import TOP
+
+log = logging.getLogger(__name__)
+
+LOOK_S = 1.0
+"""How often a folder that has gone is looked for."""
+
+
+async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int]:
+    """Returns what is left, and the exit code that goes with it."""
+    trail = await _locate(place)
+    with closing(Folder(top, grid.folder)) as folder:
+        _bind(folder, place, trail[-1])
+        return await Engine(grid, trail, folder).once()
+
+
+async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], None]) -> None:
+    """Until it is cancelled. It outlasts the loss of the network, and of the folder."""
+    known = grid.folder and mark_of(top, grid.folder).exists()
+    trail = None if known else await _locate(place)  # A mistyped command should leave nothing behind.
+    while True:
+        try:
+            with closing(Folder(top, grid.folder)) as folder:
+                with suppress(OSError):  # The last run's status no longer holds.
+                    write_status(top, Status(waiting={TOP: CHECKING}))
+                trail = trail or await _locate_patiently(place, folder, grid.folder)
+                _bind(folder, place, trail[-1])
+                on_ready()
+                await Engine(grid, trail, folder).forever()
+        except DeletedError:
+            if not trail or trail[-1] == (trail := await _locate(place))[-1]:
+                raise
+        except MissingError as error:
+            log.warning("%s", error)
+        await asyncio.sleep(LOOK_S)
+        while not (top / OWN_FOLDER).is_dir():
+            await asyncio.sleep(LOOK_S)
+
+
+def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
+    """A slip in the command must not pour a private folder into a shared directory.
+
+    The same path may come to lead to a new cap, as after `tenfold unshare`. The two sides are then compared afresh.
+    """
+    record = folder.record
+    path = "/".join([place.root.index.hex() if isinstance(place.root, Cap) else place.root, *place.names]).encode()
+    if record.synced and record.notes.get("directory") != cap.index:
+        if record.notes.get("path") != path:
+            raise BadInputError(
+                f"{folder.top} is synced with another directory. To merge it with this one, delete {folder.own} first"
+            )
+        record.move(TOP, None)
+    record.note("directory", cap.index)
+    record.note("path", path)
+
+
+async def _locate(place: GridPath) -> list[Cap]:
+    """The directories on the way there."""
+    trail = await place.trail()
+    if not ((cap := trail[-1].cap) and cap.directory):
+        raise NotDirectoryError(f"{place} is not a directory")
+    cap.read_cap()
+    return [entry.cap for entry in trail if entry.cap]
+
+
+async def _locate_patiently(place: GridPath, folder: Folder, private: Path | None) -> list[Cap]:
+    """A laptop may start with no network. Its member can still see what waits."""
+    local, told = LocalTree(folder.top, folder.record.synced, private), False
+    while True:
+        try:
+            return await _locate(place)
+        except NotFoundError:
+            raise
+        except UnavailableError as error:
+            if not told:
+                log.warning("%s; trying again", error)
+            told = True
+            folder.check_present()
+            await asyncio.to_thread(local.scan, [TOP])
+            write_status(folder.top, describe(local.nodes, folder.record.synced, {}, {TOP: str(error)}))
+        await asyncio.sleep(RETRY_S)

@@ -1,0 +1,171 @@
+"""The local tree. A scan reads only the files whose stamps have changed, and never follows a symlink."""
+
+import os
+import stat
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.names import clean_name, fold
+from tenfold.client.local.source import check_size
+from tenfold.errors import BadInputError
+from tenfold.frontends.sync import databases
+from tenfold.frontends.sync.content import digest_of, stamp_of
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules
+from tenfold.frontends.sync.system import identity_of
+from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
+    TOP,
+    Local,
+    Synced,
+    above,
+    child_of,
+    is_within,
+    name_of,
+    parent_of,
+)
+
+SETTLED_NS = 3 * 10**9
+"""Two writes this close may get one timestamp. FAT's are 2 s apart."""
+_JUNCTION = 0xA0000003
+"""How Windows marks a directory that leads elsewhere."""
+_KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
+
+
+class LocalTree:
+    """`private` is the device's own folder, whose keys must never be synced."""
+
+    def __init__(self, top: Path, synced: Mapping[str, Synced], private: Path | None = None) -> None:
+        self.top = top
+        self.nodes: dict[str, Local] = {}
+        self.rules = Rules()
+        self.files_read = 0
+        self._synced = synced
+        self._private = os.path.realpath(private) if private else None
+        self._names: dict[str, dict[str, str]] = {}
+        """For each directory that was entered, its names as the disk spells them, by their form NFC."""
+        self._device = 0
+
+    def on_disk(self, path: str) -> str:
+        steps = [(parent_of(at), name_of(at)) for at in (path, *above(path)) if at]
+        return os.path.join(self.top, *(self._names.get(parent, {}).get(name, name) for parent, name in steps[::-1]))
+
+    def kind_now(self, path: str) -> Kind | None:
+        """What has exactly this name, also on a disk that ignores case."""
+        with suppress(FileNotFoundError, NotADirectoryError):
+            found = os.lstat(place := self.on_disk(path))
+            if name_of(path) in map(fold, os.listdir(os.path.dirname(place))):
+                return _KINDS.get(stat.S_IFMT(found.st_mode))
+        return None
+
+    def scan(self, paths: Iterable[str]) -> None:
+        """Looks again at these paths and all under them."""
+        try:
+            rules = self.rules.reread(self.top)
+        except (BadInputError, OSError) as error:
+            return self._skip(TOP, f"nothing is synced until {IGNORE_FILE} can be used: {error}")
+        wanted = set(map(self._first_unknown, paths)) if rules is self.rules and self._names else {TOP}
+        self.rules = rules
+        if TOP in wanted:
+            with suppress(OSError):  # Listing it then fails too.
+                self._device = os.stat(self.top).st_dev
+            self.nodes[TOP] = Local(Kind.DIRECTORY)
+            return self._enter(TOP, None)
+        by_parent: dict[str, set[str]] = {}
+        for path in wanted:
+            if not is_within(parent := parent_of(path), wanted):
+                by_parent.setdefault(parent, set()).add(name_of(path))
+        for parent, names in sorted(by_parent.items()):
+            if parent in self._names:
+                self._enter(parent, names)
+
+    def _first_unknown(self, path: str) -> str:
+        return next((at for at in (path, *above(path)) if parent_of(at) in self._names), TOP)
+
+    def _enter(self, top: str, only: set[str] | None) -> None:
+        """Names always come from a listing. Asking for one by name would find `Notes` under `notes` on some disks."""
+        waiting = [(top, only)]
+        while waiting:
+            directory, only = waiting.pop()
+            place = self.on_disk(directory)
+            try:
+                listed = os.listdir(place)
+            except OSError as error:
+                self._skip(directory, _unreadable(error))
+                continue
+            names, twins = {}, set()
+            for spelling in listed:
+                if (name := fold(spelling)) in names:
+                    twins.add(name)
+                names[name] = spelling
+            old, self._names[directory] = self._names.get(directory, {}), names
+            for name in old.keys() - names.keys():
+                self._drop(child_of(directory, name))
+            for name, spelling in names.items():
+                path = child_of(directory, name)
+                if only is not None and name not in only and path in self.nodes:
+                    continue
+                node = self._look(path, os.path.join(place, spelling))
+                if name in twins and not (node and node.skip):
+                    node = Local(Kind.FILE, skip="two names here differ only in their Unicode form; rename one")
+                if node and node.kind is Kind.DIRECTORY and not node.skip:
+                    waiting.append((path, None))
+                elif path in self._names or not node:
+                    self._drop(path)
+                if node:
+                    self.nodes[path] = node
+
+    def _look(self, path: str, place: str) -> Local | None:
+        kind, identity = Kind.FILE, ""
+        try:
+            found = os.lstat(place)
+            if (mode := stat.S_IFMT(found.st_mode)) not in _KINDS:
+                return Local(kind, skip=LEFT_OUT)  # A socket, pipe or device has no content.
+            kind = _KINDS[mode]
+            left_out = self.rules.leaves_out(path, kind is Kind.DIRECTORY) or place == self._private
+            if left_out or (kind is Kind.FILE and databases.is_companion(place)):
+                return Local(kind, skip=LEFT_OUT)
+            stamp = stamp_of(found)
+            known = self.nodes.get(path) or ((was := self._synced.get(path)) and was.local)
+            if known and known.settled and known.stamp == stamp:
+                return known
+            identity = identity_of(place, found)
+            clean_name(name_of(path))
+            return self._read(place, found, kind, identity)
+        except FileNotFoundError:
+            return None
+        except BadInputError as error:
+            return Local(kind, identity=identity, skip=str(error))
+        except OSError as error:
+            return Local(kind, identity=identity, skip=_unreadable(error))
+
+    def _read(self, place: str, found: os.stat_result, kind: Kind, identity: str) -> Local:
+        if kind is Kind.SYMLINK:
+            return Local(kind, os.fsencode(os.readlink(place)), identity)
+        if kind is Kind.DIRECTORY:
+            # If it were synced, unmounting it would look like deleting all that it holds.
+            mounted = found.st_dev != self._device or getattr(found, "st_reparse_tag", 0) == _JUNCTION
+            skip = "another disk is mounted here; sync it as a folder of its own" if mounted else ""
+            return Local(kind, identity=identity, skip=skip)
+        check_size(found.st_size)
+        self.files_read += 1
+        settled = all(abs(time.time_ns() - at) > SETTLED_NS for at in (found.st_mtime_ns, found.st_ctime_ns))
+        digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
+        return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
+
+    def _skip(self, directory: str, reason: str) -> None:
+        identity = self.nodes[directory].identity if directory in self.nodes else ""
+        self._drop(directory)
+        self.nodes[directory] = Local(Kind.DIRECTORY, identity=identity, skip=reason)
+
+    def _drop(self, top: str) -> None:
+        waiting = [top]
+        while waiting:
+            self.nodes.pop(path := waiting.pop(), None)
+            waiting += (child_of(path, name) for name in self._names.pop(path, ()))
+
+
+def _unreadable(error: OSError) -> str:
+    return f"it cannot be read: {error.strerror}"

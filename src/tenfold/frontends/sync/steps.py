@@ -1,0 +1,335 @@
+"""Carrying out one step of a plan.
+
+Each step changes one side, and only then records the new agreement. If it is cut off between the two, the next plan
+finds the same change on both sides. Each checks at the last moment that it destroys only what the plan saw.
+"""
+
+import asyncio
+import logging
+import os
+import stat
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import ExitStack, aclosing, contextmanager, suppress
+from pathlib import Path
+from typing import IO, cast
+
+from msgspec.structs import replace
+
+from tenfold.base import system
+from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.errors import PathError
+from tenfold.client.read.reuse import stream_like
+from tenfold.client.read.snapshot import Snapshot
+from tenfold.format.sections import Tag
+from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, stamp_of
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
+from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.system import identity_of as local_identity_of
+from tenfold.frontends.sync.trees import Local, Remote, Synced, above, parent_of
+
+log = logging.getLogger(__name__)
+
+WRITER_S = 2.0
+"""How long a file that is open for writing is given to be closed. A log never is, and is then sent as it stands."""
+
+
+class Steps:
+    def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
+        self._folder, self._local, self._remote = folder, local, remote
+        self._record = folder.record
+        self._grid = remote.grid
+        self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
+            Do.SEND: self._send,
+            Do.FETCH: self._fetch,
+            Do.ADD_REMOTE: self._add_remote,
+            Do.ADD_LOCAL: self._add_local,
+            Do.REMOVE_REMOTE: self._remove_remote,
+            Do.REMOVE_LOCAL: self._remove_local,
+            Do.MOVE_REMOTE: self._move_remote,
+            Do.MOVE_LOCAL: self._move_local,
+            Do.MOVE_RECORD: self._move_record,
+            Do.MODE_REMOTE: self._mode_remote,
+            Do.MODE_LOCAL: self._mode_local,
+            Do.SET_ASIDE: self._set_aside,
+            Do.MERGE: self._merge,
+            Do.REFILL: self._refill,
+        }
+
+    async def run(self, step: Step) -> None:
+        self._folder.check_present()
+        await self._methods[step.do](step)
+
+    # ---- Changing the grid ----
+
+    async def _send(self, step: Step) -> None:
+        assert step.local and step.remote
+        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        with ExitStack() as stack:
+            data = await self._open(step.path, step.local, stack)
+            with self._remote.doubting(step.remote.identity):
+                saved = await self._grid.file(entry.write_cap).replace(data, if_version=step.remote.content.decode())
+        self._remote.note(step.remote.identity, saved, step.remote.revival)
+        self._remote.announce(step.remote.identity)
+        # A file that has lost its name can be saved to until it is freed. Unrecorded, the edit beats that deletion.
+        if not ((now := await holder.get(entry.name)) and now.names_same(entry)):
+            self._remote.suspect(identity_of(holder.cap), unannounced=True)
+            raise ChangedError
+        self._agree(step, step.local, node_of(entry, saved.version, step.remote.revival))
+
+    async def _add_remote(self, step: Step) -> None:
+        assert step.local
+        holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
+        name, found, version = os.path.basename(place), os.lstat(place), ""
+        with self._remote.changing(holder), ExitStack() as stack:
+            if step.local.kind is Kind.SYMLINK:
+                entry = await holder.symlink(name, os.fsdecode(step.local.content))
+            elif step.local.kind is Kind.DIRECTORY:
+                entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
+            else:
+                data = await self._open(step.path, step.local, stack)
+                entry = await holder.create(name, data, mode=system.mode_of(found), mtime_ns=found.st_mtime_ns)
+                file = self._grid.file(entry.write_cap)
+                if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
+                    self._remote.note(identity_of(file.cap), saved)
+                    version = saved.version
+        self._record.put({step.path: Synced(step.local, node_of(entry, version))})
+
+    async def _remove_remote(self, step: Step) -> None:
+        assert step.remote
+        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        for directory in [self._remote.entries[at] for at in above(step.path)]:
+            if await holder.has_other_names(directory):
+                raise PathError(f"the directory {directory.name!r} has another name, under which this would go too")
+        with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
+            now = await holder.get(entry.name)
+            last = now and now.kind is Kind.FILE and not await holder.has_other_names(now)
+            if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
+                raise ChangedError
+            self._folder.check_present()
+            if last:
+                # Removing the name would free the file whatever its version. This is refused if it has a newer one.
+                await self._grid.file(entry.write_cap).delete(if_version=step.remote.content.decode())
+            with suppress(FileNotFoundError):  # Any device removes the name of a deleted file.
+                await holder.remove(entry.name, seen=entry)
+        self._record.put({step.path: None})
+
+    async def _move_remote(self, step: Step) -> None:
+        assert step.remote
+        entry, name = self._remote.entry(step.path, step.remote), os.path.basename(self._local.on_disk(step.to))
+        source, target = self._remote.holder(step.path), self._remote.holder(step.to)
+        trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
+        with self._remote.changing(source), self._remote.changing(target):
+            old, new = await asyncio.gather(source.get(entry.name), target.get(name))
+            if not (old and old.names_same(entry)):
+                raise ChangedError
+            if new and new.names_same(entry) and await source.has_other_names(old):
+                await source.remove(entry.name, seen=old)  # An earlier move was cut off before its last step.
+            else:
+                await source.rename(entry.name, target, name, replace=False, trail=trail)
+        self._record.move(step.path, step.to)
+
+    async def _mode_remote(self, step: Step) -> None:
+        assert step.local and step.remote
+        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        with self._remote.changing(holder):
+            await holder.set_attributes(
+                entry.name, mode=_with_execute(entry.mode, step.local.executable), same_as=entry
+            )
+        self._record.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
+
+    async def _open(self, path: str, seen: Local, stack: ExitStack) -> IO[bytes]:
+        """The content that the plan saw, or else `ChangedError`, now or while it is read."""
+        place, deadline = self._local.on_disk(path), system.now() + WRITER_S
+        while (still_open := self._folder.is_being_written(place)) and system.now() < deadline:
+            await asyncio.sleep(WRITER_S / 40)
+        self._folder.check_complete(place)
+        file = stack.enter_context(open(place, "rb", buffering=0))  # noqa: SIM115
+        if not still_open and stamp_of(os.lstat(place)) != seen.stamp:
+            raise ChangedError
+        with suppress(OSError):  # After a power cut, an older file would be taken for an edit. Windows refuses this.
+            await asyncio.to_thread(os.fsync, file.fileno())
+        self._record.note_sending(path, seen.content)
+        return cast(IO[bytes], Checked(file, seen.size, seen.content))
+
+    # ---- Changing the folder ----
+
+    async def _fetch(self, step: Step) -> None:
+        assert step.remote
+        entry, mine = self._remote.entry(step.path, step.remote), step.local
+        place = self._local.on_disk(step.path) if mine else self._new_place(step.path)
+        if mine:
+            self._folder.check_free(place, mine)
+        elif os.path.lexists(place):
+            raise _taken(self._local.kind_now(step.path))
+        mode = stat.S_IMODE(os.stat(place).st_mode) if mine else None
+        incoming, identity = self._folder.new_incoming(), step.remote.identity
+
+        async def download(snapshot: Snapshot) -> tuple[Local, Remote]:
+            with suppress(FileNotFoundError):
+                os.unlink(incoming)
+            with ExitStack() as stack:
+                out = stack.enter_context(open(incoming, "xb", opener=_creating(entry.mode & 0o777 | 0o600)))
+                parts = stream_like(snapshot, stack.enter_context(open(place, "rb"))) if mine else snapshot.stream()
+                async with aclosing(parts):
+                    async for part in parts:
+                        await asyncio.to_thread(out.write, part)
+                node = await asyncio.to_thread(_finish, out, entry.modified_ns(snapshot.stat), mode)
+            remote = node_of(entry, snapshot.stat.version, snapshot.header.section(Tag.REVIVAL))
+            self._remote.note(identity, snapshot.stat, remote.revival)
+            return node, remote
+
+        assert entry.cap
+        try:
+            with self._remote.doubting(identity):
+                theirs, remote = await self._grid.file(entry.cap).look(download)
+            await self._install(step, place, incoming, theirs, remote)
+        finally:
+            with suppress(FileNotFoundError):
+                os.unlink(incoming)
+
+    async def _install(self, step: Step, place: str, incoming: str, theirs: Local, remote: Remote) -> None:
+        mine, was = step.local, step.synced.local if step.synced else None
+        if step.synced and is_revived(remote, step.synced.remote):
+            raise ChangedError
+        if mine and mine.content == theirs.content:
+            if self._record.was_sent(step.path, mine.content):
+                self._remote.announce(remote.identity)
+            return self._agree(step, mine, remote)
+        if mine and ((was and was.content == theirs.content) or self._record.was_sent(step.path, theirs.content)):
+            # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
+            return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
+        if mine and not has_changed(mine, was):
+            with self._forgetting(step):
+                self._folder.replace(place, mine, incoming, theirs.content)
+            await _make_durable(place)
+            return self._agree(step, theirs, remote)
+        if mine:
+            await self._set_aside(step)
+        with self._forgetting(step):
+            self._folder.add(incoming, place)
+        await _make_durable(place)
+        self._record.put({step.path: Synced(theirs, remote)})
+
+    async def _add_local(self, step: Step) -> None:
+        assert step.remote
+        entry, place = self._remote.entry(step.path, step.remote), self._new_place(step.path)
+        try:
+            if entry.kind is Kind.SYMLINK:
+                os.symlink(entry.target, place)
+            else:
+                os.mkdir(place, entry.mode & 0o777 | 0o700)
+        except FileExistsError:
+            raise _taken(self._local.kind_now(step.path)) from None
+        local = Local(entry.kind, step.remote.content, local_identity_of(place, os.lstat(place)))
+        await _make_durable(place)
+        self._record.put({step.path: Synced(local, step.remote)})
+
+    async def _remove_local(self, step: Step) -> None:
+        assert step.local
+        place = self._local.on_disk(step.path)
+        if step.local.kind is Kind.FILE:
+            self._folder.replace(place, step.local)
+        elif step.local.kind is Kind.DIRECTORY:
+            os.rmdir(place)
+        elif os.fsencode(os.readlink(place)) == step.local.content:
+            os.unlink(place)
+        else:
+            raise ChangedError
+        self._record.put({step.path: None})
+
+    async def _move_local(self, step: Step) -> None:
+        source, target = self._local.on_disk(step.path), self._new_place(step.to)
+        if step.local and step.local.kind is Kind.FILE:
+            self._folder.check_complete(source)
+        try:
+            self._folder.add(source, target)
+        except FileExistsError:
+            raise _taken(self._local.kind_now(step.to)) from None
+        await _make_durable(target)
+        self._record.move(step.path, step.to)
+
+    async def _mode_local(self, step: Step) -> None:
+        assert step.local and step.remote
+        place = self._local.on_disk(step.path)
+        if stamp_of(found := os.lstat(place)) != step.local.stamp:
+            raise ChangedError
+        with suppress(PermissionError):  # FAT keeps no modes.
+            os.chmod(place, _with_execute(stat.S_IMODE(found.st_mode), step.remote.executable))
+        executable = bool(os.lstat(place).st_mode & stat.S_IXUSR)
+        self._record.put({step.path: Synced(replace(step.local, executable=executable, settled=False), step.remote)})
+
+    async def _set_aside(self, step: Step) -> None:
+        assert step.local
+        place = self._local.on_disk(step.path)
+        if step.local.kind is Kind.FILE:
+            self._folder.check_free(place, step.local)
+        with self._forgetting(step):
+            kept = os.path.basename(self._folder.set_aside(place))
+        log.warning("%r was changed on both sides; this device's is now %r", step.path, kept)
+
+    # ---- Changing only the record ----
+
+    async def _move_record(self, step: Step) -> None:
+        self._record.move(step.path, step.to)
+
+    async def _merge(self, step: Step) -> None:
+        self._record.move(step.path, None)
+
+    async def _refill(self, step: Step) -> None:
+        log.warning("every synced file is gone from the folder, so none is deleted, and they are fetched again")
+        self._record.put(dict.fromkeys(self._record.synced.keys() - self._local.nodes.keys()))
+
+    @contextmanager
+    def _forgetting(self, step: Step) -> Iterator[None]:
+        """Around a change that must never be taken for the member's own. If it is cut off, the sides are compared."""
+        if forgotten := self._record.move(step.path, None):
+            self._record.flush()
+        try:
+            yield
+        except OSError:
+            self._record.put(forgotten)
+            raise
+
+    def _agree(self, step: Step, local: Local, remote: Remote) -> None:
+        """On the content alone. A change of mode stays to be seen."""
+        if was := step.synced:
+            settled = local.settled and local.executable == was.local.executable
+            local = replace(local, executable=was.local.executable, settled=settled)
+            remote = replace(remote, executable=was.remote.executable)
+        self._record.put({step.path: Synced(local, remote)})
+
+    def _new_place(self, path: str) -> str:
+        return os.path.join(self._local.on_disk(parent_of(path)), self._remote.spelling(path))
+
+
+def _taken(kind: Kind | None) -> OSError:
+    return ChangedError() if kind else PathError("the grid has it, but this disk cannot tell it from another name")
+
+
+def _with_execute(mode: int, executable: bool) -> int:
+    return mode | stat.S_IXUSR | (mode & 0o044) >> 2 if executable else mode & ~0o111
+
+
+def _creating(mode: int) -> Callable[[str, int], int]:
+    return lambda path, flags: os.open(path, flags, mode)
+
+
+def _finish(out: IO[bytes], mtime_ns: int, mode: int | None) -> Local:
+    """Puts a fetched file on disk. Otherwise a power cut could empty it, which would then be sent as an edit."""
+    out.flush()
+    os.fsync(out.fileno())
+    out.close()
+    digest = digest_of(out.name, size := os.path.getsize(out.name))
+    with suppress(OSError, OverflowError):  # Not every disk holds every time and mode.
+        os.utime(out.name, ns=(mtime_ns, mtime_ns))
+        if mode is not None:
+            os.chmod(out.name, mode)
+    found = os.lstat(out.name)
+    return Local(Kind.FILE, digest, local_identity_of(out.name, found), bool(found.st_mode & stat.S_IXUSR), size)
+
+
+async def _make_durable(place: str) -> None:
+    """A name that is recorded, and then lost in a power cut, would be taken for a deletion."""
+    await asyncio.to_thread(system.sync_folder, Path(place).parent)

@@ -1,0 +1,119 @@
+"""Finding the changes that nobody announced, and retrying what could not be read, at a cost that has a bound.
+
+A proper read asks ten servers. The sweep asks one holder of one file at a time, chosen by chance, and has the file read
+properly only if that holder shows a version that is new. A holder that lies or lags only delays a change by a lap.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from tenfold.base.tasks import until_one_ends
+from tenfold.errors import DeletedError, TenfoldError
+from tenfold.format.caps import Cap
+from tenfold.format.refusal import Refusal
+from tenfold.format.statements import Header
+from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.protocol.wire.messages import Look, Report
+
+GAP_S = 0.87
+"""Between two requests. Watching the change log takes the rest of two a second."""
+LEAST_LAP_S = 20.0
+LAP = 500
+RECENT = 150
+"""In a tree too large for one lap, so many of each lap's files are those that changed last."""
+READ_REQUESTS = 10
+KEPT_CONNECTIONS = 7
+"""Besides those to the change log's holders, and those that the sweep has just used."""
+RETRY_S = 1.0, 20.0
+
+
+class Sweep:
+    """`wake` is called when there is something to read."""
+
+    def __init__(self, remote: RemoteTree, wake: Callable[[], None], is_idle: Callable[[], bool]) -> None:
+        self._remote, self._wake, self._is_idle = remote, wake, is_idle
+        self._peers = remote.grid.peers
+        self._random = self._peers.host.random
+        self._salt = self._random.getrandbits(256)
+        self._rest: list[str] = []
+
+    async def run(self) -> None:
+        await until_one_ends(self._go_round(), self._retry(), self._keep_few_connections())
+
+    async def _go_round(self) -> None:
+        while True:
+            lap = self.next_lap()
+            await asyncio.sleep(max(GAP_S, LEAST_LAP_S - len(lap) * GAP_S))
+            for identity in lap:
+                await asyncio.gather(self._visit(identity), asyncio.sleep(GAP_S))
+
+    def next_lap(self) -> list[str]:
+        """Shuffled, so that several devices look at different files. The first to find a change announces it."""
+        stats = self._remote.stats
+        by_age = sorted(stats, key=lambda identity: -stats[identity].modified_ns)
+        if len(by_age) <= LAP:
+            return sorted(by_age, key=self._place)
+        self._rest = self._rest or sorted(by_age, key=self._place)
+        lap, self._rest = self._rest[: LAP - RECENT], self._rest[LAP - RECENT :]
+        return sorted({*lap, *by_age[:RECENT]}, key=self._place)
+
+    async def _retry(self) -> None:
+        """Tries one failed file at a time, so that an outage costs little. Once that answers, all are read again."""
+        pause_s = RETRY_S[0]
+        while True:
+            await asyncio.sleep(pause_s)
+            failed = [what for what, error in self._remote.failures.items() if not isinstance(error, DeletedError)]
+            if not failed:
+                pause_s = RETRY_S[0]
+                continue
+            if (cap := self._remote.caps.get(self._random.choice(failed))) and await self._answers(cap):
+                for identity in failed:
+                    self._remote.suspect(identity, unannounced=True)
+                self._wake()
+            pause_s = min(2 * pause_s, RETRY_S[1])
+
+    async def _keep_few_connections(self) -> None:
+        """A folder's files have holders on nearly every server, and the sweep comes to each in turn."""
+        while True:
+            await asyncio.sleep(GAP_S)
+            if self._is_idle():
+                groups, log = self._peers.groups, self._remote.logs.watched
+                needed = groups.holders(log.cap.index).servers if log else ()
+                links = (self._peers.link(server.key) for server in groups.roster.servers if server.key not in needed)
+                for link in [link for link in links if link.connected and not link.backlog][KEPT_CONNECTIONS:]:
+                    link.reset()
+
+    def _place(self, identity: str) -> int:
+        """The same in every lap, so that no file waits for nearly two."""
+        return int(identity, 16) ^ self._salt
+
+    async def _answers(self, cap: Cap) -> bool:
+        try:
+            await self._remote.grid.file(cap).stat()
+        except TenfoldError as error:
+            return isinstance(error, DeletedError)
+        return True
+
+    async def _visit(self, identity: str) -> None:
+        cap = self._remote.caps.get(identity)
+        if cap and identity not in self._remote.failures:
+            headers = await self._glance(cap)
+            known = self._remote.stats.get(identity)
+            if known and any(new.sequence >= known.sequence and new.id.hex() != known.version for new in headers):
+                self._remote.suspect(identity, unannounced=True)
+                self._wake()
+                await asyncio.sleep(READ_REQUESTS * GAP_S)
+
+    async def _glance(self, cap: Cap) -> list[Header]:
+        """The versions that one holder has."""
+        holders = self._peers.groups.holders(cap.index)
+        key = self._random.choice([key for key in holders.servers if not self._peers.link(key).down] or holders.servers)
+        report = await self._peers.ask(key, Look(holders.stamp, cap.index), GAP_S * 3)
+        if not isinstance(report, Report):
+            return []
+        self._peers.groups.learn(cap.index, key, report.standing)
+        try:
+            statements = [self._peers.verified(raw, cap.index) for raw, _ in report.copies]
+        except Refusal:
+            return []
+        return [statement for statement in statements if isinstance(statement, Header)]

@@ -1,0 +1,74 @@
+"""The three trees: what the folder has, what the grid has, and what each had when they last agreed.
+
+A tree maps paths to nodes. A path is names in Unicode's form NFC, joined by slashes. The top is the empty path.
+"""
+
+from collections.abc import Container, Iterator
+
+import msgspec
+
+from tenfold.client.directory.entry import Kind
+
+TOP = ""
+LEFT_OUT = "it is left out"
+"""The one reason to skip a node that is no problem."""
+UNKNOWN = b"\0"
+"""A content that nothing has."""
+
+
+class Local(msgspec.Struct, frozen=True, gc=False):
+    kind: Kind
+    content: bytes = b""
+    """A file's digest, or a symlink's target."""
+    identity: str = ""
+    """It stays the same through a rename, and no later file has it."""
+    executable: bool = False
+    size: int = 0
+    stamp: str = ""
+    """What the file system said of the file before it was read."""
+    settled: bool = False
+    """The file was old enough then that any later write must change the stamp."""
+    skip: str = ""
+    """Why this path, and all under it, must not be touched on either side."""
+
+
+class Remote(msgspec.Struct, frozen=True, gc=False):
+    kind: Kind
+    content: bytes = b""
+    """A file's version, or a symlink's target. Empty for a file that has not been looked at."""
+    identity: str = ""
+    """The storage index. A symlink has none."""
+    executable: bool = False
+    revival: bytes = b""
+    """`tenfold revive` changes it."""
+    skip: str = ""
+
+
+class Synced(msgspec.Struct, frozen=True, gc=False):
+    """Each side is compared only with its own past, so neither needs the other's clock, hashes or modes."""
+
+    local: Local
+    remote: Remote
+
+
+def parent_of(path: str) -> str:
+    return path.rpartition("/")[0]
+
+
+def name_of(path: str) -> str:
+    return path.rpartition("/")[2]
+
+
+def child_of(path: str, name: str) -> str:
+    return f"{path}/{name}" if path else name
+
+
+def above(path: str) -> Iterator[str]:
+    """The directories that hold the path, from its parent to the top."""
+    while path:
+        yield (path := parent_of(path))
+
+
+def is_within(path: str, tops: Container[str]) -> bool:
+    """Whether the path is one of these, or lies under one."""
+    return path in tops or any(directory in tops for directory in above(path))

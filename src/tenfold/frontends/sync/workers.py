@@ -1,0 +1,125 @@
+"""Running a plan's steps side by side, while later plans are made."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from tenfold.base import system
+from tenfold.base.tasks import until_one_ends
+from tenfold.errors import ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.frontends.sync.content import ChangedError
+from tenfold.frontends.sync.planner import Do, Step
+from tenfold.frontends.sync.trees import above, is_within
+
+LANES = {"new": 24, "large": 4, "removals": 16, "changes": 8}
+"""Each kind of step has its own workers, so that a heap of new photos does not hold up the save of a document."""
+LARGE_BYTES = 1 << 20
+FIRST_PAUSE_S, PASSING_PAUSE_S, LASTING_PAUSE_S = 1.0, 20.0, 120.0
+"""The pause before a failed step is repeated doubles, up to one limit or the other."""
+
+
+class Failure(NamedTuple):
+    step: Step
+    error: TenfoldError | OSError
+    pause_s: float
+    until_s: float
+
+    @property
+    def is_overtaken(self) -> bool:
+        """Nothing is wrong: a program or another device is at work on the same thing."""
+        return isinstance(self.error, ChangedError | ConflictError)
+
+    @property
+    def reason(self) -> str:
+        local = isinstance(self.error, OSError) and self.error.strerror
+        return f"could not {self.step.do.value}: {local}" if local else str(self.error)
+
+
+def paths_of(step: Step) -> tuple[str, ...]:
+    return (step.path, step.to) if step.to else (step.path,)
+
+
+def _lane_of(step: Step) -> str:
+    if step.do in (Do.REMOVE_LOCAL, Do.REMOVE_REMOTE):
+        return "removals"
+    if step.synced:
+        return "changes"
+    return "large" if step.local and step.local.size > LARGE_BYTES else "new"
+
+
+def _essence(step: Step) -> object:
+    return step.do, step.to, step.remote, step.local and (step.local.content, step.local.stamp)
+
+
+class Workers:
+    """`on_ended` is called after each step, whether it worked or not."""
+
+    def __init__(self, run: Callable[[Step], Awaitable[None]], on_ended: Callable[[Step], None]) -> None:
+        self.failures: dict[str, Failure] = {}
+        self.ended: set[str] = set()
+        """The paths of steps that have ended since the trees were last read, which may not show them yet."""
+        self._run, self._on_ended = run, on_ended
+        self._running: list[Step] = []
+        self._queues = {lane: deque[Step]() for lane in LANES}
+        self._given = asyncio.Event()
+
+    @property
+    def queued(self) -> int:
+        return sum(map(len, self._queues.values()))
+
+    def has_more_like(self, step: Step) -> bool:
+        return bool(self._queues[_lane_of(step)])
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._running or self.queued)
+
+    def free(self, steps: list[Step]) -> list[Step]:
+        """Those that do not touch what another step is changing, or has changed since the plan's trees were read."""
+        busy = self.ended.union(*map(paths_of, self._running))
+        holding = {directory for path in busy for directory in above(path)}
+        return [step for step in steps if not any(at in holding or is_within(at, busy) for at in paths_of(step))]
+
+    def has_failed(self, step: Step) -> bool:
+        """Whether this step was the last for its path, and neither side has changed since."""
+        return step.path in self.failures and _essence(self.failures[step.path].step) == _essence(step)
+
+    def keep_failures_of(self, steps: list[Step]) -> None:
+        for path in self.failures.keys() - {step.path for step in steps}:
+            del self.failures[path]
+
+    def give(self, steps: list[Step]) -> None:
+        """These take the place of all that have not started."""
+        for queue in self._queues.values():
+            queue.clear()
+        now = system.now()
+        for step in sorted(steps, key=lambda step: step.local.size if step.local else 0):
+            if not (self.has_failed(step) and now < self.failures[step.path].until_s):
+                self._queues[_lane_of(step)].append(step)
+        self._given.set()
+
+    async def work(self) -> None:
+        await until_one_ends(*(self._serve(self._queues[lane]) for lane, count in LANES.items() for _ in range(count)))
+
+    async def _serve(self, queue: deque[Step]) -> None:
+        while True:
+            while not queue:
+                self._given.clear()
+                await self._given.wait()
+            self._running.append(step := queue.popleft())
+            try:
+                await self._run(step)
+                self.failures.pop(step.path, None)
+            except (TenfoldError, OSError) as error:
+                self._note_failure(step, error)
+            self._running.remove(step)
+            self.ended.update(paths_of(step))
+            self._on_ended(step)
+            await asyncio.sleep(0)
+
+    def _note_failure(self, step: Step, error: TenfoldError | OSError) -> None:
+        passing = isinstance(error, ChangedError | UnavailableError | OutcomeUnknownError)
+        pause_s = 2 * self.failures[step.path].pause_s if self.has_failed(step) else FIRST_PAUSE_S
+        pause_s = min(pause_s, PASSING_PAUSE_S if passing else LASTING_PAUSE_S)
+        self.failures[step.path] = Failure(step, error, pause_s, system.now() + pause_s)

@@ -1,0 +1,103 @@
+import contextlib
+import json
+import os
+import subprocess
+
+import pytest
+
+import tenfold
+from tests.live_grid import TENFOLD, wait_for
+from tests.live_grid import tenfold as run
+
+
+class Device:
+    """A device of its own, and its folder for one directory."""
+
+    def __init__(self, base, code, cap, stack):
+        self.home, self.top, self.cap = base / "home", base / "folder", str(cap)
+        self._log, self._stack = base / "log", stack
+        self.top.mkdir(parents=True)
+        run("join", "-", "--home", self.home, stdin=code)
+
+    def __truediv__(self, path):
+        return self.top / path
+
+    def write(self, files):
+        for path, content in files.items():
+            (self / path).parent.mkdir(parents=True, exist_ok=True)
+            (self / path).write_bytes(content)
+
+    def files(self):
+        found = {}
+        for directory, below, names in os.walk(self.top):
+            below[:] = [name for name in below if name != ".tenfold-sync"]
+            for path in (self / directory / name for name in names):
+                with contextlib.suppress(FileNotFoundError):
+                    if path.is_file() and not path.is_symlink():
+                        found[str(path.relative_to(self.top))] = path.read_bytes()
+        return found
+
+    def once(self, code=0):
+        return run("sync", self.cap, self.top, "--once", "--home", self.home, code=code).stderr.decode()
+
+    def start(self, *options):
+        with self._log.open("a") as log:
+            command = [*TENFOLD, "sync", self.cap, self.top, "--home", self.home, *options]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        self._stack.callback(self.kill)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    @property
+    def said(self):
+        return self._log.read_text()
+
+    def status(self):
+        result = run("sync", "--status", self.top, "--json", code=None)
+        return json.loads(result.stdout) if not result.returncode else {"waiting": {}, "problems": {}, "conflicts": []}
+
+    def wait_until_it_has(self, files):
+        with contextlib.suppress(AssertionError):
+            wait_for(lambda: self.files() == files)
+        assert self.files() == files, self.said
+
+
+@pytest.fixture
+def live(shared_grid):
+    return shared_grid
+
+
+@pytest.fixture
+def root(live):
+    """A new directory."""
+    with tenfold.connect_blocking(live.home) as grid:
+        yield grid.path(grid.create(directory=True).cap)
+
+
+@pytest.fixture
+def on_grid(root):
+    """`on_grid()` gives the directory's files."""
+    return lambda: {
+        str(path).removeprefix("CAP/"): path.open().read()
+        for path, entry in root.walk()
+        if entry.kind is tenfold.Kind.FILE
+    }
+
+
+@pytest.fixture
+def make_device(live, root, tmp_path):
+    code = live.cli("recovery-code").stdout
+    with contextlib.ExitStack() as stack:
+        yield lambda name: Device(tmp_path / name, code, root.cap(), stack)
+
+
+@pytest.fixture
+def a(make_device):
+    return make_device("a")
+
+
+@pytest.fixture
+def b(make_device):
+    return make_device("b")

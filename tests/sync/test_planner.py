@@ -1,0 +1,103 @@
+"""The planner alone: random histories of several devices, and what it chooses where more than one end would be safe."""
+
+import random
+
+import pytest
+
+from tenfold.client.directory.entry import Kind
+from tenfold.frontends.sync.planner import Do, has_changed, plan
+from tests.sync import model
+
+EARLIER_FINDS = (630, 150), (1540, 150), (10774, 350), (11688, 350), (23137, 550), (30438, 550)
+
+
+@pytest.mark.parametrize("first", range(0, 400, 100))
+def test_devices_that_crash_and_go_offline_converge_and_no_content_vanishes(first):
+    done = set()
+    for seed in range(first, first + 100):
+        done |= {word for line in model.run(seed, 400).story for word in line.split()}
+    assert done >= {do.name for do in Do if do is not Do.MERGE} | {"dying", "refused"}
+
+
+@pytest.mark.parametrize(("seed", "events"), EARLIER_FINDS)
+def test_histories_with_a_crash_at_a_bad_moment(seed, events):
+    assert any("dying" in line for line in model.run(seed, events).story)
+
+
+def is_edited(step):
+    return step.local and has_changed(step.local, step.synced and step.synced.local)
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [
+        lambda step: step._replace(do=Do.SEND) if step.do is Do.FETCH and is_edited(step) else step,
+        lambda step: step._replace(do=Do.REMOVE_LOCAL) if step.do is Do.ADD_REMOTE and step.synced else step,
+    ],
+    ids=["the last to save wins", "a deletion beats an edit"],
+)
+def test_the_histories_catch_a_planner_that_loses_content(wrong):
+    with pytest.raises(AssertionError, match="content has vanished"):
+        for seed in range(200):
+            model.run(seed, 400, lambda *trees: list(map(wrong, plan(*trees))))
+
+
+class Pair:
+    """Two devices that have synced these paths. One that ends in a slash is a directory."""
+
+    def __init__(self, *paths):
+        self.world = model.World(2)
+        self.a, self.b = self.world.devices
+        for path in paths:
+            kind = Kind.DIRECTORY if path.endswith("/") else Kind.FILE
+            self.a.add(path.rstrip("/"), self.a.new(kind, b"" if path.endswith("/") else path.encode()))
+        self.settle()
+
+    def settle(self):
+        """Returns the files that both end with."""
+        self.world.story.clear()
+        self.world.settle(self.world.devices, random.Random(0))
+        self.world.check()
+        return {path: content for path, (kind, content) in self.a.picture().items() if kind is Kind.FILE}
+
+    @property
+    def done(self):
+        return sorted({line.split()[2] for line in self.world.story} - {"RECORD", "FORGET"})
+
+
+def test_a_directory_that_is_moved_is_moved_everywhere_and_keeps_an_edit_made_meanwhile():
+    pair = Pair("d/", "d/x", "d/y")
+    pair.a.add("new", pair.a.new(Kind.DIRECTORY))
+    pair.a.move("d", "new/e")
+    pair.b.write(pair.b.all()["d/x"], b"edited")
+    assert pair.settle() == {"new/e/x": b"edited", "new/e/y": b"d/y"}
+    assert pair.done == ["ADD_LOCAL", "ADD_REMOTE", "FETCH", "MOVE_LOCAL", "MOVE_REMOTE", "SEND"]
+
+
+def test_a_file_is_moved_out_of_a_directory_that_the_other_side_renames():
+    pair = Pair("d/", "d/x", "d/y")
+    pair.a.move("d", "e")
+    pair.b.move("d/x", "x")
+    assert pair.settle() == {"x": b"d/x", "e/y": b"d/y"}
+    assert pair.done == ["MOVE_LOCAL", "MOVE_REMOTE"]
+
+
+def test_two_directories_that_are_moved_into_each_other_both_survive():
+    pair = Pair("p/", "p/x", "q/", "q/y")
+    pair.a.move("p", "q/p")
+    pair.b.move("q", "p/q")
+    assert set(pair.settle().values()) == {b"p/x", b"q/y"}
+
+
+def test_of_a_deleted_directory_only_what_was_edited_stays():
+    pair = Pair("keep", "d/", "d/x", "d/y")
+    pair.a.take("d")
+    pair.b.write(pair.b.all()["d/x"], b"edited")
+    assert pair.settle() == {"keep": b"keep", "d/x": b"edited"}
+
+
+def test_an_emptied_folder_deletes_nothing_even_with_a_hidden_or_a_new_file_in_it():
+    pair = Pair("x", "d/", "d/y", ".hidden")
+    pair.a.take("x"), pair.a.take("d")
+    pair.a.add("new", pair.a.new(Kind.FILE, b"new"))
+    assert pair.settle().keys() == {"x", "d/y", ".hidden", "new"}

@@ -1,0 +1,146 @@
+"""What happens between a plan and its step, or in the middle of one."""
+
+import os
+from contextlib import asynccontextmanager, closing, suppress
+
+import pytest
+
+import tenfold
+from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, Checked, digest_of
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import Do, plan
+from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.steps import Steps
+from tenfold.frontends.sync.trees import TOP, Synced
+
+FILES = {"f": b"old", "other": b"other"}
+
+
+@pytest.fixture(autouse=True)
+def synced(a):
+    a.write(FILES)
+    a.once()
+
+
+@asynccontextmanager
+async def planned(device, do, folder_kind=Folder):
+    """The block runs after a step is planned, and before it is carried out. That may fail."""
+    async with tenfold.connect(device.home) as grid:
+        with closing(folder_kind(device.top, device.home)) as folder:
+            synced = folder.record.synced
+            local = LocalTree(device.top, synced)
+            remote = RemoteTree(grid, [await grid.path(device.cap).cap()], synced)
+            local.scan([TOP])
+            while not remote.is_current:
+                await remote.refresh(local.rules)
+            notes = [step for step in plan(local.nodes, remote.nodes, synced) if step.do is Do.RECORD]
+            folder.record.put({step.path: Synced(step.local, step.remote) for step in notes})
+            (step,) = (step for step in plan(local.nodes, remote.nodes, synced) if step.do is do)
+            yield folder
+            with suppress(ChangedError, tenfold.ConflictError, Killed):
+                await Steps(folder, local, remote).run(step)
+
+
+class Killed(Exception):
+    pass
+
+
+@pytest.fixture
+def contents(a, on_grid):
+    """What the device and the grid end with, apart from the file that nobody touches."""
+
+    def contents():
+        a.once()
+        assert a.files() == on_grid()
+        return sorted(content for path, content in a.files().items() if path != "other")
+
+    return contents
+
+
+async def test_a_save_does_not_overwrite_one_that_came_after_the_plan(a, root, contents):
+    a.write({"f": b"mine"})
+    async with planned(a, Do.SEND):
+        (root / "f").put(b"theirs")
+    assert contents() == [b"mine", b"theirs"]
+
+
+async def test_a_deletion_does_not_take_a_save_that_came_after_the_plan(a, root, contents):
+    (a / "f").unlink()
+    async with planned(a, Do.REMOVE_REMOTE):
+        (root / "f").put(b"theirs")
+    assert contents() == [b"theirs"]
+
+
+async def test_a_file_that_is_back_after_the_plan_is_not_deleted(a, root, contents):
+    cap = (root / "f").cap()
+    (a / "f").unlink()
+    async with planned(a, Do.REMOVE_REMOTE):
+        a.write({"f": b"new"})
+    assert contents() == [b"new"] and (root / "f").cap() == cap
+
+
+async def test_a_save_to_a_file_that_has_lost_its_name_beats_that_deletion(a, root, contents):
+    (root / "f.tmp").link(root / "f")  # This keeps the file, as a slow removal would.
+    a.write({"f": b"mine"})
+    async with planned(a, Do.SEND):
+        (root / "f").remove()
+    (root / "f.tmp").remove()
+    assert contents() == [b"mine"]
+
+
+@pytest.mark.parametrize("do", [Do.FETCH, Do.REMOVE_LOCAL])
+@pytest.mark.parametrize("moment", ["before the check", "after the check", "after the rename"])
+async def test_a_write_survives_the_replacing_of_its_file_at_any_moment(a, root, contents, do, moment):
+    held = []
+
+    class Meddling(Folder):
+        def replace(self, *arguments):
+            self.replacing = True
+            super().replace(*arguments)
+
+        def check_free(self, place, seen):
+            super().check_free(place, seen)
+            if getattr(self, "replacing", False):
+                held.append(os.open(place, os.O_WRONLY))
+                if moment == "after the check":
+                    os.write(held[0], b"mine")
+
+    (root / "f").put(b"theirs") if do is Do.FETCH else (root / "f").remove()
+    async with planned(a, do, Meddling):
+        if moment == "before the check":
+            a.write({"f": b"mine"})
+    if moment == "after the rename":
+        a.once()  # The program still has the old file open.
+        os.write(held[0], b"mine")
+    for descriptor in held:
+        os.close(descriptor)
+    assert contents() == [b"mine", b"theirs"][: 1 + (do is Do.FETCH)]
+
+
+async def test_a_device_that_dies_after_a_save_has_no_conflict_with_itself(a, contents):
+    def die(nodes):
+        raise Killed
+
+    a.write({"f": b"first"})
+    async with planned(a, Do.SEND) as folder:
+        folder.record.put = die
+    a.write({"f": b"second"})
+    assert contents() == [b"second"]
+
+
+async def test_a_file_that_changes_while_it_is_read_is_not_saved(a, root, live):
+    a.write({"f": bytes(3 * BLOCK_BYTES)})
+    digest = digest_of(str(a / "f"), 3 * BLOCK_BYTES)
+    with (a / "f").open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), b"x", 3 * BLOCK_BYTES - 1)
+        with pytest.raises(ChangedError):
+            (root / "f").open().replace(Checked(file, 3 * BLOCK_BYTES, digest))
+    assert (root / "f").open().read() == b"old"
+
+
+def test_an_edit_that_keeps_the_size_and_the_time_is_seen(a, contents):
+    before = (a / "f").stat()
+    a.write({"f": b"new"})
+    os.utime(a / "f", ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert contents() == [b"new"]
