@@ -13,7 +13,7 @@ import math
 import random
 import statistics
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import groupby
 
 from msgspec.structs import replace
@@ -46,9 +46,7 @@ class Task:
     sources: list[bytes]
     """The servers that have a share of this sample. All its tasks have the same list."""
     left_bytes: float
-    """From each of three sources, or from the one `decoder` that has rebuilt this share along with its own."""
-    decoder: bytes | None = None
-    followers: list["Task"] = field(default_factory=list)
+    """From each of three sources."""
 
 
 class Cooperative:
@@ -96,9 +94,6 @@ class Storm:
         self.samples: list[list[bytes]] = []
         self.holders: list[bytes] = []
         self.moved_bytes = 0.0
-        self.most_kept_bytes = 0.0
-        """The most that one decoder has had to keep for others."""
-        self._kept: dict[bytes, float] = defaultdict(float)
         self._queues: dict[bytes, list[Task]] = defaultdict(list)
         self._options = options
         self._by_rank = order in ORDERS[::2]
@@ -115,15 +110,9 @@ class Storm:
             for _ in range(options.samples):
                 index, sources = rng.randbytes(32), live.copy()
                 self.samples.append(sources)
-                rebuilding = stand_ins if order.startswith("danger") else ()
-                ranks = {key: danger.rank(index, slot, len(live), rebuilding) for slot, key in stand_ins.items()}
-                first = None
-                for key in sorted(ranks, key=ranks.__getitem__):
-                    task = Task(ranks[key] * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
-                    if first and options.decode_once:
-                        task.start_s, task.decoder = math.inf, first[0]
-                        first[1].followers.append(task)
-                    first = first or (key, task)
+                for slot, key in stand_ins.items():
+                    rank = danger.rank(index, slot, len(live), stand_ins if order.startswith("danger") else ())
+                    task = Task(rank * (order != "none"), start_s, sources, grid.share_bytes / options.samples)
                     self._queues[key].append(task)
         for queue in self._queues.values():
             queue.sort(key=lambda task: task.rank)
@@ -143,7 +132,7 @@ class Storm:
     def _step(self, now_s: float, step_s: float) -> None:
         """Sources serve the lowest rank first, and equal ranks in turn. Each request goes to the three least busy."""
         up: dict[bytes, float] = defaultdict(lambda: self._options.uplink * step_s)
-        down = dict.fromkeys(self._queues, self._options.downlink * step_s)
+        down = dict.fromkeys(self._queues, self._options.downlink * step_s / NEEDED_SHARES)
         portion = self._options.uplink * step_s / _TURNS
         turns = [(0, 0, key) for key in self._queues]
         heapq.heapify(turns)
@@ -157,26 +146,18 @@ class Storm:
             if self._by_rank and task.rank != rank:
                 heapq.heappush(turns, (task.rank, turn, key))
                 continue
-            sources = (
-                [task.decoder] if task.decoder else heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
-            )
-            amount = min(portion, task.left_bytes, down[key] / len(sources), up[sources[-1]])
+            sources = heapq.nlargest(NEEDED_SHARES, task.sources, key=up.__getitem__)
+            amount = min(portion, task.left_bytes, down[key], up[sources[-1]])
             if amount < 1e-6:
                 continue
             for source in sources:
                 up[source] -= amount
-            down[key] -= len(sources) * amount
+            down[key] -= amount
             task.left_bytes -= amount
-            if task.decoder:
-                self._kept[task.decoder] -= amount
-            self.moved_bytes += len(sources) * amount
+            self.moved_bytes += NEEDED_SHARES * amount
             if task.left_bytes < 1e-3:
                 del queue[at]
                 task.sources.append(key)
-                for follower in task.followers:
-                    follower.start_s = now_s
-                    self._kept[key] += follower.left_bytes
-                self.most_kept_bytes = max(self.most_kept_bytes, self._kept[key])
             heapq.heappush(turns, (rank, turn + 1, key))
 
 
@@ -194,7 +175,6 @@ def storm(grid: Cooperative, lost: set[bytes], order: str, options: argparse.Nam
         "hours_until_all_have": {shares: round(at_s / 3600, 2) for shares, at_s in reached.items()},
         "file_hours_below_seven": round(blocked * options.step / 3600),
         "moved_bytes": round(model.moved_bytes),
-        "most_kept_for_others_bytes": round(model.most_kept_bytes),
         "fill_after": grid.fill(model.holders),
         "files_by_shares_at_s": {at_s: model.files(timeline[at_s]) for at_s in shown if at_s in timeline},
     }
@@ -257,7 +237,6 @@ def main() -> None:
     add("--downlink", type=parse_rate, default=12_500_000)
     add("--lost", type=int, nargs="+", help="servers' numbers; by default a random 15%%")
     add("--orders", nargs="+", choices=ORDERS, default=ORDERS[:1])
-    add("--decode-once", action="store_true", help="not in the product: one stand-in rebuilds for a file's others")
     add("--samples", type=int, default=32, help="for each group")
     add("--step", type=float, default=900.0, help="seconds")
     add("--until", type=float, default=math.inf, help="seconds")
