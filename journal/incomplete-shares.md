@@ -94,7 +94,7 @@ disk, but nothing says where. That shows only from about 10%, where one run of t
 
 ## Decoding once
 
-Not built. When 15% of the servers go, a group loses 1.5 shares on average. Separate rebuilds move 4.5 share sizes, and one stand-in
+Not built; [the model](after-the-storm.md#decoding-once) has figures. When 15% of the servers go, a group loses 1.5 shares on average. Separate rebuilds move 4.5 share sizes, and one stand-in
 that decodes for the others would move 3.1. But a file with six shares needs one rebuild to reach seven either way, and the stand-ins
 would have to work on the same file at the same time, which the order of repair avoids on purpose. [placement.md](placement.md) meets both
 targets without it.
