@@ -56,7 +56,7 @@ not to be had. Handing the shares over at once would need no room, but would put
 |---|---|
 | Noticing, and one poll | 6 s |
 | The bid | 1.5 to 1.9 s, of which 0.5 was a wait for the dead holders. That is gone |
-| Adoption | 4 s of a core in a quiet moment, and 6.5 s on the busy machine. Over half is two signatures for each file |
+| Adoption | About 4 s of a core in the simulator, and 6.5 s in the field on the busy machine. Two seconds are two signatures for each file |
 | Becoming the holder, and the save | 2 s |
 
 Three ways to shorten the adoption were rejected by argument. Trusting what four holders agree on leaves forged signatures in the store, since ids do not cover them. Having three
@@ -69,7 +69,7 @@ Each was switched off, and the simulator's scripts were run.
 | Without | Result |
 |---|---|
 | `repair/spares.py` | Kept. A group that has lost seven holders stays at three shares until someone runs `repair`. By the binomial, one storm in four leaves such a group |
-| Spare copies for a holder that must refuse | Kept. Eleven scripts end below ten shares |
+| Spare copies for a holder that must refuse | Kept. Eleven scripts fail |
 | Receipts | Kept. A watch never gives a save whose writer and next claimant died |
 | Asking the holders of a takeover | Kept. Seven scripts about doubts fail |
 | `Intake`'s preference for the same share, which `Gathering` lacks | Kept. Every hand-back moves three times the bytes. `Gathering` would also need its pace, its patience with busy sources, and several versions at once |

@@ -77,47 +77,82 @@ def plan(
 
     `remembered` has the slot that each preferred server held last.
     """
-    staying = {key for slot, key in enumerate(view.servers) if slot not in vacant}
-    first_ten = _keys(council[:TOTAL_SHARES])
-    # A stand-in that was the last resort of one group makes room by handing its other groups to those that have some.
-    leaving = {key for key, seen in answers.items() if seen.leaving}
-    leaving |= {key for key in staying if key in answers and answers[key].room < 0 and key not in first_ten}
-    expected = {
-        key for key, seen in answers.items() if seen.aim != NO_SLOT or (key in first_ten and seen.kept != NO_SLOT)
-    }
-    cramped = {key for key, seen in answers.items() if seen.room <= 0} - expected - staying
-    willing = [server for server in council if server.key not in leaving and (vacant or server.key not in cramped)]
-    free = {key: answers[key] for key in _keys(willing) if key in answers and key not in view.servers}
-    preferred = [key for key in first_ten if key not in leaving | cramped]
-    returning = {slot: key for slot, key in _homes(view, preferred, free, vacant, remembered).items() if key in free}
-    stand_ins = [server for server in willing if server.key not in preferred and server.key in (*staying, *free)]
-    # Those that hold a slot go first, since a move would copy every share. Then those on their way in, then by room.
-    rooms = {key: seen.room if seen.aim == NO_SLOT else AMPLE_ROOM + 1 for key, seen in free.items()}
-    stand_ins.sort(key=lambda server: (server.key not in staying, -rooms.get(server.key, 0)))
-
-    def wanted(arriving: Collection[bytes]) -> list[bytes]:
-        own = [server for server in willing if server.key in preferred and server.key in (*staying, *arriving)]
-        return _keys(spread(own + stand_ins, TOTAL_SHARES, ZONE_SHARES))
-
-    def newcomers(keys: Iterable[bytes]) -> dict[bytes, Seen]:
-        return {key: free[key] for key in keys if key in free and key not in preferred}
-
-    urgent = {slot: key for slot, key in returning.items() if slot in vacant}
-    urgent |= _pair(view, sorted({*vacant} - {*urgent}), newcomers(wanted(urgent.values())))
-    # Too few stand-ins are free, so returning servers take their own slots at once, which frees more.
-    freeing = [slot for slot in returning if slot not in vacant and view.servers[slot] in _keys(stand_ins)]
-    urgent |= {slot: returning[slot] for slot in freeing[: len(vacant) - len(urgent)]}
-    others = {key: free[key] for slot, key in returning.items() if slot not in urgent}
-    urgent |= _pair(view, sorted({*vacant} - {*urgent})[: len(vacant) - len(urgent)], others)
-    if urgent:
+    planner = _Planner(view, council, answers, vacant, remembered)
+    if urgent := planner.fill_vacancies():
         return [Change(slot, key, urgent=True) for slot, key in urgent.items()]
-    if any(seen.aim != NO_SLOT for key, seen in answers.items() if key in staying):
-        return []
-    best = wanted(returning.values())
-    unwanted = [slot for slot, key in enumerate(view.servers) if key not in best and slot not in returning]
-    moves = [*returning.items(), *_pair(view, unwanted, newcomers(best)).items()]
-    moves.sort(key=lambda move: free[move[1]].aim == NO_SLOT)
-    return [Change(slot, key, urgent=False) for slot, key in moves[:1]]
+    return [Change(slot, key, urgent=False) for slot, key in planner.improvements()[:1]]
+
+
+class _Planner:
+    def __init__(
+        self,
+        view: View,
+        council: Sequence[ServerEntry],
+        answers: Mapping[bytes, Seen],
+        vacant: Collection[int],
+        remembered: Mapping[bytes, int],
+    ) -> None:
+        self._view = view
+        self._answers = answers
+        self._vacant = set(vacant)
+        self._staying = staying = {key for slot, key in enumerate(view.servers) if slot not in vacant}
+        first_ten = _keys(council[:TOTAL_SHARES])
+        leaving = {key for key, seen in answers.items() if _is_leaving(seen, key in staying and key not in first_ten)}
+        cramped = {key for key, seen in answers.items() if _is_cramped(seen, key in first_ten)} - staying
+        # A cramped server is the last resort, and only for a vacancy.
+        willing = [server for server in council if server.key not in leaving and (vacant or server.key not in cramped)]
+        self._free = free = {key: answers[key] for key in _keys(willing) if key in answers and key not in view.servers}
+        self._preferred = [server for server in council[:TOTAL_SHARES] if server.key not in leaving | cramped]
+        homes = _homes(view, _keys(self._preferred), free, vacant, remembered)
+        self._returning = {slot: key for slot, key in homes.items() if key in free}
+        stand_ins = [server for server in willing if server not in self._preferred and server.key in (*staying, *free)]
+        self._stand_ins = sorted(stand_ins, key=self._order)
+
+    def fill_vacancies(self) -> dict[int, bytes]:
+        view, vacant, returning = self._view, self._vacant, self._returning
+        moves = {slot: key for slot, key in returning.items() if slot in vacant}
+        moves |= _pair(view, sorted(vacant - {*moves}), self._new_stand_ins(self._best(moves.values())))
+        # If too few stand-ins are free, returning servers take their own slots at once, which frees more.
+        freeing = [slot for slot in returning if slot not in vacant and view.servers[slot] in _keys(self._stand_ins)]
+        moves |= {slot: returning[slot] for slot in freeing[: len(vacant) - len(moves)]}
+        # Where that would free nobody, a vote matters more than the bytes.
+        others = {key: self._free[key] for slot, key in returning.items() if slot not in moves}
+        return moves | _pair(view, sorted(vacant - {*moves})[: len(vacant) - len(moves)], others)
+
+    def improvements(self) -> list[tuple[int, bytes]]:
+        """The moves that can wait, with those that have begun first. None while a new holder is still copying."""
+        if any(seen.aim != NO_SLOT for key, seen in self._answers.items() if key in self._staying):
+            return []
+        view, returning = self._view, self._returning
+        best = self._best(returning.values())
+        unwanted = [slot for slot, key in enumerate(view.servers) if key not in best and slot not in returning]
+        moves = [*returning.items(), *_pair(view, unwanted, self._new_stand_ins(best)).items()]
+        return sorted(moves, key=lambda move: self._free[move[1]].aim == NO_SLOT)
+
+    def _order(self, stand_in: ServerEntry) -> tuple[bool, bool, int]:
+        """Those that hold a slot go first, since a move would copy every share. Then those on their way in."""
+        seen = self._free.get(stand_in.key)
+        if not seen or seen.aim != NO_SLOT:
+            return bool(seen), False, 0
+        return True, True, -seen.room
+
+    def _best(self, arriving: Collection[bytes]) -> list[bytes]:
+        """The ten that should hold the group, if these preferred servers come to it."""
+        preferred = [server for server in self._preferred if server.key in (*self._staying, *arriving)]
+        return _keys(spread(preferred + self._stand_ins, TOTAL_SHARES, ZONE_SHARES))
+
+    def _new_stand_ins(self, best: Sequence[bytes]) -> dict[bytes, Seen]:
+        return {key: self._free[key] for key in _keys(self._stand_ins) if key in best and key in self._free}
+
+
+def _is_leaving(seen: Seen, stands_in: bool) -> bool:
+    """A stand-in that was the last resort of one group makes room by handing on its others."""
+    return seen.leaving or (stands_in and seen.room < 0)
+
+
+def _is_cramped(seen: Seen, preferred: bool) -> bool:
+    """One that is on its way in has counted these shares already, and one that returns still has them."""
+    return seen.room <= 0 and seen.aim == NO_SLOT and not (preferred and seen.kept != NO_SLOT)
 
 
 def homes_after(view: View, preferred: Collection[bytes], remembered: Mapping[bytes, int]) -> dict[bytes, int]:
