@@ -55,3 +55,30 @@ the cancellation reaches the worker, and closing gave up every row. The row is n
 - A server that had committed its parts is sent them again, unless enough had for the version to become the base.
 - An upload with no name that was stopped after some servers had committed may exist. Its repeat then sends everything,
   and `tidy` prints the first one's cap.
+
+## The key went to other content
+
+Release 0.2.0 found a ticket by the source's path or the target's name, and resumed whatever came next. After an
+interrupted `put - <wages`, `put - <leaflet` took the same key, which opens the parts of the wages that servers kept.
+The reasoning above had asked only whether the repeat's *result* was right, and not what else its key would open.
+
+| Option | Verdict |
+|---|---|
+| Compare the source's inode, size and times | A guess. The test changes the content and keeps all three |
+| Hash the source before every upload | Every first upload would read its source twice, and it could still change in between |
+| Hash each MiB as it is read; a repeat reads once to compare, and checks again as it seals | Chosen |
+
+It cost a `put` of 500 MiB between nothing and 23% at first, in four pairs of runs. Two needless
+copies were part of that. Without them it is about 6% (medians of five, 3.2 s against 3.0 s). The machine was busy.
+A new file whose source has changed by one byte now starts again.
+
+The digest that `cp` keeps in an entry had the same kind of fault: it outlived the content that it stood for.
+
+| Key for the digest | Verdict |
+|---|---|
+| The file's read key or write key | The directory's readers or writers have those |
+| The member's secret | Nobody else could skip an unchanged file when downloading |
+| The version's id | The first idea, and wrong: the next header names it as its parent |
+| The version's whole signed header | Chosen. It goes when the version does |
+
+Only the chosen options were built.
