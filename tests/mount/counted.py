@@ -26,7 +26,7 @@ def main():
 
     def counting(way, method):
         def counted(self, data, *more):
-            counts[way] += len(data)
+            counts[way] += len(data) + (0 if way else sum(map(len, more)))
             return method(self, data, *more)
 
         return counted

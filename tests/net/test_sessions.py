@@ -185,7 +185,7 @@ async def test_of_recorded_packets_only_a_harmless_first_request_is_carried_out_
         if restarted:
             server.restart()
         for data, _ in list(wire.recorded):
-            server.take(data, ("10.6.6.6", 1), lambda reply: None)
+            server.take(data, ("10.6.6.6", 1), lambda *packets: None)
     assert server.served == served + served[:early]
 
 
@@ -225,7 +225,7 @@ async def test_an_address_that_is_not_proved_gets_at_most_three_times_what_came_
         if restarted:
             server.restart()
         for data, _ in wire.recorded * 3:
-            server.take(data, ("10.6.6.6", 1), victim.append)
+            server.take(data, ("10.6.6.6", 1), lambda *packets: victim.extend(packets))
             await asyncio.sleep(0.01)
             sent += len(data)
             assert sum(map(len, victim)) <= 3 * sent

@@ -17,6 +17,7 @@ from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.net.listener import Listener
 from tenfold.net.names import Endpoint
+from tenfold.net.packets import DATAGRAM_BYTES
 from tenfold.net.tcp import CONNECT_S, Stream
 from tenfold.net.uplink import Uplink
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -190,7 +191,12 @@ class _Socket:
         self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet
         self._port = host.wire.random.randrange(65536)
 
-    def send(self, packet):
+    def send(self, *packets):
+        assert all(len(packet) == DATAGRAM_BYTES for packet in packets[:-1])
+        for packet in packets:
+            self._send(packet)
+
+    def _send(self, packet):
         wire, server, address = self._wire, self._server, (self._host.address, self._port)
         wire.sent["datagrams"] += 1
         wire.recorded.append((packet, server))
@@ -203,8 +209,8 @@ class _Socket:
     def close(self):
         self._on_packet = lambda data: None
 
-    def _answer(self, address, packet):
-        if address == self._host.address:
+    def _answer(self, address, *packets):
+        for packet in packets if address == self._host.address else ():
             self._wire.datagram(self._server.trip_s / 2, packet, lambda data: self._on_packet(data))
 
 

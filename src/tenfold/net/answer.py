@@ -44,7 +44,7 @@ class Route:
 
     reliable = False
 
-    def __init__(self, address: object, cookie: int, send: Callable[[bytes], None]) -> None:
+    def __init__(self, address: object, cookie: int, send: Callable[..., None]) -> None:
         self.address = address
         self.cookie = cookie
         self.allowed_bytes = 0.0
@@ -53,10 +53,10 @@ class Route:
     def note(self, length: int, cookie: int) -> None:
         self.allowed_bytes += math.inf if cookie == self.cookie else _AMPLIFICATION * length
 
-    def send(self, packet: bytes) -> None:
-        if len(packet) <= self.allowed_bytes:
-            self.allowed_bytes -= len(packet)
-            self._send(packet)
+    def send(self, *packets: bytes) -> None:
+        if (length := sum(map(len, packets))) <= self.allowed_bytes:
+            self.allowed_bytes -= length
+            self._send(*packets)
 
     def unsent_bytes(self) -> int:
         return 0

@@ -365,7 +365,8 @@ class Call:
     def _expect(self, request: _Request, *, held: bool = True) -> None:
         wait_s = self._known.round_trip.probe_s() if request.weight else _STREAM_S / 2
         if held:
-            wait_s = min(max(wait_s, request.left_at - request.sent_at), _HELD_GAP_S)
+            age_s = request.left_at - request.sent_at
+            wait_s = max(wait_s, age_s) if age_s < _SILENT_GAP_S else min(4 * age_s, _HELD_GAP_S)
         request.due_at = due_at = request.left_at + wait_s
         if due_at < self._timer_at:
             self._wake_at(due_at)

@@ -17,7 +17,7 @@ from tenfold.net.ways import Direct, Relayed
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 _THREADS = 8
-_KEPT_BLOCK_BYTES = 6 << 20
+_KEPT_BLOCK_BYTES = 24 << 20
 """Once a block this large is freed, glibc reuses smaller ones. Else it would map, fault in and unmap each one."""
 
 T = TypeVar("T")

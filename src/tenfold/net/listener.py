@@ -53,7 +53,7 @@ class Listener:
             undo.callback(self.close)
             listening = self._sockets.enter_context(await tcp.listen(address))
 
-            def on_packet(data: bytes, address: udp.Address, local: udp.Local, waited_s: float) -> None:
+            def on_packet(data: memoryview, address: udp.Address, local: udp.Local, waited_s: float) -> None:
                 self.on_datagram(data, address, lambda: partial(port.send, address, udp.any_interface(local)), waited_s)
 
             port = self._sockets.enter_context(contextlib.closing(udp.Port(listening, on_packet)))
@@ -72,7 +72,11 @@ class Listener:
             stream.close()
 
     def on_datagram(
-        self, data: bytes, address: udp.Address, way_back: Callable[[], Callable[[bytes], None]], waited_s: float
+        self,
+        data: bytes | memoryview,
+        address: udp.Address,
+        way_back: Callable[[], Callable[..., None]],
+        waited_s: float,
     ) -> None:
         answer, packet = self._find(data, lambda packet: way_back()(packet))
         if not answer:

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import socket
 import struct
+import sys
 import time
 from collections.abc import Callable
 from typing import Any
@@ -17,12 +19,31 @@ _BATCH = 64
 """A server then finishes what it has read before it reads more."""
 _IP_PKTINFO = 8
 _SO_TIMESTAMPNS = 35
+_UDP_SEGMENT = 103
+_UDP_GRO = 104
 """Linux's options, which Python 3.11 has no names for."""
 _TIME = struct.Struct("@ll")
 
 Address = tuple[Any, ...]
 Local = list[tuple[int, int, bytes]]
 """Which of the machine's addresses a datagram came to, as the control message that answers from there."""
+_SEGMENTS = [(socket.IPPROTO_UDP, _UDP_SEGMENT, DATAGRAM_BYTES.to_bytes(2, sys.byteorder))]
+
+
+def _send_together(sock: socket.socket, packets: tuple[bytes, ...], control: Local, *address: Address) -> bool:
+    """One system call, and one waking of the receiver, for datagrams that are all full but the last.
+
+    False where the kernel or the network card cannot cut them apart.
+    """
+    if sys.platform != "linux":
+        return False
+    try:
+        sock.sendmsg(packets, _SEGMENTS + control, 0, *address)
+    except OSError as error:
+        if error.errno in (errno.EIO, errno.EINVAL, errno.EMSGSIZE, errno.ENOPROTOOPT):
+            return False
+        raise
+    return True
 
 
 class Datagrams(asyncio.DatagramProtocol):
@@ -44,9 +65,11 @@ class Datagrams(asyncio.DatagramProtocol):
         self._closed = self.refused = False
         self._reading = self._loop.create_task(self._read())
 
-    def send(self, packet: bytes) -> None:
+    def send(self, *packets: bytes) -> None:
         try:
-            self._socket.send(packet)
+            if len(packets) == 1 or not _send_together(self._socket, packets, []):
+                for packet in packets:
+                    self._socket.send(packet)
         except BlockingIOError:
             pass  # Lost, like any other.
         except OSError as error:
@@ -84,7 +107,7 @@ class Datagrams(asyncio.DatagramProtocol):
 class Port:
     """Beside a TCP listener, on the same address. `on_packet` also hears how long the datagram lay in the kernel."""
 
-    def __init__(self, beside: socket.socket, on_packet: Callable[[bytes, Address, Local, float], None]) -> None:
+    def __init__(self, beside: socket.socket, on_packet: Callable[[memoryview, Address, Local, float], None]) -> None:
         self._on_packet = on_packet
         self._loop = asyncio.get_running_loop()
         self._socket = port = socket.socket(beside.family, socket.SOCK_DGRAM)
@@ -99,15 +122,22 @@ class Port:
                 port.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, True)
             else:
                 port.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, True)
+            with contextlib.suppress(OSError):  # Before Linux 5.0 each datagram takes a call of its own.
+                port.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, True)
             port.bind(beside.getsockname())
         except OSError:
             port.close()
             raise
+        self._buffer = memoryview(bytearray(1 << 16))
         self._loop.add_reader(port, self._read)
 
-    def send(self, address: Address, local: Local, packet: bytes) -> None:
-        with contextlib.suppress(OSError):  # Lost, like any other.
-            self._socket.sendmsg((packet,), local, 0, address)
+    def send(self, address: Address, local: Local, *packets: bytes) -> None:
+        try:
+            if len(packets) == 1 or not _send_together(self._socket, packets, local, address):
+                for packet in packets:
+                    self._socket.sendmsg((packet,), local, 0, address)
+        except OSError:
+            pass  # Lost, like any other.
 
     def close(self) -> None:
         if self._socket.fileno() >= 0:
@@ -115,13 +145,17 @@ class Port:
             self._socket.close()
 
     def _read(self) -> None:
+        buffer = self._buffer
         for _ in range(_BATCH):
             try:
-                data, ((_, _, stamp), *local), _, address = self._socket.recvmsg(DATAGRAM_BYTES, 128)
+                length, ((_, _, stamp), *joined, local), _, address = self._socket.recvmsg_into((buffer,), 128)
             except OSError:
                 return
             seconds, nanoseconds = _TIME.unpack(stamp)
-            self._on_packet(data, address, local, time.time() - seconds - nanoseconds / 1e9)
+            waited_s = time.time() - seconds - nanoseconds / 1e9
+            each = int.from_bytes(joined[0][2], sys.byteorder) if joined else length or 1
+            for at in range(0, length, each):
+                self._on_packet(buffer[at : min(at + each, length)], address, [local], waited_s)
 
 
 def any_interface(local: Local) -> Local:

@@ -29,7 +29,8 @@ class Carrier(Protocol):
     reliable: bool
     """A stream, which loses nothing and takes packets of any size."""
 
-    def send(self, packet: bytes) -> None: ...
+    def send(self, *packets: bytes) -> None:
+        """Datagrams that are sent together must all be full, but for the last."""
 
     def unsent_bytes(self) -> int: ...
 
@@ -113,11 +114,13 @@ class Uplink:
     def send_now(self, path: Path, message: Outgoing, units: int) -> None:
         """Send datagrams past the queue. Others make up for them."""
         assert path.carrier
-        send, seal, body, length = path.carrier.send, path.owner.seal_piece, message.body, 0
-        for unit in range(message.units):
-            if units >> unit & 1:
-                send(packet := seal(path, message, unit, body[unit * UNIT_BYTES : (unit + 1) * UNIT_BYTES], 0))
-                length += len(packet) + _IP_BYTES
+        seal, body = path.owner.seal_piece, message.body
+        if message.units == 1:
+            path.carrier.send(seal(path, message, 0, body, 0))
+        else:
+            wanted = [unit for unit in range(message.units) if units >> unit & 1]
+            path.carrier.send(*[seal(path, message, n, body[n * UNIT_BYTES : (n + 1) * UNIT_BYTES], 0) for n in wanted])
+        length = len(body) * units.bit_count() // message.units + units.bit_count() * (OVERHEAD_BYTES + _IP_BYTES)
         now = message.left_at = self.now()
         message.unsent = 0
         self._total += length
