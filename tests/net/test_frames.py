@@ -100,7 +100,6 @@ async def test_messages_survive_any_cutting_and_a_full_socket(dial, longest_piec
     for frame in frames:
         channel.send(*frame)
     assert sorted([await inbox.get() for _ in frames]) == frames
-    assert channel.unsent_bytes() == 0
 
 
 @pytest.mark.parametrize("seed", range(20))

@@ -171,9 +171,6 @@ class Call:
             )
         return 0.0
 
-    def unsent_bytes(self) -> int:
-        return sum(request.unsent.bit_count() for request in self._requests.values()) * packets.UNIT_BYTES
-
     def close(self) -> None:
         if not self._closed:
             if self._epoch and (carrier := self._stream.carrier or self._datagrams.carrier):

@@ -70,8 +70,6 @@ class Channel(Protocol):
     def stalled_s(self) -> float:
         """How long a request has been waiting to leave because of the server, and not of this machine's line."""
 
-    def unsent_bytes(self) -> int: ...
-
     def close(self) -> None:
         """End the session. The caller hears no more of it."""
 

@@ -100,6 +100,7 @@ class Link:
         """A session by the other way, direct or relayed. It takes over if it opens."""
         self._waiting: dict[int, _Asked] = {}
         self._last_about: dict[bytes, _Asked] = {}
+        self._waiting_bytes = 0
         self._owed = 0
         """The part of the backlog that has left this machine."""
         self._round_trip = self.known.round_trip
@@ -147,6 +148,10 @@ class Link:
         """When the last unanswered request about a file left, or 0. While it waits for the line, that is now."""
         asked = self._last_about.get(about)
         return self._due_from(asked) if asked else 0.0
+
+    def is_sending(self, about: bytes) -> bool:
+        asked = self._last_about.get(about)
+        return asked is not None and asked.left_at is None
 
     def connect(self) -> bool:
         """Open a session ahead of a request. False if that is already known to fail, as when there is no network."""
@@ -247,6 +252,7 @@ class Link:
             reply.doubtful |= replayable or asked.repeated > 0
         else:
             self._host.budget.earn()
+        self._waiting_bytes -= len(asked.body)
         asked.body = b""
         asked.on_reply(reply)
 
@@ -300,6 +306,7 @@ class Link:
         assert session
         asked.number = session.number = session.number + 1
         self._waiting[asked.number] = asked
+        self._waiting_bytes += len(asked.body)
         self.backlog += not asked.patient
         after = 0
         if asked.about:
@@ -338,7 +345,7 @@ class Link:
         if self._session:
             self._session.channel.close()
         waiting, self._waiting, self._last_about = list(self._waiting.values()), {}, {}
-        self._session, self.backlog, self._owed = None, 0, 0
+        self._session, self.backlog, self._owed, self._waiting_bytes = None, 0, 0, 0
         return waiting
 
     def _end_session(self, *, failed: bool) -> None:
@@ -371,11 +378,10 @@ class Link:
             self._relay_at, self._relay_s = now + self._relay_s, min(4 * self._relay_s, RELAY_S[1])
 
     def _congested(self) -> bool:
-        assert self._session
         return (
             len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
             or self.silent_s() > QUIET_S
-            or self._session.channel.unsent_bytes() > MAX_UNSENT_BYTES
+            or self._waiting_bytes > MAX_UNSENT_BYTES
         )
 
     def _review_later(self) -> None:

@@ -84,7 +84,7 @@ class Delivery(Round):
             if left_s <= 0 and (left_s := self._extra_s()) <= 0:
                 return False
             await self.signal.until(lambda: self.complete or self.hopeless or self.highest, min(left_s, LATE_S))
-            if left_s > LATE_S and not self.complete and self.peers.host.now() >= self.progressed_at + LATE_S:
+            if not (self.complete or self.hopeless or self.highest) and self._is_held_up():
                 await groups.refresh(self.index)  # The silent ones may have been replaced.
         if self.highest:  # The rival may have reached only a few.
             round_trip_s = timing.quorum_round_trip_s(map(self.peers.link, self.holders.servers))
@@ -93,13 +93,18 @@ class Delivery(Round):
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
 
+    def _is_held_up(self) -> bool:
+        """Whether seven cannot be had without servers that have long been silent."""
+        return len(self.counted) + sum(self.peers.link(key).silent_s() < LATE_S for key in self.pending) < WRITE_QUORUM
+
     def _extra_s(self) -> float:
         """How much longer to wait, if that may still make seven. Starting again would only add to what delays them.
 
         A request may be waiting for this device's own line, or for a server that is busy answering others.
         """
         now, links = self.peers.host.now(), [self.peers.link(key) for key in self.pending]
-        left_s = [link.asked_at(self.index) + self.peers.timeout_s - now for link in links if link.silent_s() < LATE_S]
+        hopes = [link for link in links if link.silent_s() < LATE_S or link.is_sending(self.index)]
+        left_s = [link.asked_at(self.index) + self.peers.timeout_s - now for link in hopes]
         needed = WRITE_QUORUM - len(self.counted)
         return min(sorted(left_s)[-needed], LATE_S / 3) if 0 < needed <= len(left_s) else 0.0
 
