@@ -110,9 +110,10 @@ class Windows(Device):
             quiet = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
             subprocess.run(command, env=self.environment, check=True, **quiet)
         pip("download", "--dest", folder / "wheels", "--no-deps", wheel("*win_amd64.whl"), platforms=["win_amd64"])
-        # Later releases of these two need a library of Windows 10 that Wine 8 lacks.
-        wanted = [*_requirements("win32"), "cryptography==42.0.4", "watchfiles==0.21.0"]
-        pip("download", "--dest", folder / "wheels", *wanted, platforms=["win_amd64"])
+        pip("download", "--dest", folder / "wheels", *_requirements("win32"), platforms=["win_amd64"])
+        compiler = ROOT / "build/tools/bin/python", "-m", "ziglang", "cc", "-target", "x86_64-windows-gnu", "-shared"
+        library = folder / "wine/drive_c/windows/system32/bcryptprimitives.dll"
+        run(*compiler, Path(__file__).with_name("bcryptprimitives.c"), "-ladvapi32", "-o", library)
         self.run("wine", prefix / "python.exe", "-m", "venv", folder / "venv")
         self.python, self.tenfold = (["wine", folder / f"venv/Scripts/{name}.exe"] for name in ("python", "tenfold"))
         self.run(*self.python, "-m", "pip", "install", "--no-index", "--find-links", folder / "wheels", "tenfold[all]")
