@@ -1,6 +1,7 @@
 """Directories on the real client and servers, in virtual time."""
 
 import asyncio
+import io
 import random
 
 from tenfold.errors import OutcomeUnknownError, TenfoldError
@@ -140,3 +141,26 @@ async def test_uploads_on_a_slow_line_keep_their_rows_with_few_saves(world):
     await asyncio.gather(*(device.run(upload(name, 1.7 * number)) for number, name in enumerate("abc")))
     visiting.cancel()
     assert 6 < len(versions) < 20  # Renewing every 5 s would take 24 saves, even if all rows shared them.
+
+
+@simulated(converges=False)
+async def test_new_files_that_wait_for_the_line_are_not_read_yet(world):
+    device = world.device()
+    device.set_line(100, 20)
+    sources, made, most_held = [Counted(bytes([number]) * 500_000) for number in range(1, 41)], [], []
+
+    async def create(source):
+        await device.grid.create(source)
+        most_held.append(sum(source.was_read for source in sources) - len(made))
+        made.append(source)
+
+    await asyncio.gather(*(device.run(create(source)) for source in sources))
+    assert len(made) == 40 and max(most_held) <= 20
+
+
+class Counted(io.BytesIO):
+    was_read = False
+
+    def read(self, size=-1):
+        self.was_read |= bool(size)
+        return super().read(size)

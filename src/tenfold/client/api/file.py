@@ -195,7 +195,7 @@ class File(Reader):
             try:
                 # Under a secret key, a version that cannot be built on is only an earlier attempt of this call.
                 await self._saver.save(
-                    Edit(apply, alone=True, creates=True, anew=secret, itself=True, progress=progress)
+                    Edit(apply, size=source.size, alone=True, creates=True, anew=secret, itself=True, progress=progress)
                 )
             except FileExistsError:
                 return False

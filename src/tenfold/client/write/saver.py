@@ -18,8 +18,9 @@ from tenfold.client.write.edits import Edit, Results, apply_all
 from tenfold.client.write.line import Batch, State
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
-from tenfold.client.write.upload import Delivery, SmallUpload, Upload
+from tenfold.client.write.upload import Delivery, SmallUpload, Upload, wire_bytes
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
+from tenfold.format.chunks import chunk_count
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
 from tenfold.peers import timing
@@ -247,6 +248,9 @@ class Saver:
         attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
         save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
+        # A new file's size is known, so it waits for the line before its content is read into memory.
+        if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
+            await self._enter_line(save, wire_bytes(chunk_count(new_bytes)))
         try:
             earlier = batch.attempts.results_in(attempt.base_header)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
@@ -257,11 +261,8 @@ class Saver:
                 await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
                 save.patience.excuse(self._host.now() - attempt.started_at)
             attempt.upload = upload_of(self._peers, draft, self._finder.contents(), save.delivered)
-            built_at = self._host.now()
-            save.leave = await self._peers.admission.enter(attempt.upload.wire_bytes, creates=not base)
-            waited_s = self._host.now() - built_at
-            save.patience.excuse(waited_s)
-            save.began_at, attempt.started_at = save.began_at + waited_s, attempt.started_at + waited_s
+            if not new_bytes:
+                await self._enter_line(save, attempt.upload.wire_bytes)
             await attempt.upload.seal()
         except FetchError as error:
             if base:
@@ -270,6 +271,14 @@ class Saver:
                 return Event.OVERTAKEN
             raise
         return Event.DONE
+
+    async def _enter_line(self, save: _Save, length: int) -> None:
+        asked_at = self._host.now()
+        save.leave = await self._peers.admission.enter(length, creates=not save.attempt.base)
+        waited_s = self._host.now() - asked_at
+        save.patience.excuse(waited_s)
+        save.began_at += waited_s
+        save.attempt.started_at += waited_s
 
     def _may_end_unsaved(self, save: _Save) -> bool:
         """Every edit has failed. Whether that can be reported without saving a version."""

@@ -117,6 +117,11 @@ class Delivery(Round):
         return nearest[:_AWAITED][::-1] + nearest[_AWAITED:]
 
 
+def wire_bytes(chunks: int) -> int:
+    """About how much a change of so many chunks sends to all ten."""
+    return TOTAL_SHARES * (chunks + 1) * RECORD_BYTES
+
+
 class Upload(ABC):
     """A draft on its way to becoming a version: `seal` it, sign its `root`, and `send` it."""
 
@@ -136,7 +141,7 @@ class Upload(ABC):
         """About how much will be sent to all ten."""
         draft = self.draft
         count = len(draft.whole) + len(draft.patches) + len(draft.slots) - draft.slots.count(0)
-        return TOTAL_SHARES * (count + 1) * RECORD_BYTES
+        return wire_bytes(count)
 
     @abstractmethod
     async def seal(self) -> None: ...
