@@ -113,7 +113,8 @@ class FakeServer:
     def restart(self):
         if self.listener:
             self.listener.close()
-        self.listener = Listener(self.signer, self._accept, Uplink(self.wire.now))
+        self.uplink = Uplink(self.wire.now)
+        self.listener = Listener(self.signer, self._accept, self.uplink)
 
     def take(self, data, address, way_back):
         if self.up:

@@ -222,7 +222,7 @@ class End:
         self.early = []
         self.held = None
         """Requests that cannot leave yet."""
-        self.waited_s = 0.0
+        self.waited_s, self.origin = 0.0, ""
         self._network = host.network
         self._opened = self._deaf = self._lost = False
         self._unanswered = set()

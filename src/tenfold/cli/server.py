@@ -101,22 +101,23 @@ async def _status(arguments: argparse.Namespace) -> None:
     status = await (_when_ready if arguments.wait else _ask_status)(server)
     state = state_of(status, server.entry.retired)
     if arguments.json:
-        facts = {"name": server.entry.name, "id": server.entry.key.hex(), "address": server.address, "state": state}
+        facts = {"name": server.entry.name, "id": server.entry.key.hex(), "state": state}
         print(json.dumps(facts | msgspec.structs.asdict(status), indent=2, default=bytes.hex))
         return
     rate = server.settings.bandwidth_bytes_s
-    limit = f"at most {show_size(rate)}/s" if rate else "no bandwidth limit"
+    limit = f"at most {show_size(rate)}/s each way, for repair and large transfers" if rate else "no limit"
     repaired = f"{status.repairs_done:,} done, {show_size(status.repair_bytes)} fetched"
     print_table(
         [
-            ("Server", f"{server.entry.name} at {server.address}"),
+            ("Server", f"{server.entry.name} at {status.address}"),
             ("Release", status.release),
             ("Port", "must be open for both UDP and TCP; 'tenfold doctor' has other servers try it"),
             ("State", f"{state}, running for {timedelta(seconds=status.uptime_s)}, with roster {status.roster}"),
             ("Disk", f"{show_size(status.used_bytes)} of {show_size(status.disk_bytes)} in {server.settings.data}"),
             ("Groups", status.groups),
             ("Connections", status.connections),
-            ("Repair", f"{status.repairs_waiting:,} waiting, {repaired}; {limit}"),
+            ("Repair", f"{status.repairs_waiting:,} waiting, {repaired}"),
+            ("Bandwidth", limit),
             ("Scrubbing", f"{show_size(status.scrubbed_bytes)} checked, {status.damage_found:,} damaged"),
         ]
     )

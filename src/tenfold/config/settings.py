@@ -62,7 +62,9 @@ SETTINGS = {
     "data": Setting("data", _parse_path, "the folder for shares"),
     "mount": Setting("mount", _parse_path, "the server will not start unless a disk is mounted here"),
     "disk": Setting("disk_bytes", parse_disk, "how much disk to give, such as 2 TB (default: as in the roster)"),
-    "bandwidth": Setting("bandwidth_bytes_s", _parse_bandwidth, "the limit for repair traffic, such as 10 Mbit/s"),
+    "bandwidth": Setting(
+        "bandwidth_bytes_s", _parse_bandwidth, "the limit for bulk traffic each way, such as 10 Mbit/s"
+    ),
     "listen": Setting("listen", parse_address, "HOST:PORT to listen on"),
     "address": Setting("address", parse_address, "HOST:PORT at which others reach it (default: as in the roster)"),
     "metrics": Setting("metrics", parse_address, "HOST:PORT for Prometheus, such as 127.0.0.1:9310 (default: off)"),

@@ -25,6 +25,7 @@ from tenfold.net.packets import (
 )
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
 from tenfold.net.tcp import Stream
+from tenfold.net.udp import Address
 from tenfold.net.uplink import Path, Uplink
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
 
@@ -44,7 +45,7 @@ class Route:
 
     reliable = False
 
-    def __init__(self, address: object, cookie: int, send: Callable[..., None]) -> None:
+    def __init__(self, address: Address, cookie: int, send: Callable[..., None]) -> None:
         self.address = address
         self.cookie = cookie
         self.allowed_bytes = 0.0
@@ -135,6 +136,13 @@ class Answer:
     def is_unused(self) -> bool:
         return self._lowest == 1 and not self._seen
 
+    @property
+    def origin(self) -> str:
+        if self.route:
+            return str(self.route.address[0])
+        stream = self.stream.carrier
+        return str(stream.peer.address[0]) if isinstance(stream, Stream) and stream.peer else ""
+
     def use_route(self, route: Route) -> None:
         self.route, self.datagrams = route, Path(self, route)
 
@@ -153,10 +161,11 @@ class Answer:
     def receive(self, packet: Packet, path: Path) -> None:
         kind = packet.kind
         if kind == ECHO:
-            self._uplink.echoed(path, packet.mark)
+            self._uplink.echoed(path, packet.mark, packet.body)
             return
+        self._uplink.note_arrival(packet)
         if packet.mark:
-            self._say(path, ECHO, mark=packet.mark)
+            self._say(path, ECHO, body=self._uplink.echo_body(), mark=packet.mark)
         if kind in (PIECE, PROBE, HAVE):
             self._take(packet, path)
         elif not packet.epoch:

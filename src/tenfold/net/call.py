@@ -240,11 +240,12 @@ class Call:
         self._heard(path, packet)
         if self._closed:
             return
+        self._uplink.note_arrival(packet)
         if packet.mark and kind != ECHO and path.carrier:
-            path.carrier.send(self._seal(ECHO, mark=packet.mark))
+            path.carrier.send(self._seal(ECHO, body=self._uplink.echo_body(), mark=packet.mark))
         request = self._requests.get(packet.number)
         if kind == ECHO:
-            self._uplink.echoed(path, packet.mark)
+            self._uplink.echoed(path, packet.mark, packet.body)
             while path is self._stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
                 self._caller.on_left(self._unechoed.popleft()[1], self._heard_at - self.least_s)
         elif request and request.tag == packet.tag:

@@ -80,6 +80,10 @@ class Accepted(Protocol):
     waited_s: float
     """How long the request that is being delivered lay in the kernel."""
 
+    @property
+    def origin(self) -> str:
+        """The IP address of the caller's last datagram, or else of its stream. It may be forged, or empty."""
+
     def send(self, number: int, body: bytes) -> None: ...
 
     def is_attached(self) -> bool:

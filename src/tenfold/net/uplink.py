@@ -10,8 +10,9 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
+from tenfold.net.cap import Cap
 from tenfold.net.pace import NEAR_S, Flight, Pace
-from tenfold.net.packets import OVERHEAD_BYTES, UNIT_BYTES
+from tenfold.net.packets import OVERHEAD_BYTES, UNIT_BYTES, Packet
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
 MAX_PIECE_BYTES = 400 * UNIT_BYTES
@@ -60,6 +61,8 @@ class Path:
         self.flights: deque[tuple[int, Flight]] = deque()
         self.flying_bytes = self.unmarked_bytes = self.mark = 0
         self.heard_at = 0.0
+        self.cap = Cap()
+        """The other end's."""
 
     def __contains__(self, message: Outgoing) -> bool:
         return message in self.small or message in self.large
@@ -85,6 +88,21 @@ class Uplink:
         """Bytes sent, and how many of them are known to be past the line's queue."""
         self._held_back_at = self._echoed_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
+        self._inward, self._outward = Cap(), Cap()
+        self._capped_until = math.inf
+        """When the first stream that waits only for a cap may go on."""
+        self._cap_timer: asyncio.TimerHandle | None = None
+
+    def limit(self, bytes_s: float) -> None:
+        """Cap large messages, each way."""
+        self._inward, self._outward = Cap(bytes_s), Cap(bytes_s)
+
+    def note_arrival(self, packet: Packet) -> None:
+        if packet.length > MAX_DATAGRAM_MESSAGE_BYTES:
+            self._inward.charge(len(packet.body) + OVERHEAD_BYTES + _IP_BYTES, self.now())
+
+    def echo_body(self) -> bytes:
+        return self._inward.tell(self.now())
 
     def send(self, path: Path, message: Outgoing, units: int, after: Outgoing | None = None) -> bool:
         """Whether these units left at once. If not, the owner hears when they have. They never overtake `after`."""
@@ -158,7 +176,7 @@ class Uplink:
         path.flying_bytes += length
         return path.mark
 
-    def echoed(self, path: Path, mark: int) -> None:
+    def echoed(self, path: Path, mark: int, body: bytes) -> None:
         flights = path.flights
         if not any(sent == mark for sent, _ in flights):
             return
@@ -168,6 +186,7 @@ class Uplink:
             if sent == mark:
                 break
         now = path.heard_at = self._echoed_at = self.now()
+        path.cap.obey(body, now)
         owner = path.owner
         owner.least_s = min(owner.least_s, now - flight.sent_at)
         self._passed = max(self._passed, flight.total)
@@ -191,6 +210,7 @@ class Uplink:
                 self._datagrams.popleft()
             path = self._datagrams[0][0] if self._datagrams else self._next_stream()
             if not path:
+                self._wake_for_caps()
                 return
             now = self.now()
             free_at = max(self._free_at, self.pace.free_at(self._total))
@@ -205,19 +225,34 @@ class Uplink:
             else:
                 self._take_turn(path, now)
 
+    def _wake_for_caps(self) -> None:
+        """It has a timer of its own, so that small messages never wait for it."""
+        if self._cap_timer:
+            self._cap_timer.cancel()
+        if self._capped_until < math.inf:
+            wait_s = max(self._capped_until - self.now(), 0.001)
+            self._cap_timer = asyncio.get_running_loop().call_later(wait_s, self._wake)
+
     def _take_turn(self, path: Path, now: float) -> None:
         self._streams[path] = self._streams.pop(path)
-        units = max(1, int(min(self.pace.bytes_s * _PIECE_S, MAX_PIECE_BYTES) // UNIT_BYTES))
-        while units > 0 and (waiting := path.small or path.large):
+        piece_bytes = min(self.pace.bytes_s * _PIECE_S, MAX_PIECE_BYTES)
+        if not path.small:
+            piece_bytes = min(piece_bytes, self._outward.piece_bytes, path.cap.piece_bytes)
+        units, waiting = max(1, int(piece_bytes // UNIT_BYTES)), path.small or path.large
+        while units > 0 and waiting:
             message = next(iter(waiting))
             most_units, units = units, units - message.unsent.bit_count()
-            self._send_piece(path, message, most_units, now, last=units <= 0 or len(path.small) + len(path.large) == 1)
+            self._send_piece(path, message, most_units, now, last=units <= 0 or len(waiting) == 1)
 
     def _next_stream(self) -> Path | None:
         """A stream with nothing on its way may always send, so that silent peers cannot hold the others up."""
+        self._capped_until = math.inf
         for path in list(self._streams):
             if not (path.small or path.large):
                 del self._streams[path]
+                continue
+            if not path.small and (free_at := max(self._outward.free_at, path.cap.free_at)) > self.now():
+                self._capped_until = min(self._capped_until, free_at)
                 continue
             least_s = path.owner.least_s if path.owner.least_s < math.inf else _FLIGHT_S
             window = min(self.pace.bytes_s * (least_s + _FLIGHT_S), self.pace.proved_bytes)
@@ -234,6 +269,9 @@ class Uplink:
         length = len(piece) + OVERHEAD_BYTES + _IP_BYTES
         self._total += length
         self._free_at = max(self._free_at, now) + length / self.pace.bytes_s
+        if len(message.body) > MAX_DATAGRAM_MESSAGE_BYTES:
+            self._outward.charge(length, now)
+            path.cap.charge(length, now)
         mark = 0
         if path.carrier.reliable:
             path.unmarked_bytes += length

@@ -63,8 +63,11 @@ async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callab
         stack.push_async_callback(store.close)
         opened = _identity_of(settings.data)
         keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER)))
+        host = Host()
+        if settings.bandwidth_bytes_s:
+            host.uplink.limit(settings.bandwidth_bytes_s)
         server = Server(
-            Host(),
+            host,
             folder.identity,
             folder.roster,
             folder.roster_raw,

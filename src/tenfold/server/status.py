@@ -4,6 +4,8 @@ from collections.abc import Callable, Collection
 from functools import cache
 from importlib.metadata import version
 
+from msgspec.structs import replace
+
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.net.knock import knock
 from tenfold.peers.peers import Peers
@@ -75,6 +77,7 @@ class Reporter:
             damage_found=repair.damage_found,
             bereft_groups=tuple(seat.group.prefix for seat in held if seat.awaits_disks),
             old_files=tuple(old_files),
+            address=membership.address,
             release=self._release,
             features=tuple(sorted(FEATURES)),
             silent_s=tuple(membership.silent_s().items()),
@@ -108,4 +111,5 @@ class Reporter:
         entry = self._membership.book.find(peer.admission.key)
         if not entry:
             raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
+        entry = replace(entry, address=request.address or entry.address)
         return Reached(entry.address, *await knock(entry, peers.identity))

@@ -94,6 +94,8 @@ class Beat(Message):
     """How far the sender's data folder has got, for the receiver to remember."""
     yours: SignedPoint | None = None
     """The furthest that the sender remembers of the receiver's."""
+    origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
+    """In an answer, the IP address that the heartbeat came from."""
 
 
 class News(Message):

@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.protocol.membership.addresses import Address
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import MARK_BYTES, Key
 from tenfold.protocol.membership.view import Number, Record
@@ -37,7 +38,10 @@ class Leave(Message):
 
 
 class Reach(Message):
-    """From a server: try to connect to me, at the address that you have for me."""
+    """From a server: try to connect to me."""
+
+    address: Address | None = None
+    """By default the one that the receiver has for the sender."""
 
 
 class Reached(Message):
@@ -77,6 +81,8 @@ class Status(Message):
     """Those that its build has, whether or not they are switched on."""
     silent_s: tuple[tuple[Key, Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], ...] = ()
     """Fellow holders that it saw fall silent, and how long ago."""
+    address: Address | None = None
+    """Where it tells others to reach it."""
 
 
 class GroupStatus(Record, frozen=True):

@@ -12,6 +12,7 @@ from tenfold.protocol.membership.addresses import Move
 from tenfold.protocol.wire.group_messages import News
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Local
+from tenfold.server.membership.whereabouts import Whereabouts
 from tenfold.store.store import DiskFullError, StoreError
 
 log = logging.getLogger(__name__)
@@ -25,10 +26,10 @@ STRANGERS = 3
 
 
 class Newsroom:
-    def __init__(self, local: Local, heartbeat: Heartbeat, address: str) -> None:
+    def __init__(self, local: Local, heartbeat: Heartbeat, address: str, on_move: Callable[[], None]) -> None:
         self._local = local
         self._heartbeat = heartbeat
-        self._address = address
+        self.whereabouts = Whereabouts(local, address, on_move)
         if raw := local.store.get_meta(_ROSTER):
             try:
                 local.book.take_roster(raw)
@@ -84,10 +85,11 @@ class Newsroom:
                 local.send(key, News(local.book.roster.serial, b"", (local.book.moves[local.key],)), lambda _: None)
 
     def _correct_own_address(self) -> bool:
-        local, book = self._local, self._local.book
+        local, book, address = self._local, self._local.book, self.whereabouts.address
         entry = book.find(local.key)
-        if not entry or entry.address == self._address:
+        if not entry or entry.address == address:
             return False
+        log.info("new address", extra={"address": address})
         earlier = book.moves.get(local.key)
         number = max(local.host.wall_us(), earlier.number + 1 if earlier else 0)
-        return book.take_moves([Move.sign(local.signer, number, book.roster.by_key[local.key].address, self._address)])
+        return book.take_moves([Move.sign(local.signer, number, book.roster.by_key[local.key].address, address)])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.net.channel import Accepted
 from tenfold.net.link import REDIAL_S
 from tenfold.peers.contacts import Contacts
 from tenfold.peers.peers import Peers
@@ -40,6 +41,9 @@ class Peer(Protocol):
     @property
     def admission(self) -> Pass: ...
 
+    @property
+    def channel(self) -> Accepted: ...
+
 
 def _is_waiting(seat: Seat) -> bool:
     """Whether another holder's arrival may settle something here."""
@@ -54,7 +58,7 @@ class Membership:
         self._local = Local(peers, self._on_news, store, keys, files, self._answer_self)
         peers.groups.share(self._local, self.seat)
         self._heartbeat = Heartbeat(self._local, self.held, self._on_beat)
-        self._newsroom = Newsroom(self._local, self._heartbeat, address)
+        self._newsroom = Newsroom(self._local, self._heartbeat, address, self._on_news)
         self._disk_check = DiskCheck(self._local, self._heartbeat, lambda: list(self._seats.values()), self._restaff)
         self._serial = self.roster.serial
         self._bits = self.roster.placement.bits
@@ -66,6 +70,10 @@ class Membership:
     @property
     def roster(self) -> Roster:
         return self.book.roster
+
+    @property
+    def address(self) -> str:
+        return self._newsroom.whereabouts.address
 
     @property
     def contacts(self) -> Contacts:
@@ -90,7 +98,8 @@ class Membership:
 
     def start(self, handlers: dict[type[Message], Handler]) -> None:
         async def answer(peer: Peer, request: Message) -> Message:
-            return await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
+            reply = await self._answer(peer.admission.key if peer.admission.role == Role.SERVER else None, request)
+            return replace(reply, origin=peer.channel.origin) if isinstance(reply, asked.Beat) else reply
 
         handlers.update(dict.fromkeys(get_args(asked.GroupRequest | compared.Question), answer))
         self._take_seats()
@@ -99,6 +108,7 @@ class Membership:
         self._local.spawn(self._disk_check.run())
         self._local.spawn(self._heartbeat.run())
         self._local.spawn(self._newsroom.run(self._neighbours))
+        self._local.spawn(self._newsroom.whereabouts.run())
 
     async def close(self) -> None:
         await asyncio.gather(*self.abandon(), return_exceptions=True)
@@ -232,6 +242,7 @@ class Membership:
 
     def _on_beat(self, key: bytes, beat: asked.Beat, back: bool) -> None:
         self._local.compare(key, beat.roster, beat.addresses)
+        self._newsroom.whereabouts.hear(key, beat.origin)
         if beat.yours:
             self._disk_check.remind(beat.yours)
         if not self.roster.founded:

@@ -1,0 +1,78 @@
+"""Finding this server's own address, when its home line gets a new one.
+
+Each answer to a heartbeat says where the heartbeat came from. That is only a hint: a peer may lie, and a machine may
+send from an address at which it cannot be called. So the server has its peers try each address that enough of them
+name, and takes one only if more of them get through than could be lying. The address in its settings is preferred
+whenever that works.
+"""
+
+import asyncio
+import contextlib
+import ipaddress
+from collections import Counter
+from collections.abc import Callable
+
+from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.net.knock import KNOCK_S
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.wire.status_messages import Reach, Reached
+from tenfold.server.membership.local import Local
+
+RETRY_S = (2.0, 300.0)
+"""The first and the longest gap between tries, while peers see another address than the one in the settings."""
+
+
+class Whereabouts:
+    def __init__(self, local: Local, configured: str, on_move: Callable[[], None]) -> None:
+        self.address = self._configured = configured
+        self._local = local
+        self._on_move = on_move
+        self._told: dict[bytes, str] = {}
+        """What the peers that answered last have seen, as addresses with this server's port."""
+        self._seen: list[str] = []
+        self._news = asyncio.Event()
+
+    def hear(self, key: bytes, origin: str) -> None:
+        if not (host := _host(origin)):
+            return
+        self._told.pop(key, None)
+        others = list(self._told.items())[1 - TOTAL_SHARES :]
+        self._told = dict(others) | {key: f"{host}:{self._configured.rpartition(':')[2]}"}
+        seen = sorted(address for address, count in Counter(self._told.values()).items() if count > LIARS)
+        if seen and seen != self._seen:
+            self._seen = seen
+            self._news.set()
+
+    async def run(self) -> None:
+        gap_s: float | None = None
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(gap_s):
+                    await self._news.wait()
+                gap_s = None
+            self._news.clear()
+            choices = list(dict.fromkeys([self._configured, self.address, *self._seen]))
+            if len(choices) == 1:
+                gap_s = None
+                continue
+            gap_s = min(2 * gap_s, RETRY_S[1]) if gap_s else RETRY_S[0]
+            works = await asyncio.gather(*map(self._works, choices))
+            if any(works) and (best := choices[works.index(True)]) != self.address:
+                self.address = best
+                self._on_move()
+            await asyncio.sleep(RETRY_S[0])
+
+    async def _works(self, address: str) -> bool:
+        replies = await self._local.ask_all(list(self._told), Reach(address), Reached, 2 * KNOCK_S)
+        return sum(reply.by_udp or reply.by_tcp for reply in replies.values()) > LIARS
+
+
+def _host(origin: str) -> str:
+    """As it is written before a port. Empty if it is no IP address."""
+    try:
+        ip = ipaddress.ip_address(origin)
+    except ValueError:
+        return ""
+    if isinstance(ip, ipaddress.IPv4Address):
+        return str(ip)
+    return "" if ip.scope_id else str(ip.ipv4_mapped or f"[{ip}]")

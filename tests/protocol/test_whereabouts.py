@@ -1,0 +1,50 @@
+"""A server takes a new address only on the word, and the proof, of more peers than could be lying."""
+
+import asyncio
+
+import pytest
+
+from tenfold.protocol.wire.status_messages import Reached
+from tenfold.server.membership.whereabouts import Whereabouts
+from tests.net.wire import wired
+
+HOME, NEW, FALSE = "192.0.2.1:7", "192.0.2.2:7", "192.0.2.66:7"
+
+
+class Peers:
+    """Nine, of which three claim to reach only the false address."""
+
+    def __init__(self, working):
+        self.working, self.asked = working, 0
+
+    async def ask_all(self, keys, request, kind, timeout_s):
+        self.asked += 1
+        reached = {key: request.address in ({FALSE} if key[0] < 3 else self.working) for key in keys}
+        return {key: Reached(request.address, works, works) for key, works in reached.items()}
+
+
+@pytest.mark.parametrize(
+    ("origin", "working", "expected"),
+    [
+        ("192.0.2.2", {NEW}, NEW),
+        ("::ffff:192.0.2.2", {NEW}, NEW),
+        ("2001:db8::2", {"[2001:db8::2]:7"}, "[2001:db8::2]:7"),
+        ("192.0.2.2", {HOME, NEW}, HOME),
+        ("192.0.2.2", set(), HOME),
+        ("192.0.2.66", set(), HOME),
+        ("not an address", {NEW}, HOME),
+    ],
+)
+@wired()
+async def test_a_server_moves_only_to_where_honest_peers_reach_it_and_returns(wire, origin, working, expected):
+    peers, moves = Peers(working), []
+    whereabouts = Whereabouts(peers, HOME, lambda: moves.append(whereabouts.address))
+    running = asyncio.create_task(whereabouts.run())
+    for number in [*range(3, 9), *[0, 1, 2] * 20]:
+        whereabouts.hear(bytes([number]), "192.0.2.66" if number < 3 else origin)
+    await asyncio.sleep(3600)
+    assert whereabouts.address == expected and peers.asked < 50
+    peers.working = {HOME, *working}
+    await asyncio.sleep(310)
+    assert moves == ([] if expected == HOME else [expected, HOME])
+    running.cancel()
