@@ -17,10 +17,11 @@ from contents import Write, check_ledger
 from figures import summary
 
 import tenfold
-from tenfold.net.call import Call
 
 
 def delay_frames(delay_s: float) -> None:
+    from tenfold.net.call import Call  # Here, so that all but --far also runs with releases before 0.3.0.
+
     send = Call.send
     queue: list[tuple] = []
 

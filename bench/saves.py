@@ -34,7 +34,6 @@ from figures import FAILED, summary
 from pacing import Weighted, arrivals, open_loop, popular
 
 import tenfold
-from tenfold.net.udp import Datagrams
 
 FAULTS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 CHECK_BYTES = 8 << 20
@@ -133,12 +132,16 @@ DATAGRAM_BYTES = [0, 0]
 
 
 def count_datagrams() -> None:
-    """Sent and received, since the kernel keeps no count for a UDP socket."""
+    """Sent and received, since the kernel keeps no count for a UDP socket. Releases before 0.3.0 send none."""
+    try:
+        from tenfold.net.udp import Datagrams
+    except ImportError:
+        return
 
     def counting(way: int, method: Any) -> Any:
-        def counted(self: Datagrams, data: bytes, *more: object) -> None:
-            DATAGRAM_BYTES[way] += len(data)
-            method(self, data, *more)
+        def counted(self: Datagrams, *arguments: object) -> None:
+            DATAGRAM_BYTES[way] += sum(len(packet) for packet in arguments if isinstance(packet, bytes))
+            method(self, *arguments)
 
         return counted
 
