@@ -78,3 +78,18 @@ async def test_three_silent_servers_do_not_hold_an_upload_to_the_others_up(wire)
         link.send(bytes(2_000_000), lambda reply: None)
     waits_s = await asyncio.gather(*(ask(wire, link, 2_000_000) for link in links[3:]))
     assert max(waits_s) < 1.3 * 7 * 2_000_000 / wire.bytes_s
+
+
+@wired(servers=10)
+async def test_another_program_that_keeps_the_queue_full_does_not_starve_an_upload(wire):
+    async def hog():
+        while True:
+            while wire.climb(1448, drops=True):
+                pass
+            await asyncio.sleep(0.005)
+
+    links = wire.device()
+    await save(wire, links, 2500)
+    hogging = asyncio.ensure_future(hog())
+    assert await save(wire, links, 2_000_000) < 3 * 10 * 2_000_000 / wire.bytes_s
+    hogging.cancel()

@@ -9,6 +9,7 @@ from collections.abc import Callable
 PROBE = 0.05
 """A server answers one from memory, in about a twentieth of the time of a write."""
 DIAL = 0.5
+REQUEST = 1.0
 ROUND = 10.0
 """An operation that starts again, and asks ten servers."""
 

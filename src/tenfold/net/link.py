@@ -381,7 +381,7 @@ class Link:
         return (
             len(self._waiting) >= MAX_REQUESTS_PER_CONNECTION
             or self.silent_s() > QUIET_S
-            or self._waiting_bytes > MAX_UNSENT_BYTES
+            or 1.5 * self._waiting_bytes > MAX_UNSENT_BYTES  # The encoder's buffers have up to half to spare.
         )
 
     def _review_later(self) -> None:

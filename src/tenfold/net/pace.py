@@ -17,8 +17,8 @@ LEAST_BYTES_S = 3e4
 MOST_BYTES_S = 8e9
 NEAR_S = 0.002
 """A peer this near is not beyond a home router. It is late because a processor is busy."""
-CROWDED_S = 2.0
-"""A queue that outlasts so long a retreat is another program's, and giving way would only starve this one."""
+CROWDED_S = 1.0
+"""A queue that lasts so long while this machine sends next to nothing is another program's, and would starve it."""
 _SLACK_S = 0.15
 """The delay that is put up with in those two cases."""
 _SLACK_FOR_S = 20.0
@@ -75,7 +75,7 @@ class Pace:
         self._echoes = dict(echoes[1 - _PEERS :]) | {peer: _Echo(queue_s, trip_s, left_at, flight.total, now)}
         passed_s, self._heard_at = now - self._heard_at, now
         self.proved_bytes += flight.length
-        if passed_s > CROWDED_S:
+        if passed_s > 2 * CROWDED_S:
             self._clear_s = self._crowded_s = 0.0
         if flight.held_back:
             self._steer(now, passed_s)
@@ -93,7 +93,8 @@ class Pace:
         trip_s = max(_LEAST_TRIP_S, sum(echo.trip_s for echo in self._echoes.values()) / len(self._echoes))
         passed_s = min(passed_s, trip_s + queue_s)
         self._clear_s = self._clear_s + passed_s if queue_s < TARGET_S / 2 else 0.0
-        self._crowded_s = self._crowded_s + passed_s if 3 * TARGET_S < queue_s < 2 * _SLACK_S else 0.0
+        is_crowded = self.bytes_s < 2 * LEAST_BYTES_S and 3 * TARGET_S < queue_s < 2 * _SLACK_S
+        self._crowded_s = self._crowded_s + passed_s if is_crowded else 0.0
         if self._crowded_s > CROWDED_S:
             self._slack_until, self._crowded_s = now + _SLACK_FOR_S, 0.0
         # The longer the line has been clear, the likelier it is to be much faster.

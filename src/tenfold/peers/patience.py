@@ -45,10 +45,10 @@ class Patience:
         await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
         self._pause_s = min(2 * self._pause_s, _LONGEST_PAUSE_S)
 
-    async def wait_out_overload(self) -> None:
-        """Servers have refused for overload. A retry then costs double, and waits for the budget until time is up."""
+    async def wait_out_overload(self, cost: float) -> None:
+        """Servers have refused for overload. Wait ever longer, and until the budget has this much or time is up."""
         while True:
             pause_s, self._overloaded_s = self._overloaded_s, min(2 * self._overloaded_s, 4 * OVERLOADED_PAUSE_S)
             await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
-            if self._host.budget.take(2 * budget.ROUND) or self._host.now() >= self._deadline + self._extra_s:
+            if self._host.budget.take(cost) or self._host.now() >= self._deadline + self._extra_s:
                 return

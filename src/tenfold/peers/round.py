@@ -6,7 +6,9 @@ from tenfold.base.waiting import Signal
 from tenfold.config.units import show_size
 from tenfold.errors import OverloadedError, RefusedError
 from tenfold.format.refusal import Reason
+from tenfold.net import budget
 from tenfold.net.link import Link
+from tenfold.peers.crowding import REFUSED_S
 from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
@@ -33,17 +35,19 @@ def is_shed(reply: Message | None) -> bool:
 
 
 async def wait_for_room(peers: Peers, index: bytes, patience: Patience) -> None:
-    """Before a save that begins with its write: see `crowding.py`. Raises OverloadedError when patience runs out."""
+    """Before an operation's first round: see `crowding.py`. Raises OverloadedError when patience runs out."""
     while peers.crowding:
         holders = peers.groups.holders(index)
         overloaded = peers.crowding.among(holders.servers)
         if len(overloaded) < TOO_MANY_SHED:
             return
         if not is_shed(await peers.ask(peers.host.random.choice(overloaded), Look(holders.stamp, index), LATE_S)):
-            return patience.renew()
+            return
+        for key in overloaded:
+            peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
         if patience.spent():
             raise OverloadedError
-        await patience.wait_out_overload()
+        await patience.wait_out_overload(budget.REQUEST)
 
 
 class Round:
@@ -75,7 +79,9 @@ class Round:
             self.pending[key] = owed
         if reply:
             self.replies[key] = reply
-            self.shed += is_shed(reply)
+            if is_shed(reply):
+                self.shed += 1
+                self.peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
             if isinstance(reply, Stored):
                 self.peers.crowding.note(key, overloaded=reply.overloaded)
             agrees = self.agrees(key, reply)

@@ -10,12 +10,13 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import BygoneError, DeletedError, NotFoundError, OverloadedError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.net import budget
 from tenfold.net.link import Link
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.peers.patience import OVERLOADED_PAUSE_S, Patience
 from tenfold.peers.peers import Peers
-from tenfold.peers.round import TOO_MANY_SHED, Round
+from tenfold.peers.round import TOO_MANY_SHED, Round, wait_for_room
 from tenfold.peers.survey import NO_HINT, Hint, Survey
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import READ_QUORUM, Verdict
@@ -126,6 +127,8 @@ class Finder:
         """The saved version or a newer one, even if it marks the file deleted."""
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
+            if self.peers.crowding:
+                await wait_for_room(self.peers, self.index, patience)
             survey = self.survey()
             floor, (chunks, have) = self.floor, self.contents().ask_for(hint)
             survey.look(chunks, have)
@@ -148,7 +151,7 @@ class Finder:
                 rotten = self._passed_over and isinstance(self._failure, RottenError)
                 raise RottenError() if rotten else unavailable(survey)
             if survey.shed >= TOO_MANY_SHED:
-                await patience.wait_out_overload()
+                await patience.wait_out_overload(budget.REQUEST)
             elif not await self.peers.groups.refresh(self.index):
                 await patience.pause()
 

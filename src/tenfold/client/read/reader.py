@@ -10,6 +10,7 @@ from tenfold.client.read.following import Follower
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
 from tenfold.errors import OverloadedError, TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
+from tenfold.net import budget
 from tenfold.peers.gathering import FetchError
 from tenfold.peers.patience import Patience
 from tenfold.peers.survey import MAX_HINT_CHUNKS, NO_HINT, Hint
@@ -152,7 +153,7 @@ class Reader(Follower):
         if patience.spent():
             raise error
         if isinstance(error, OverloadedError):
-            await patience.wait_out_overload()
+            await patience.wait_out_overload(2 * budget.ROUND)  # It asks everyone again, and some disks read in vain.
         self._last._finder.note_failure(snapshot, error)
         await patience.pause()
 

@@ -23,6 +23,7 @@ from tenfold.errors import NotFoundError, OverloadedError, RefusedError, Tenfold
 from tenfold.format.chunks import chunk_count
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
+from tenfold.net import budget
 from tenfold.peers import timing
 from tenfold.peers.admission import Leave
 from tenfold.peers.gathering import FetchError, GoneError
@@ -181,8 +182,8 @@ class Saver:
             self._announcer.finish(save.delivery, spool)
 
     async def _take_steps(self, save: _Save) -> None:
-        if save.session.claim:
-            await wait_for_room(self._peers, self._finder.index, save.patience)
+        await wait_for_room(self._peers, self._finder.index, save.patience)
+        save.patience.renew()
         step = Step.BEGIN
         while step is not Step.SAVED:
             if step is Step.FAILED:
@@ -399,7 +400,8 @@ class Saver:
         if save.patience.spent():
             return Event.UNANSWERED
         if isinstance(save.error, OverloadedError):
-            await save.patience.wait_out_overload()
+            await save.patience.wait_out_overload(budget.ROUND)
+            await wait_for_room(peers, index, save.patience)
         else:
             for link in self._finder.links() if batch.edits[0].creates else ():
                 link.send(Reopen(index), lambda reply: None)
