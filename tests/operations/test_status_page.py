@@ -52,6 +52,8 @@ def test_the_page_follows_the_grid_and_names_stay_text(make_grid, page):
         expect(page.locator("#shares [data-shares='8'] b")).to_have_text("3")
         expect(page.locator("h1")).to_have_text("2 servers down")
         expect(page.locator("tr[data-state=down] th")).to_have_text(["server-4", "server-7"])
+        expect(page.locator("tr[data-state=down]").first).to_contain_text("down since 20")
+        assert page.evaluate("servers.scrollWidth <= servers.clientWidth")
 
         cooperative = grid.folder / "cooperative"
         address = f"127.0.0.1:{ports.reserve_new(grid.folder, 1)[0]}"
