@@ -50,5 +50,7 @@ async def losses(world, rate, small_files, chunks):
 
 @pytest.mark.parametrize("rate", [0.003, 0.01, 0.03, 0.06])
 @simulated(servers=10)
-async def test_zeroed_sectors_on_every_server_lose_no_file_and_are_mended(world, rate):
-    assert await losses(world, rate, small_files=20, chunks=420) == (set(), set())
+async def test_zeroed_sectors_on_every_server_lose_only_what_they_must_and_are_mended(world, rate):
+    doomed, lost = await losses(world, rate, small_files=20, chunks=420)
+    assert lost == doomed
+    world.caps = [cap for cap in world.caps if cap not in doomed]  # All others must get their ten shares back.

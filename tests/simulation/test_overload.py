@@ -88,6 +88,28 @@ async def test_past_the_disks_capacity_most_of_it_is_still_served_and_no_save_is
 
 
 @simulated(servers=10, converges=False)
+async def test_on_slow_disks_the_syncs_of_saves_do_not_starve_the_reads_that_they_need(world):
+    """A cold save needs a read from half of the holders, and two syncs that it can share. About 30 a second fit."""
+    maker, devices, saved_at = world.device(), [world.device() for _ in range(2 * CROWD)], []
+    caps = [(await maker.create(bytes([1]) * 2 * CHUNK_BYTES)).cap for _ in range(240)]
+    await asyncio.sleep(15)
+    for server in world.servers:
+        server.drive.spin()
+        server.drive.seek_s = server.drive.sync_s = 0.04
+
+    async def save(device, cap):
+        if not isinstance(await outcome((await device.open(cap)).write(5, b"x")), Exception):
+            saved_at.append(world.clock())
+
+    capacity, began_s = 30, world.clock()
+    async with asyncio.TaskGroup() as group:
+        for step in range(2 * capacity * 8):
+            group.create_task(save(world.random.choice(devices), caps[step % len(caps)]))
+            await asyncio.sleep(1 / (2 * capacity))
+    assert sum(began_s + 2 < at_s < began_s + 8 for at_s in saved_at) > 0.8 * 6 * capacity
+
+
+@simulated(servers=10, converges=False)
 async def test_at_twice_the_processors_capacity_most_of_it_is_still_served_and_no_outcome_is_unknown(world):
     devices, write_s = [world.device() for _ in range(2 * CROWD)], 0.02
     files = await asyncio.gather(*(device.create(b"first") for device in devices * 3))

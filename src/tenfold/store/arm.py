@@ -44,9 +44,12 @@ _TERMS = {
 }
 RECENT_S = 1.0
 CROWDED_READS = 3
-READS_PER_SYNC = 1.5
-"""A crowd of reads gets this many times as long as a sync took before the next, which more saves then share."""
-MAX_READS_S = 0.03
+SYNCS_PER_READ = 0.5
+"""After a sync, a crowd of reads gets this part of the sync's time for each that waits. More saves then share the next.
+
+Saves that come without a pause would otherwise give the whole disk to syncs, and starve the reads that they need.
+"""
+MAX_READS_S = 0.3
 
 urgency = ContextVar("urgency", default=Urgency.MEMBER)
 """That of the work which the running task does."""
@@ -71,7 +74,7 @@ class Arm:
         self._hurried: set[Urgency] = set()
         self._queues: list[deque[tuple[asyncio.Future[None], float]]] = [deque() for _ in Urgency]
         self._ready_at = dict.fromkeys(_TERMS, -math.inf)
-        self._reads_until = -math.inf
+        self._synced_at, self._sync_s = -math.inf, 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def has_members(self, now: float) -> bool:
@@ -109,7 +112,7 @@ class Arm:
         level, now, self.holder = self.holder, loop.time(), None
         took_s = now - self.taken_at
         if level == Urgency.LOG:
-            self.member_at, self._reads_until = now, now + min(READS_PER_SYNC * took_s, MAX_READS_S)
+            self.member_at, self._synced_at, self._sync_s = now, now, took_s
         elif level == Urgency.MEMBER:
             self.member_at = now
         elif level is not None:
@@ -132,7 +135,9 @@ class Arm:
         for level in background:
             if now >= queues[level][0][1] + _TERMS[level].patience_s:
                 return level
-        if queues[Urgency.LOG] and not (len(queues[Urgency.MEMBER]) >= CROWDED_READS and now < self._reads_until):
+        reads = len(queues[Urgency.MEMBER])
+        reads_s = min(reads * SYNCS_PER_READ * self._sync_s, MAX_READS_S) if reads >= CROWDED_READS else 0.0
+        if queues[Urgency.LOG] and now >= self._synced_at + reads_s:
             return Urgency.LOG
         if queues[Urgency.MEMBER]:
             return Urgency.MEMBER

@@ -201,6 +201,7 @@ class Upkeep:
             if (reached := await cleaner.bury(self._parts, self._buried_to)) is None:
                 break
             self._buried_to = reached
+            self._tidy &= cleaner.has_rows_to_bury(self._parts)  # The catalog can now be shortened.
         self._parts.wanted_bytes, self._cleaner = 0, None
 
     async def make_room(self, size: int) -> bool:
@@ -212,7 +213,7 @@ class Upkeep:
             parts.wanted_bytes = max(parts.wanted_bytes, size)
             parts.volume.arm.hurry(Urgency.CLEANING, True, parts.volume.loop)
             self._cleaner = self._cleaner or parts.volume.spawn(self._make_room())
-            await asyncio.wait([self._cleaner])
+            await asyncio.wait([self._cleaner], timeout=TICK_S / 10)  # A long cleaning frees room on its way.
             parts.volume.check()
         return True
 

@@ -59,6 +59,11 @@ def is_reading(request: Message) -> bool:
     return isinstance(request, (Look, Fetch, GetHashes))
 
 
+def _must_read(request: Look | Propose | Fetch | GetHashes) -> bool:
+    """Answered without its chunks, a look or a claim would only send its device to fetch them from more holders."""
+    return isinstance(request, (Fetch, GetHashes)) or bool(request.count and not request.have)
+
+
 def urgency_of(request: Message, role: int) -> Urgency:
     if role == Role.SERVER:
         return Urgency.REPAIR
@@ -98,7 +103,7 @@ class Overload:
             return request
         index = parse_statement(request.claim).index if isinstance(request, Propose) else request.index
         place = (int.from_bytes(index[-4:]) + self._host.wall_us()) % TURN_US / TURN_US
-        if place >= arc or (place >= disk_arc and isinstance(request, (Fetch, GetHashes))):
+        if place >= arc or (place >= disk_arc and _must_read(request)):
             raise Refusal(Reason.OVERLOADED)
         return replace(request, count=0) if place >= disk_arc else request
 
