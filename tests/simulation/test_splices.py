@@ -291,6 +291,7 @@ async def test_sections_of_a_later_release(world):
         return file.edit(apply)
 
     await add(200)
+    assert file.header.plain
     other = await opened(world, file.cap)
     await other.splice(5, 0, b"new")
     assert other.header.section(200) == b"later"

@@ -15,7 +15,7 @@ from tenfold.format.chunks import MAX_CHUNKS, MAX_FILE_BYTES, NEEDED_SHARES, TOT
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.sections import Tag, pack, unpack
+from tenfold.format.sections import FIRST_OPTIONAL, Tag, pack, unpack
 
 FORMAT = 1
 WITH_SECTIONS = 3
@@ -117,6 +117,8 @@ class Header(Statement, frozen=True, gc=False):
     """The open file that signed this version."""
     tags: bytes
     """Those of its sections, apart from the editors."""
+    plain: bool
+    """It has no section that a reader must know, so each byte lies at its own offset in the chunks."""
 
     kind = b"H"
     tag = "header"
@@ -183,7 +185,9 @@ class Header(Statement, frozen=True, gc=False):
             raise Refusal(Reason.MALFORMED, "the header contradicts itself")
         start = raw, own_id, key, index, sequence, Version(sequence, own_id)
         saved = Version(saved_sequence, saved_id) if saved_sequence else NO_VERSION
-        return cls(*start, deleted, size, chunks, modified_us, root, parent, saved, deed, forgotten, session, tags)
+        plain = not tags or (tags[0] >= FIRST_OPTIONAL and chunks == chunk_count(size))
+        rest = deed, forgotten, session, tags, plain
+        return cls(*start, deleted, size, chunks, modified_us, root, parent, saved, *rest)
 
 
 class Claim(Statement, frozen=True, gc=False):

@@ -224,7 +224,9 @@ class File(Reader):
 
         async def is_rotten(header: Header) -> bool:
             saved = header.version == self._finder.floor
-            return await has_lost_chunk(self._peers, header, 0 if header.tags else readable // CHUNK_BYTES, saved=saved)
+            return await has_lost_chunk(
+                self._peers, header, readable // CHUNK_BYTES if header.plain else 0, saved=saved
+            )
 
         self.cap.write_cap()
         if data is not None:

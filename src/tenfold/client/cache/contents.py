@@ -56,7 +56,7 @@ class Contents:
 
     def has(self, header: Header, known: dict[Node, bytes], first: int | None, count: int) -> bool:
         """Whether all of a hint's bytes that a version has are here. A `first` of None is its last chunk."""
-        if header.tags:
+        if not header.plain:
             return not self.lacking(header, known, first, count)
         first = max(0, header.chunks - 1) if first is None else first
         return all(self.chunk(known, number) for number in range(first, min(first + count, header.chunks)))
@@ -73,7 +73,7 @@ class Contents:
             return hint, None
         known = root_of(header)
         have = header.id if self.has(header, known, *hint) else None
-        return self._aimed(header, known, hint) if header.tags and hint[1] else hint, have
+        return self._aimed(header, known, hint) if hint[1] and not header.plain else hint, have
 
     def keep(self, header: Header, chunks: dict[bytes, bytes]) -> None:
         """Takes plaintext by leaf. The paths must be in the tree already."""

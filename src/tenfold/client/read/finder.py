@@ -133,7 +133,7 @@ class Finder:
             floor, (chunks, have) = self.floor, self.contents().ask_for(hint)
             survey.look(chunks, have)
             last = self.latest
-            beside = last.fetch_beside(hint, chunks) if last and last.header.tags and hint[1] else None
+            beside = last.fetch_beside(hint, chunks) if last and hint[1] and not last.header.plain else None
             header = await survey.decide(floor, returned=self._returned)
             if header:
                 self._returned = header.version

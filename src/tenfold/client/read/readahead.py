@@ -24,7 +24,7 @@ class ReadAhead:
 
     def __init__(self, snapshot: "Snapshot", wanted: range | None = None) -> None:
         self.snapshot = snapshot
-        self._window_bytes = REGION_BYTES if snapshot.header.tags else WINDOW_BYTES
+        self._window_bytes = WINDOW_BYTES if snapshot.header.plain else REGION_BYTES
         self._wanted = wanted or range(snapshot.size)
         self._windows: dict[int, asyncio.Task[bytes]] = {}
         self._run_bytes = SEQUENTIAL_BYTES if wanted else 0

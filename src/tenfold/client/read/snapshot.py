@@ -86,7 +86,7 @@ class Snapshot:
         first, count = chunks_under(offset, length)
         if count > MAX_RUN_CHUNKS:
             return b"".join([part async for part in self.stream(offset, length)])
-        if self.header.tags:
+        if not self.header.plain:
             places = await self.places(offset, length)
             fetch = self.chunks if self.fetcher.is_small(count) else self._fetch
             return assemble(places, await fetch_spans(spans_under(places), fetch))
@@ -139,7 +139,7 @@ class Snapshot:
 
         async def fetch() -> None:
             with suppress(TenfoldError):
-                if self.header.tags:
+                if not self.header.plain:
                     await self.read(first * CHUNK_BYTES, count * CHUNK_BYTES)
                 else:
                     await self.chunks(first, min(count, self.header.chunks - first))

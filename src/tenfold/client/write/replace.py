@@ -68,7 +68,7 @@ async def _reuse(draft: Draft, old: Snapshot, source: Source, progress: Progress
     if count > _UNFETCHED_CHUNKS:
         await old.read(0, count * CHUNK_BYTES)
     limit, new = min(limit, MAX_RUN_CHUNKS, old.header.chunks), await source.part(0, source.size)
-    if old.header.tags or not await _change_few(draft, old, new):
+    if not (old.header.plain and await _change_few(draft, old, new)):
         await _keep_found(draft, Pieces(old, await old.stretch(-1, old.size + 1), limit), source, progress)
     if draft.kept_chunks:
         draft.checking = asyncio.create_task(old.fetcher.salts(0, min(draft.kept_chunks, limit)))

@@ -45,7 +45,7 @@ async def extends(newer: Snapshot, old: Snapshot) -> bool:
     if newer.size <= old.size or newer.header.index != old.header.index:
         return False
     # Appending rewrites the last chunk, which a table of extents may have begin anywhere.
-    rest = min(old.size, CHUNK_BYTES) if old.header.tags else old.size % CHUNK_BYTES
+    rest = old.size % CHUNK_BYTES if old.header.plain else min(old.size, CHUNK_BYTES)
     nodes = await old.nodes_shared_with(newer, 0, old.size - rest)
     if nodes is None or await newer.fetcher.hashes(nodes) != await old.fetcher.hashes(nodes):
         return False
