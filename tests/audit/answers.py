@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import tenfold
-from tests.audit import network
 from tests.audit.faults import DISORDERS
 from tests.audit.outside import each, wait_until
 from tests.audit.recoveries import cooperative, new_member, publish
@@ -56,7 +55,7 @@ def refused_is_true(grid, watch, random):
                 failures += tally.add(way, file.append, 100 if way == "over quota" else 1) != DONE
 
     tally, caps = Tally(), []
-    with network.far_links(), ThreadPoolExecutor(4) as threads:
+    with ThreadPoolExecutor(4) as threads:
         for number, percentages in enumerate(DISORDERS * 2):
             way = "over quota" if number % 4 == 3 else "revoked"
             home = new_member(grid, f"Sam {number}", "--quota", "2 MB" if way == "over quota" else "1 GB")

@@ -9,7 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import checker, network, recording
+from tests.audit import checker, recording
 from tests.audit.faults import Faults
 from tests.audit.outside import TENFOLD, each, wait_until
 from tests.audit.record import load
@@ -25,7 +25,7 @@ def far_sharers(grid, watch, random):
         Faults(grid, folder, seed).run(90)
 
     folder, seed = grid.folder / "record", random.random()
-    with network.far_links(), ThreadPoolExecutor(1) as thread:
+    with ThreadPoolExecutor(1) as thread:
         recording.prepare(folder, grid.unused_home)
         faults = thread.submit(inject)
         recording.record(folder, grid.unused_home, 5, seed, faults.done, ["sharer"] * 4 + ["observer"])

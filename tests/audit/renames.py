@@ -87,14 +87,17 @@ def renames_move_nothing(grid, watch, random):
 
 @script(10, cuts=True)
 def rotated_logs(grid, watch, random):
-    """A log is renamed again and again through each front end while other devices append, amid outages."""
+    """A log is renamed through each front end, often over another file, while other devices append, amid outages."""
 
     def rotate(is_over):
         with _movers(grid, root) as (_, movers), tenfold.connect_blocking(grid.new_home()) as device:
             for number, (way, move) in enumerate(itertools.cycle(movers.items())):
                 if is_over():
                     return
-                moves[way] += succeeds(move, "log", random.choice([f"log.{number}", f"folder/log.{number}"]))
+                new = random.choice([f"log.{number}", f"folder/log.{number}"])
+                if random.random() < 0.5:
+                    succeeds(device.path(f"{root}/{new}").create, b"")
+                moves[way] += succeeds(move, "log", new)
                 succeeds(device.path(f"{root}/log").create, b"")
                 time.sleep(random.random())
 

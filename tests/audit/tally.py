@@ -7,7 +7,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import tenfold
-from tests.audit import contents, network, recording
+from tests.audit import contents, recording
 from tests.audit.faults import Faults
 from tests.audit.record import FILES
 
@@ -24,7 +24,7 @@ def amid_outages(grid, cap, random, workers, seconds=60):
     folder, seed = grid.folder / "record", random.random()
     folder.mkdir(exist_ok=True)
     (folder / FILES).write_text(json.dumps({"aim": cap}))
-    with network.far_links(), ThreadPoolExecutor(1 + len(workers)) as threads:
+    with ThreadPoolExecutor(1 + len(workers)) as threads:
         faults = threads.submit(inject)
         for task in [faults, *[threads.submit(worker, faults.done) for worker in workers]]:
             task.result()

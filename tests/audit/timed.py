@@ -27,11 +27,12 @@ from tests.audit import (
     rotting,
     scripts,
     splicing,
+    syncing,
 )
 
 SCRIPTS = {
     name: each
-    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers, splicing)
+    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers, splicing, syncing)
     for name, each in vars(module).items()
     if hasattr(each, "servers")
 }
@@ -61,7 +62,7 @@ def play(name, seed, scratch):
     script, watch = SCRIPTS[name], Stopwatch()
     folder = Path(tempfile.mkdtemp(prefix="tenfold-audit-", dir=scratch))
     try:
-        with outside.Grid(folder, script.servers, script.cuts) as grid:
+        with outside.Grid(folder, script.servers, script.cuts) as grid, network.far_links():
             script(grid, watch, Random(seed))
         verdict = "LATE" if watch.late else "held"
     except Exception:
