@@ -108,6 +108,29 @@ def stolen_laptop(grid, watch, random):
     assert grid.do("get", "home:note", home=grid.folder / "replacement") == b"Sam's"
 
 
+@script(10, cuts=True)
+def busy_file_is_healthy(grid, watch, random):
+    """`check` and `repair` find a file that is saved all the time, though three holders answer late for lack of UDP."""
+
+    def edit():
+        with tenfold.connect_blocking(grid.new_home()) as device:
+            opened = device.open(file.cap)
+            while not over.wait(0.02):
+                opened.write(0, random.randbytes(100))
+
+    file, over = File(grid, random, 300_000), threading.Event()
+    grid.disorder(file.holders[:3], lost=100)
+    with ThreadPoolExecutor(1) as thread:
+        editing = thread.submit(edit)
+        try:
+            shares = [grid.check(file.cap)["shares"] for _ in range(30)]
+            repairs = [grid.run("repair", file.cap).stderr for _ in range(5)]
+        finally:
+            over.set()
+        editing.result()
+    assert min(shares) >= 7 and not any(repairs), (shares, repairs)
+
+
 @script(10)
 def true_reports(grid, watch, random):
     """The reports print JSON, and their exit codes say whether files can be read and saved."""

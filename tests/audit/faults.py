@@ -33,7 +33,8 @@ class Faults:
     def __init__(self, grid, folder, seed, plan="any"):
         self.plan = plan
         self.grid, self.random, self.log = grid, Random(f"faults {seed}"), Log(folder, "faults")
-        self.caps = list(files_of(folder).values())
+        self.names = {cap: name for name, cap in files_of(folder).items()}
+        self.caps = list(self.names)
         self.backups, self.forgetful, self.liars, self.narrow = {}, set(), {}, None
         self.prone_to_rot = self.random.sample(grid.everyone, len(grid.everyone) // 3)
 
@@ -196,7 +197,13 @@ class Faults:
         self.forgetful.clear()
 
     def _repair(self, cap):
-        outside.wait_until(lambda: self.grid.run("repair", cap).returncode == 0, "a repair with every server up", 120)
+        def repairs():
+            name = self.log.begin("fault", note=f"repair {self.names[cap]}")
+            result = self.grid.run("repair", cap)
+            self.log.end(name, note=f"repair {self.names[cap]}: {result.stderr.decode()}")
+            return result.returncode == 0
+
+        outside.wait_until(repairs, f"a repair of {self.names[cap]} with every server up", 120)
 
     def _some(self, count=None):
         return sorted(self.random.sample(self.holders, count or self.random.choice([1, 2, 3, 3, 4, 6])))

@@ -103,7 +103,10 @@ def main():
                 for n in field.households
             ]
             time.sleep(15)
-            Faults(grid, folder, options.seed, options.faults).run(options.seconds - 30)
+            try:
+                Faults(grid, folder, options.seed, options.faults).run(options.seconds - 30)
+            except AssertionError as error:
+                Log(folder, "grid").finding(f"the faults ended early: {error!r}")
             assert not any(device.wait() for device in devices)
             assert step(first, "finish").wait() == 0
         log = Log(folder, "grid")

@@ -196,7 +196,7 @@ def put_repeated(grid, watch, random):
         start = sent()
         with subprocess.Popen([TENFOLD, *command, "--home", home], stdout=subprocess.PIPE) as process:
             while sent() - start < 0.3 * coded:
-                assert process.poll() is None, "it ended too soon"
+                assert process.poll() is None, f"it ended too soon, with exit code {process.returncode}"
                 time.sleep(0.005)
             process.send_signal(random.choice(SIGNALS))
             assert not process.stdout.read()

@@ -6,9 +6,9 @@ import subprocess
 import time
 from collections import Counter
 
-from tests.audit import contents
+from tests.audit import contents, network
 from tests.audit.killing import get_everything_back
-from tests.audit.outside import TENFOLD
+from tests.audit.outside import TENFOLD, wait_until
 from tests.audit.scripting import script
 from tests.audit.tally import amid_outages
 
@@ -27,7 +27,13 @@ class _Laptop:
         self.name, self.random, self.home = name, random, grid.new_home()
         self.folder, self.own, self.appended, self.kills = grid.folder / name, {}, [], 0
         self.command = [TENFOLD, "sync", root, self.folder, "--home", self.home]
+        self.log = grid.folder / "record" / f"{name}.log"
         self.folder.mkdir()
+
+    def note(self, text):
+        """Into the file that also takes what `sync` prints."""
+        with self.log.open("a") as log:
+            print(f"{time.time():.3f}", text, file=log)
 
     def once(self):
         return subprocess.run([*self.command, "--once"], capture_output=True, text=True, timeout=200)
@@ -39,6 +45,7 @@ class _Laptop:
         )
         old, new = pick([*self.own] or [""]), f"{pick(['', 'folder/'])}{self.name}-{self.random.randbytes(4).hex()}"
         data = self.random.randbytes(pick([10, 5000, 300_000]))
+        self.note(f"{verb} {'' if verb in ('append', 'make') else old} {new if verb in ('make', 'rename') else ''}")
         if verb == "append":
             self.appended.append(f"{self.name}-{len(self.appended)}")
             with (self.folder / pick(SHARED)).open("ab") as file:
@@ -58,7 +65,7 @@ class _Laptop:
             (self.folder / name).write_bytes(data)
 
     def work(self, is_over):
-        with (self.folder.parent / "record" / f"{self.name}.log").open("ab") as log:
+        with self.log.open("ab") as log:
             while not is_over():
                 with subprocess.Popen(self.command, stdout=log, stderr=log) as process, contextlib.ExitStack() as stack:
                     stack.callback(process.kill)
@@ -67,6 +74,7 @@ class _Laptop:
                         time.sleep(self.random.random() * 0.8)
                     assert process.poll() is None, f"sync ended by itself with {process.returncode}"
                 self.kills += 1
+                self.note("killed")
 
 
 @script(10, cuts=True)
@@ -95,3 +103,27 @@ def synced_folders(grid, watch, random):
     assert not (extra := files.keys() - own.keys() - logs.keys()), f"came back, or false conflicts: {extra}"
     assert grid.do("get", given) == files["log"]
     get_everything_back(grid, [root], [])
+
+
+@script(10, cuts=True)
+def sync_knows_its_own_save(grid, watch, random):
+    """A change is saved, but no answer comes back. The user's next edit or deletion still counts, with no conflict."""
+    root = grid.do("mkdir").decode().strip()
+    laptop = _Laptop(grid, root, "ann", random)
+    for name in ("kept", "edited", "deleted"):
+        (laptop.folder / name).write_bytes(b"first")
+    assert laptop.once().returncode == 0
+    for name in ("edited", "deleted"):
+        with subprocess.Popen(laptop.command, stdout=subprocess.DEVNULL) as process, contextlib.ExitStack() as stack:
+            stack.callback(process.kill)
+            (laptop.folder / name).write_bytes(b"second")
+            wait_until(lambda name=name: grid.do("get", f"{root}/{name}") == b"second", "a change sent")
+            time.sleep(2)
+            grid.cut(grid.everyone, [network.DEVICES], "packets")
+            (laptop.folder / name).write_bytes(b"third!")
+            time.sleep(4)
+        grid.heal()
+        watch.lines.append(f"the grid has {grid.do('get', f'{root}/{name}')}")
+        (laptop.folder / name).unlink() if name == "deleted" else (laptop.folder / name).write_bytes(b"last")
+    assert laptop.once().returncode == 0
+    assert (files := _files_in(laptop.folder)) == {"kept": b"first", "edited": b"last"}, files

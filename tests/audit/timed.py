@@ -6,6 +6,7 @@ They depend on time, so they are not in CI. A missed bound is LATE, and the scri
 import argparse
 import inspect
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -59,6 +60,7 @@ class Stopwatch:
 
 def play(name, seed, scratch):
     network.enter()
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background job would pass on "ignore".
     script, watch = SCRIPTS[name], Stopwatch()
     folder = Path(tempfile.mkdtemp(prefix="tenfold-audit-", dir=scratch))
     try:
