@@ -90,6 +90,10 @@ were late in all but the last three rows, so its times are too long. Saves are t
 | Reading all of it | 1.25 | 4.2 and 3.2 s: **1.32** | 4.6 and 3.8 s: 1.18 |
 | Reading 30 KB | 1.25 | 90 and 48 ms: **1.9** | 49 and 46 ms: 1.07 |
 
+A third run had home lines and hard disks (`--servers 12 --cores 4`, with 2 to 10% of packets late). The first saves took 1.04 s for the notebook and 0.48 s for the
+table. An insertion into 2 GB took 106 ms against 102 at a place just read, and 154 against 139 at a new one. No run emptied the servers' page caches. To
+send the salts, three holders read their whole share, so a cold hard disk will add to `replace`, as it did before.
+
 An insertion into a file with pages sends 74 KB against 35, which is 11 ms more on that line until the seventh server has it. So it lies near its goal, on either
 side. The worn file's whole read receives 1.10 times the bytes in both runs, and takes 1.08 to 1.16 times as long in the simulator, which has lines but here no processor time.
 
