@@ -112,6 +112,18 @@ async def test_where_udp_is_blocked_only_the_first_request_waits(wire):
 
 
 @wired()
+async def test_a_busy_link_goes_back_to_datagrams_when_they_work_again(wire):
+    (link,) = wire.device()
+    wire.udp = False
+    for second in range(20):
+        wire.udp = second >= 5
+        await ask(wire, link)
+        await asyncio.sleep(1)
+    wire.tcp = False
+    assert await ask(wire, link) < 0.06 and wire.sent["sessions"] == 1
+
+
+@wired()
 async def test_a_path_that_drops_large_datagrams_is_got_round(wire):
     (link,) = wire.device()
     wire.meddle = lambda data, deliver: len(data) < 1000 and deliver(data)

@@ -186,7 +186,7 @@ class _Ways:
 
 
 class _Socket:
-    reliable = False
+    reliable = refused = False
 
     def __init__(self, host, server, on_packet):
         self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet

@@ -13,19 +13,15 @@ import asyncio
 import math
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable
-from functools import partial
-from typing import Protocol
 
 from tenfold.format.refusal import Refusal
 from tenfold.net import budget, packets
 from tenfold.net.budget import Budget
+from tenfold.net.carriers import STREAM_S, Carriers, Ways
 from tenfold.net.channel import Caller, Ending
 from tenfold.net.hello import new_session
-from tenfold.net.names import Endpoint
 from tenfold.net.packets import CLOSE, ECHO, GONE, HAVE, HELD, PADDING, PIECE, PROBE, REJECTED, UNKNOWN, WELCOME, Packet
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
-from tenfold.net.tcp import Stream, ignore
 from tenfold.net.uplink import Carrier, Path, Uplink
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused
@@ -47,20 +43,8 @@ _SILENT_GAP_S = 1.0
 """The longest between probes of a server that says nothing, and so how soon its return is noticed."""
 _HELD_GAP_S = 10.0
 """The longest between probes for a request that the server has. It keeps the way open through a home router."""
-_STREAM_S = 2.0
-
-
-class Ways(Protocol):
-    """How to reach one server. Each may raise OSError."""
-
-    def datagrams(
-        self, endpoint: Endpoint, on_packet: Callable[[bytes], None], on_error: Callable[[], None]
-    ) -> Carrier: ...
-
-    def endpoint(self) -> Endpoint | Awaitable[Endpoint] | None:
-        """Where datagrams go. It is awaited only for a name, and is None if there is only a stream."""
-
-    async def stream(self) -> Stream: ...
+_RETEST_S = (1.0, 60.0)
+"""While datagrams do not get through, they are tried again ever less often."""
 
 
 class _Request(Outgoing):
@@ -84,29 +68,21 @@ class _Request(Outgoing):
 class Call:
     def __init__(self, server_key: bytes, caller: Caller, ways: Ways, uplink: Uplink, budget: Budget) -> None:
         self.least_s = math.inf
-        self._caller, self._known, self._ways = caller, caller.known, ways
+        self._caller, self._known = caller, caller.known
         self._uplink, self._budget, self._now = uplink, budget, uplink.now
         self._loop = asyncio.get_running_loop()
         self._requests: dict[int, _Request] = {}
         self._unechoed: deque[tuple[int, int]] = deque()
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
-        self._datagrams, self._stream = Path(self), Path(self)
+        self._carriers = Carriers(self, ways, self._known, uplink)
         self._weight = self._epoch = self._reopenings = 0
         self._padding_bytes = 1 if self._known.cookie else _USUAL_REPLY_BYTES // 3
         """Some is always sent. The system reports a refused opening only when the next datagram is."""
         self._began_at = self._now()
-        self._reopen_at = self._heard_at = self._probed_at = self._dialled_at = -math.inf
+        self._reopen_at = self._heard_at = self._probed_at = -math.inf
+        self._retest_at, self._retest_s = self._began_at + _RETEST_S[0], _RETEST_S[0]
         self._silent_gap_s = 0.0
-        self._stream_s = _STREAM_S
-        """How long the stream may owe an echo before it is replaced. A router may have forgotten it."""
-        self._quiet_since = math.inf
-        """Since when a stream has been wanted, while none has answered."""
-        self._stream_answers = self._closed = False
-        self._doubts_datagrams = False
-        """Some have gone unanswered, and none has come since."""
-        self._endpoint: Endpoint | None = None
-        self._dialling: asyncio.Task[None] | None = None
-        self._resolving: asyncio.Task[None] | None = None
+        self._closed = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         try:
@@ -115,13 +91,7 @@ class Call:
             self._closed = True
             self._loop.call_soon(caller.on_close, Ending.UNREACHABLE)
             return
-        endpoint = ways.endpoint()
-        if isinstance(endpoint, Endpoint):
-            self._aim(endpoint)
-        elif endpoint:
-            self._resolving = self._loop.create_task(self._resolve(endpoint))
-        if not endpoint or self._known.needs_stream:
-            self._dial()
+        self._carriers.start()
         self._wake_at(self._began_at + self._known.round_trip.probe_s())
 
     # ---- Sending ----
@@ -133,18 +103,21 @@ class Call:
         weight = max(len(body) + reply_bytes, _LEAST_WEIGHT_BYTES)
         is_short = len(body) <= packets.UNIT_BYTES
         by_stream = (
-            self._known.needs_stream
-            or not (self._datagrams.carrier or self._resolving)
+            not self._carriers.has_datagrams
             or max(len(body), reply_bytes) > MAX_DATAGRAM_MESSAGE_BYTES
             or self._weight + weight > _DATAGRAM_WINDOW_BYTES + (_SHORT_WINDOW_BYTES if is_short else 0)
             or (not is_short and self._uplink.has_backlog())
-            or (earlier is not None and earlier.path is self._stream)
+            or (earlier is not None and earlier.path is self._carriers.stream)
         )
-        request = _Request(number, body, self._stream if by_stream else self._datagrams, 0 if by_stream else weight)
+        request = _Request(
+            number, body, self._carriers.stream if by_stream else self._carriers.datagrams, 0 if by_stream else weight
+        )
         self._requests[number] = request
         self._weight += request.weight
         if by_stream:
-            self._dial()
+            self._carriers.dial()
+            if self._known.needs_stream:
+                self._retest()
         elif not (self._known.cookie or self._epoch):
             self._padding_bytes += max(0, reply_bytes // 3 - len(body))
             self._pad()
@@ -158,22 +131,19 @@ class Call:
         return True
 
     def is_refused(self) -> bool:
-        carrier = self._datagrams.carrier
-        return self._closed or (not self._epoch and (getattr(carrier, "refused", False) or self._doubts_datagrams))
+        return self._closed or (not self._epoch and self._carriers.is_refused)
 
     def stalled_s(self) -> float:
-        stream = self._stream
+        stream = self._carriers.stream
         if not self._epoch:
             return self._now() - self._began_at
         if stream.small or stream.large or self._unechoed:
-            return max(
-                0.0, self._now() - (self._uplink.owed_since(stream) if self._stream_answers else self._quiet_since)
-            )
+            return max(0.0, self._now() - self._carriers.stream_owed_since())
         return 0.0
 
     def close(self) -> None:
         if not self._closed:
-            if self._epoch and (carrier := self._stream.carrier or self._datagrams.carrier):
+            if self._epoch and (carrier := self._carriers.stream.carrier or self._carriers.datagrams.carrier):
                 carrier.send(self._seal(CLOSE))
             self._shut()
 
@@ -191,7 +161,9 @@ class Call:
             if request.weight:
                 self._caller.on_left(request.number, request.left_at)
             else:  # It may yet be long in the kernel.
-                self._unechoed.append((self._stream.mark + bool(self._stream.unmarked_bytes), request.number))
+                self._unechoed.append(
+                    (self._carriers.stream.mark + bool(self._carriers.stream.unmarked_bytes), request.number)
+                )
         self._expect(request)
 
     def _seal(self, kind: int, request: _Request | None = None, body: bytes = b"", mark: int = 0) -> bytes:
@@ -200,10 +172,15 @@ class Call:
 
     def _pad(self) -> None:
         """Until this address is proved, the server sends it at most three times what it has had from it."""
-        while self._padding_bytes and self._datagrams.carrier:
+        while self._padding_bytes and self._carriers.datagrams.carrier:
             length = min(self._padding_bytes, packets.UNIT_BYTES)
-            self._datagrams.carrier.send(self._seal(PADDING, body=bytes(length)))
+            self._carriers.datagrams.carrier.send(self._seal(PADDING, body=bytes(length)))
             self._padding_bytes -= length
+
+    def _retest(self) -> None:
+        if (carrier := self._carriers.datagrams.carrier) and (now := self._now()) >= self._retest_at:
+            self._retest_at, self._retest_s = now + self._retest_s, min(2 * self._retest_s, _RETEST_S[1])
+            carrier.send(self._opening)
 
     def _transmit(self, request: _Request, units: int) -> None:
         request.due_at = math.inf
@@ -214,20 +191,20 @@ class Call:
         """What the server has of it is not sent again."""
         request.path.remove(request)
         self._weight -= request.weight
-        request.path, request.weight, request.probes = self._stream, 0, 0
-        self._dial()
+        request.path, request.weight, request.probes = self._carriers.stream, 0, 0
+        self._carriers.dial()
         if not request.is_held:
             request.unsent = request.whole if request.unsent == request.whole else 0
             self._transmit(request, request.last_unit)
 
     # ---- Receiving ----
 
-    def _on_packet(self, path: Path, data: bytes | memoryview) -> None:
+    def on_packet(self, path: Path, data: bytes | memoryview) -> None:
         packet = self._keys.unseal(data)
         if not packet:
             if data == bytes([UNKNOWN]) + self._keys.session:
                 self._unknown(path)
-            elif path is self._stream and path.carrier:
+            elif path is self._carriers.stream and path.carrier:
                 path.carrier.close()
             return
         kind = packet.kind
@@ -246,7 +223,7 @@ class Call:
         request = self._requests.get(packet.number)
         if kind == ECHO:
             self._uplink.echoed(path, packet.mark, packet.body)
-            while path is self._stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
+            while path is self._carriers.stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
                 self._caller.on_left(self._unechoed.popleft()[1], self._heard_at - self.least_s)
         elif request and request.tag == packet.tag:
             request.probes = 0
@@ -264,7 +241,7 @@ class Call:
         now = self._now()
         if self._epoch:
             self._end(Ending.FORGOTTEN)
-        elif path is self._stream or (now > self._reopen_at and self._reopenings >= _MOST_REOPENINGS):
+        elif path is self._carriers.stream or (now > self._reopen_at and self._reopenings >= _MOST_REOPENINGS):
             self._end(Ending.UNREACHABLE)
         elif now > self._reopen_at and path.carrier:
             self._reopenings += 1
@@ -275,10 +252,6 @@ class Call:
 
     def _heard(self, path: Path, packet: Packet) -> None:
         now = self._heard_at = self._now()
-        if path is self._datagrams:
-            known = self._known
-            known.cookie, known.endpoint = packet.cookie, self._endpoint
-            known.needs_stream = self._doubts_datagrams = False
         if self._silent_gap_s:
             self._silent_gap_s = 0.0
             self._wake_at(now)
@@ -290,13 +263,10 @@ class Call:
                 self._transmit(request, request.whole)
             for request in self._requests.values():
                 request.due_at = max(request.due_at, now + self.least_s / 2)
-            sent_again = self._probed_at > self._began_at or path is self._stream or packet.kind != WELCOME
+            sent_again = self._probed_at > self._began_at or path is self._carriers.stream or packet.kind != WELCOME
             self._caller.on_open(0.0 if sent_again and self._known.round_trip.mean_s else self.least_s)
-        if path is self._stream and not self._stream_answers and not self._closed:
-            self._stream_answers, self._stream_s, self._quiet_since = True, _STREAM_S, math.inf
-            if self._doubts_datagrams:
-                self._known.needs_stream = True
-                self._leave_datagrams()
+        if not self._closed:
+            self._carriers.heard(path, packet.cookie, now)
 
     def _take_piece(self, request: _Request, piece: Packet, path: Path) -> None:
         body: bytes | None = piece.body
@@ -361,7 +331,7 @@ class Call:
     # ---- Waiting ----
 
     def _expect(self, request: _Request, *, held: bool = True) -> None:
-        wait_s = self._known.round_trip.probe_s() if request.weight else _STREAM_S / 2
+        wait_s = self._known.round_trip.probe_s() if request.weight else STREAM_S / 2
         if held:
             age_s = request.left_at - request.sent_at
             wait_s = max(wait_s, age_s) if age_s < _SILENT_GAP_S else min(4 * age_s, _HELD_GAP_S)
@@ -381,32 +351,30 @@ class Call:
         if self._closed or (self._epoch and not self._requests):
             return
         now = self._now()
-        if self._stream.carrier and now > self._uplink.owed_since(self._stream) + self._stream_s:
-            self._stream_s *= 2
-            self._drop_stream()
+        self._carriers.replace_dead_stream(now)
         due = [request for request in self._requests.values() if request.due_at <= now]
         quiet_at = self._probed_at + self._silent_gap_s
         if (due or not self._epoch) and now >= quiet_at:
             self._probe_all(due, now)
             quiet_at = now + self._silent_gap_s
         due_at = min((request.due_at for request in self._requests.values()), default=math.inf) if self._epoch else now
-        self._wake_at(min(max(due_at, quiet_at), now + _STREAM_S / 2 if self._stream.carrier else math.inf))
+        self._wake_at(min(max(due_at, quiet_at), now + STREAM_S / 2 if self._carriers.stream.carrier else math.inf))
 
     def _probe_all(self, due: list[_Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
         stuck = [r for r in due if r.weight and r.probes >= _STUCK_PROBES and now > r.sent_at + _STUCK_S]
-        if self._stream_answers:
+        if self._carriers.stream_answers:
             for request in stuck:
                 self._move_to_stream(request)
                 due.remove(request)
         elif stuck or (not self._epoch and now > self._began_at + _STUCK_S):
-            self._doubts_datagrams = True
-            if not (self._stream.carrier or self._dialling) and self._budget.take(budget.DIAL):
-                self._dial()
-        if stuck or self._doubts_datagrams:
+            self._carriers.doubts_datagrams = True
+            if not self._carriers.has_stream and self._budget.take(budget.DIAL):
+                self._carriers.dial()
+        if stuck or self._carriers.doubts_datagrams:
             self._caller.on_silent()
-        if not self._epoch and self._datagrams.carrier and self._budget.take(budget.PROBE):
-            self._datagrams.carrier.send(self._opening)
+        if not self._epoch and self._carriers.datagrams.carrier and self._budget.take(budget.PROBE):
+            self._carriers.datagrams.carrier.send(self._opening)
         for request in due[:1] if self._silent_gap_s else due:
             if request.path.carrier and self._budget.take(budget.PROBE):
                 self._probe(request, request.path.carrier, now)
@@ -424,100 +392,32 @@ class Call:
         request.left_at = now
         self._expect(request, held=request.probes == 1)
 
-    # ---- Carriers ----
+    # ---- From the carriers ----
 
-    async def _resolve(self, endpoint: Awaitable[Endpoint]) -> None:
-        try:
-            self._aim(await endpoint)
-        except OSError:
-            self._end(Ending.UNREACHABLE)
-        self._resolving = None
-
-    def _aim(self, endpoint: Endpoint) -> None:
-        path, self._endpoint = self._datagrams, endpoint
-        try:
-            path.carrier = self._ways.datagrams(endpoint, partial(self._on_packet, path), self._on_datagram_error)
-        except OSError:
-            self._on_datagram_error()
-            return
+    def greet(self, path: Path) -> None:
+        assert path.carrier
         path.carrier.send(self._opening)
-        self._pad()
-        self._uplink.open(path)
-
-    def _on_datagram_error(self) -> None:
-        """The server's port is closed, or this machine has left its network."""
-        self._close_path(self._datagrams)
-        self._doubts_datagrams = True
-        self._leave_datagrams()
-        if not self._epoch:
-            self._dial()
-
-    def _leave_datagrams(self) -> None:
-        for request in [request for request in self._requests.values() if request.weight]:
-            self._move_to_stream(request)
-
-    def _dial(self) -> None:
-        if not (self._stream.carrier or self._dialling or self._closed):
-            self._dialled_at = self._now()
-            self._quiet_since = min(self._quiet_since, self._dialled_at)
-            self._dialling = self._loop.create_task(self._open_stream())
-
-    async def _open_stream(self) -> None:
-        try:
-            stream = await self._ways.stream()
-        except OSError:
-            self._dialling, self._quiet_since = None, math.inf
-            self._dial_failed()
-            return
-        self._dialling, path = None, self._stream
-        stream.on_packet, stream.on_end = partial(self._on_packet, path), self._on_stream_end
-        stream.send(self._opening)
-        stream.send(self._seal(PADDING, mark=self._uplink.ask_echo(path)))
-        path.carrier = stream
-        self._uplink.open(path)
-        self._wake_at(self._now() + self._stream_s)
-        peer = stream.peer
-        if (
-            peer
-            and self._endpoint
-            and self._doubts_datagrams
-            and (peer != self._endpoint or not self._datagrams.carrier)
-        ):
-            self._leave_datagrams()  # They may work with a new socket, or at the address that has just worked.
-            self._close_path(self._datagrams)
-            self._aim(peer)
-
-    def _dial_failed(self) -> None:
-        if self._heard_at < self._dialled_at or any(
-            request.path is self._stream for request in self._requests.values()
-        ):
-            self._end(Ending.UNREACHABLE)
-
-    def _on_stream_end(self) -> None:
-        if self._stream_answers:
-            self._drop_stream()
+        if path.carrier.reliable:
+            path.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(path)))
+            self._wake_at(self._now() + STREAM_S)
         else:
-            self._end(Ending.UNREACHABLE)
+            self._pad()
 
-    def _drop_stream(self) -> None:
-        """The requests that were on it go on to a new one."""
-        self._close_path(self._stream)
-        self._stream, old, self._stream_answers = Path(self), self._stream, False
-        self._unechoed.clear()
-        for request in [request for request in self._requests.values() if request.path is old]:
-            request.resends, request.sent_at = request.resends + 1, 0.0
+    def leave(self, path: Path) -> None:
+        was_stream = path is not self._carriers.datagrams
+        if was_stream:
+            self._unechoed.clear()
+        for request in [request for request in self._requests.values() if request.path is path]:
+            if was_stream:
+                request.resends, request.sent_at = request.resends + 1, 0.0
             if request.resends > _MOST_RESENDS:
                 self._end(Ending.UNREACHABLE)
                 return
             self._move_to_stream(request)
 
-    def _close_path(self, path: Path) -> None:
-        self._uplink.forget(path)
-        carrier, path.carrier = path.carrier, None
-        if isinstance(carrier, Stream):
-            carrier.on_packet = carrier.on_end = ignore
-        if carrier:
-            carrier.close()
+    def on_unreachable(self, *, only_stream: bool) -> None:
+        if not only_stream or any(request.path is self._carriers.stream for request in self._requests.values()):
+            self._end(Ending.UNREACHABLE)
 
     def _end(self, ending: Ending) -> None:
         if not self._closed:
@@ -526,8 +426,6 @@ class Call:
 
     def _shut(self) -> None:
         self._closed, self._requests = True, {}
-        self._close_path(self._datagrams)
-        self._close_path(self._stream)
-        for pending in self._timer, self._dialling, self._resolving:
-            if pending:
-                pending.cancel()
+        self._carriers.close()
+        if self._timer:
+            self._timer.cancel()
