@@ -6,9 +6,9 @@ device that hears nothing could never try again.
 
 from collections.abc import Callable
 
-PROBE = 0.05
-"""A server answers one from memory, in about a twentieth of the time of a write."""
-DIAL = 0.5
+PROBE = 0.3
+"""A server answers one from memory, but must still wake, unseal and seal."""
+DIAL = 1.0
 REQUEST = 1.0
 ROUND = 10.0
 """An operation that starts again, and asks ten servers."""

@@ -79,7 +79,7 @@ class Call:
         self._padding_bytes = 1 if self._known.cookie else _USUAL_REPLY_BYTES // 3
         """Some is always sent. The system reports a refused opening only when the next datagram is."""
         self._began_at = self._now()
-        self._reopen_at = self._heard_at = self._probed_at = -math.inf
+        self._returned_at = self._reopen_at = self._heard_at = self._probed_at = -math.inf
         self._retest_at, self._retest_s = self._began_at + _RETEST_S[0], _RETEST_S[0]
         self._silent_gap_s = 0.0
         self._closed = False
@@ -191,6 +191,7 @@ class Call:
         """What the server has of it is not sent again."""
         request.path.remove(request)
         self._weight -= request.weight
+        request.sent_at = 0.0
         request.path, request.weight, request.probes = self._carriers.stream, 0, 0
         self._carriers.dial()
         if not request.is_held:
@@ -253,6 +254,8 @@ class Call:
     def _heard(self, path: Path, packet: Packet) -> None:
         now = self._heard_at = self._now()
         if self._silent_gap_s:
+            if self._silent_gap_s >= _SILENT_GAP_S / 2:
+                self._returned_at = now
             self._silent_gap_s = 0.0
             self._wake_at(now)
         if not self._epoch:
@@ -362,12 +365,12 @@ class Call:
 
     def _probe_all(self, due: list[_Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
-        stuck = [r for r in due if r.weight and r.probes >= _STUCK_PROBES and now > r.sent_at + _STUCK_S]
+        stuck = [request for request in due if self._is_stuck(request, now)]
         if self._carriers.stream_answers:
             for request in stuck:
                 self._move_to_stream(request)
                 due.remove(request)
-        elif stuck or (not self._epoch and now > self._began_at + _STUCK_S):
+        elif stuck or (not self._epoch and now > self._began_at + max(_STUCK_S, 4 * self._known.round_trip.mean_s)):
             self._carriers.doubts_datagrams = True
             if not self._carriers.has_stream and self._budget.take(budget.DIAL):
                 self._carriers.dial()
@@ -376,10 +379,17 @@ class Call:
         if not self._epoch and self._carriers.datagrams.carrier and self._budget.take(budget.PROBE):
             self._carriers.datagrams.carrier.send(self._opening)
         for request in due[:1] if self._silent_gap_s else due:
-            if request.path.carrier and self._budget.take(budget.PROBE):
+            # What left during an outage that has ended was almost surely lost, so sending it is no extra work.
+            if request.path.carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE)):
                 self._probe(request, request.path.carrier, now)
         self._probed_at = now
         self._silent_gap_s = min(2 * self._silent_gap_s or self._known.round_trip.probe_s(), _SILENT_GAP_S)
+
+    def _is_stuck(self, request: _Request, now: float) -> bool:
+        """Whether datagrams may be failing it. A server that is merely slow must not be given streams to serve too."""
+        probes = _STUCK_PROBES * (2 if self._heard_at > request.sent_at + self.least_s else 1)
+        late_s = max(_STUCK_S, 4 * self._known.round_trip.mean_s)
+        return bool(request.weight) and request.probes >= probes and now > request.sent_at + late_s
 
     def _probe(self, request: _Request, carrier: Carrier, now: float) -> None:
         request.probes += 1
@@ -408,8 +418,7 @@ class Call:
         if was_stream:
             self._unechoed.clear()
         for request in [request for request in self._requests.values() if request.path is path]:
-            if was_stream:
-                request.resends, request.sent_at = request.resends + 1, 0.0
+            request.resends += was_stream
             if request.resends > _MOST_RESENDS:
                 self._end(Ending.UNREACHABLE)
                 return

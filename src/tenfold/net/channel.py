@@ -43,7 +43,7 @@ class Caller(Protocol):
         """The server has proved its key, and accepted the caller."""
 
     def on_left(self, number: int, time_s: float) -> None:
-        """A request that had to wait for the uplink has gone."""
+        """A request that had to wait for the uplink has gone, or has gone again by the stream."""
 
     def on_frame(self, number: int, body: bytes, replayable: bool) -> None:
         """A reply. If its request was `replayable`, whoever recorded that could have it carried out again."""

@@ -225,8 +225,10 @@ class Link:
         self._rejection, self._relay_s, self._relay_at = None, RELAY_S[0], 0.0
 
     def on_left(self, number: int, time_s: float) -> None:
-        if (asked := self._waiting.get(number)) and asked.left_at is None:
-            self._note_left(asked, time_s)
+        if asked := self._waiting.get(number):
+            if asked.left_at is None:
+                self._note_left(asked, time_s)
+            asked.left_at = time_s
 
     def on_frame(self, number: int, body: bytes, replayable: bool) -> None:
         asked = self._waiting.pop(number, None)

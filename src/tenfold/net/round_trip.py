@@ -6,8 +6,6 @@ _UNKNOWN_S = 1.0
 _LEAST_MARGIN_S = 0.005
 _FIRST_PROBE_S = 0.15
 _PROBE_MARGIN_S = 0.02
-_LONGEST_WORK_S = 0.08
-"""The mean includes waits for lost packets. Without a bound, each loss would make the next one cost more."""
 
 
 class RoundTrip:
@@ -36,5 +34,4 @@ class RoundTrip:
         """When to ask after a reply. That costs a server little, so it comes sooner than asking another would."""
         if self.least_s == math.inf:
             return _FIRST_PROBE_S
-        usual_s = self.mean_s + max(2 * self.deviation_s, _PROBE_MARGIN_S)
-        return min(usual_s, 2 * self.least_s + _LONGEST_WORK_S)
+        return self.mean_s + max(3 * self.deviation_s, _PROBE_MARGIN_S)
