@@ -365,16 +365,14 @@ class Call:
 
     def _probe_all(self, due: list[_Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
-        stuck = [request for request in due if self._is_stuck(request, now)]
-        if self._carriers.stream_answers:
-            for request in stuck:
-                self._move_to_stream(request)
-                due.remove(request)
-        elif stuck or (not self._epoch and now > self._began_at + max(_STUCK_S, 4 * self._known.round_trip.mean_s)):
-            self._carriers.doubts_datagrams = True
-            if not self._carriers.has_stream and self._budget.take(budget.DIAL):
-                self._carriers.dial()
-        if stuck or self._carriers.doubts_datagrams:
+        carriers = self._carriers
+        unopened = not self._epoch and now > self._began_at + max(_STUCK_S, 4 * self._known.round_trip.mean_s)
+        if unopened or any(self._is_stuck(request, now) for request in due):
+            carriers.doubts_datagrams = True
+            if carriers.stream.carrier and not carriers.stream.flights:
+                carriers.stream.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(carriers.stream)))
+            elif not carriers.has_stream and self._budget.take(budget.DIAL):
+                carriers.dial()
             self._caller.on_silent()
         if not self._epoch and self._carriers.datagrams.carrier and self._budget.take(budget.PROBE):
             self._carriers.datagrams.carrier.send(self._opening)

@@ -96,9 +96,9 @@ class Carriers:
         if path is self.datagrams:
             known.cookie, known.endpoint = cookie, self._endpoint
             known.needs_stream = self.doubts_datagrams = False
-        elif not self.stream_answers:
+        else:
             self.stream_answers, self._stream_s, self._wanted_since = True, STREAM_S, math.inf
-            if self.doubts_datagrams:
+            if self.doubts_datagrams and not known.needs_stream:
                 known.needs_stream = True
                 self._session.leave(self.datagrams)
 

@@ -22,7 +22,7 @@ CROWDED_S = 1.0
 _SLACK_S = 0.15
 """The delay that is put up with in those two cases."""
 _SLACK_FOR_S = 20.0
-_FIRST_FLIGHT_BYTES = 96 << 10
+_FIRST_FLIGHT_BYTES = 64 << 10
 _PEERS = 4
 """More than can lie about one file."""
 _RECENT_S = 0.5
@@ -74,7 +74,7 @@ class Pace:
         echoes = [item for item in self._echoes.items() if item[0] is not peer and item[1].heard_at > now - _RECENT_S]
         self._echoes = dict(echoes[1 - _PEERS :]) | {peer: _Echo(queue_s, trip_s, left_at, flight.total, now)}
         passed_s, self._heard_at = now - self._heard_at, now
-        self.proved_bytes += flight.length
+        self.proved_bytes += flight.length if queue_s < 4 * TARGET_S else 0
         if passed_s > 2 * CROWDED_S:
             self._clear_s = self._crowded_s = 0.0
         if flight.held_back:

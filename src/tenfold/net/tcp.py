@@ -1,10 +1,8 @@
 """Packets over TCP, each after its length in four bytes. This carries what is too large for datagrams."""
 
 import asyncio
-import contextlib
 import itertools
 import socket
-import sys
 from collections.abc import Callable
 from typing import cast
 
@@ -16,9 +14,6 @@ BACKLOG = 1024
 
 MAX_PACKET_BYTES = 512 << 10
 _PREFIX_BYTES = 4
-_RTO_MIN_US = 20_000
-_TCP_RTO_MIN_US = 45
-"""Linux 6.15's option, which Python has no name for."""
 
 
 def ignore(*_: object) -> None:
@@ -150,9 +145,7 @@ async def listen(address: str) -> socket.socket:
     both = family == socket.AF_INET6 and socket.has_dualstack_ipv6()
     if where[0] == "::" and not both:
         family, where = socket.AF_INET, ("0.0.0.0", where[1])
-    listening = socket.create_server(where, family=family, backlog=BACKLOG, dualstack_ipv6=both)
-    _tune(listening)
-    return listening
+    return socket.create_server(where, family=family, backlog=BACKLOG, dualstack_ipv6=both)
 
 
 def _alternate_families(endpoints: list[Endpoint]) -> list[Endpoint]:
@@ -167,17 +160,9 @@ async def _attempt(endpoint: Endpoint) -> Stream:
         transport, stream = await loop.create_connection(Stream, *endpoint.address[:2], family=endpoint.family)
     if transport.is_closing():
         raise ConnectionResetError
-    _tune(transport.get_extra_info("socket"))
     return stream
 
 
 def _discard(attempt: asyncio.Task[Stream]) -> None:
     if not attempt.cancelled() and not attempt.exception():
         attempt.result().close()
-
-
-def _tune(connected: socket.socket) -> None:
-    """A lost packet with none behind it otherwise costs 200 ms more than the round trip. A listener passes this on."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):  # An older kernel does without.
-            connected.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _RTO_MIN_US)
