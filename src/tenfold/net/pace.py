@@ -9,6 +9,7 @@ A peer may be late for reasons of its own. The uplink delays packets to all of t
 """
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 TARGET_S = 0.008
@@ -28,6 +29,10 @@ _PEERS = 4
 _RECENT_S = 0.5
 _LEAST_TRIP_S = 0.005
 _GAIN = 0.7
+_SPELL_S = 0.2
+_THIN_BYTES_S = 4e5
+_AHEAD = 1.4
+"""On a thin line echoes are too few to steer by alone, so the rate grows only so far beyond what is really sent."""
 
 
 class Flight(NamedTuple):
@@ -60,6 +65,8 @@ class Pace:
         self._losses: dict[object, float] = {}
         self._heard_at = self._cut_at = self._slack_until = -math.inf
         self._clear_s = self._crowded_s = 0.0
+        self._recent: deque[Flight] = deque()
+        """Those that have been echoed in the last few round trips of a spell at the full rate."""
 
     def free_at(self, total: int) -> float:
         """When the line will have carried that many bytes, going by the echoes."""
@@ -78,7 +85,7 @@ class Pace:
         if passed_s > 2 * CROWDED_S:
             self._clear_s = self._crowded_s = 0.0
         if flight.held_back:
-            self._steer(now, passed_s)
+            self._steer(now, passed_s, self._sent_bytes_s(flight, passed_s))
 
     def lost(self, sent_at: float, now: float, peer: object) -> None:
         """Datagrams were lost. If that happens to several peers at once, the queue has overflowed."""
@@ -88,7 +95,19 @@ class Pace:
                 self.bytes_s = self.line_bytes_s = max(self.bytes_s / 2, LEAST_BYTES_S)
                 self._losses, self._cut_at, self._clear_s = {}, now, 0.0
 
-    def _steer(self, now: float, passed_s: float) -> None:
+    def _sent_bytes_s(self, flight: Flight, passed_s: float) -> float:
+        """How fast bytes have really been leaving, or infinity where that is not yet known."""
+        recent = self._recent
+        if passed_s > _SPELL_S:
+            recent.clear()
+        if not recent or flight.total > recent[-1].total:
+            recent.append(flight)
+        while len(recent) > 2 and recent[-1].sent_at - recent[1].sent_at > _SPELL_S:
+            recent.popleft()
+        took_s = recent[-1].sent_at - recent[0].sent_at
+        return (recent[-1].total - recent[0].total) / took_s if took_s > _SPELL_S else math.inf
+
+    def _steer(self, now: float, passed_s: float, sent_bytes_s: float) -> None:
         queue_s = min(echo.queue_s for echo in self._echoes.values())
         trip_s = max(_LEAST_TRIP_S, sum(echo.trip_s for echo in self._echoes.values()) / len(self._echoes))
         passed_s = min(passed_s, trip_s + queue_s)
@@ -100,7 +119,9 @@ class Pace:
         # The longer the line has been clear, the likelier it is to be much faster.
         wanted_s = TARGET_S + min(max(0.0, self._clear_s - 2 * trip_s) / 4, trip_s / 2)
         rounds = _GAIN * passed_s / (trip_s + queue_s)
-        self.bytes_s *= ((trip_s + wanted_s) / (trip_s + queue_s)) ** rounds
-        self.bytes_s = min(max(self.bytes_s, LEAST_BYTES_S), MOST_BYTES_S)
+        steered = self.bytes_s * ((trip_s + wanted_s) / (trip_s + queue_s)) ** rounds
+        if steered > self.bytes_s and self.bytes_s < _THIN_BYTES_S:
+            steered = min(steered, max(self.bytes_s, _AHEAD * sent_bytes_s))
+        self.bytes_s = max(min(steered, MOST_BYTES_S), LEAST_BYTES_S)
         if queue_s < 2 * TARGET_S:
             self.line_bytes_s = max(self.bytes_s, self.line_bytes_s * 0.8**rounds)
