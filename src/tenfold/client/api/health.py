@@ -13,7 +13,7 @@ from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.caps import ReadCap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
-from tenfold.format.statements import Header
+from tenfold.format.statements import NO_VERSION, Header
 from tenfold.format.tree import Span
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
@@ -94,7 +94,7 @@ class _Inspection:
         await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
         if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
             raise refusal
-        await self.choose(recovery.candidates(inquiry.heard))
+        await self.choose(await self._candidates())
         holdings = await together(map(self._holding, sorted(inquiry.answers)), len(inquiry.answers) or 1)
         servers = sorted(filter(None, holdings), key=lambda holding: holding.share)
         damaged = sorted({key.hex() for (key, _, _), missing in self._proofs.items() if missing != []})
@@ -106,6 +106,20 @@ class _Inspection:
             groups.view(inquiry.index), inquiry.counted.values()
         )
         return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
+
+    async def _candidates(self) -> list[Header]:
+        """The versions that a read could return, newest first.
+
+        A busy file moves on while slow servers are awaited. The last answer may call a version saved that the first
+        ones had not yet got, so those that have shares are asked once more. That raises no floor, or it would recur.
+        """
+        heard, again = self.inquiry.heard, Inquiry(self.peers, self.inquiry.index)
+        keys = [answer.server for answer in heard if answer.copies]
+        await again.take(keys, lambda: len(again.answers) >= WRITE_QUORUM)
+        floor, known = recovery.floor_of(heard), {version for answer in heard for version in answer.known}
+        later = recovery.candidates([msgspec.structs.replace(answer, floor=floor) for answer in again.heard])
+        headers = [*recovery.candidates(heard), *(header for header in later if header.version not in known)]
+        return sorted(headers, key=lambda header: header.version, reverse=True)
 
     async def choose(self, headers: list[Header]) -> None:
         """Take the first that proves three shares of every chunk, or else the one that comes nearest."""
@@ -173,10 +187,13 @@ async def repair(peers: Peers, index: bytes) -> Health:
     now = peers.host.now
     progressed_at, best = now(), 0
     hurried = tried = False
+    first: Health | None = None
+    current: set[Source] = set()
     while True:
         inspection = _Inspection(peers, index)
         health = await inspection.run()
-        if not health.version and len(inspection.inquiry.counted) >= WRITE_QUORUM:
+        unheard_of = not health.version and recovery.floor_of(inspection.inquiry.heard) == NO_VERSION
+        if unheard_of and len(inspection.inquiry.counted) >= WRITE_QUORUM:
             raise absent_error()
         # Incomplete copies may find the chunks that they lack under other versions, so they get one try.
         if inspection.fewest < NEEDED_SHARES and (tried or distinct_shares(inspection.gaps) < NEEDED_SHARES):
@@ -186,6 +203,11 @@ async def repair(peers: Peers, index: bytes) -> Health:
             await _replace_absent(inspection.inquiry)
             continue
         tasks = _tasks(inspection) + ([] if tried else _only_sampled(inspection))
+        # A busy file's slowest holders never have its newest version, so the one that the repair began with will do.
+        first = first or health
+        current |= _whole_since(health, first.sequence or 0)
+        if tried and health.version != first.version:
+            tasks = [task for task in tasks if task not in current]
         if not tasks:
             return health
         ask = partial(peers.ask, timeout_s=_MEND_TIMEOUT_S)
@@ -202,6 +224,11 @@ async def repair(peers: Peers, index: bytes) -> Health:
         if now() - progressed_at > STALL_S:
             raise _stalled(health, list(replies.values()))
         await asyncio.sleep(_PAUSE_S)
+
+
+def _whole_since(health: Health, sequence: int) -> set[Source]:
+    proved = (one for one in health.servers if one.sequence >= sequence and one.id not in health.damaged)
+    return {(bytes.fromhex(one.id), one.share) for one in proved}
 
 
 async def _replace_absent(inquiry: Inquiry) -> None:
