@@ -17,6 +17,7 @@ from tenfold.server.sync.comparison import Comparison, Difference
 from tenfold.server.sync.sources import Sources
 
 _UNKNOWN = FileState()
+_STATE_BYTES = 700
 _FILES_BETWEEN_PAUSES = 8
 
 
@@ -106,7 +107,7 @@ class Adoption:
         fetched: dict[bytes, tuple[FileState, bytes | None]] = {}
         while len(fetched) < len(indexes):
             wanted = indexes[len(fetched) :]
-            reply = await self._sources.ask(key, GetStates(wanted), States)
+            reply = await self._sources.ask(key, GetStates(wanted), States, len(wanted) * _STATE_BYTES)
             if not reply:
                 return {}
             try:

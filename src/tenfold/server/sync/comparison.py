@@ -20,6 +20,7 @@ from tenfold.store.store import Store
 
 RANGE_FILES = MAX_RANGE_FILES // 2
 """Sources differ a little in their counts, so a range is split well before any would refuse it."""
+_CELL_BYTES = RANGE_FILES // CELLS * wire.HEAD_BYTES
 _SPLIT_BITS = 4
 _DOUBTFUL_SPLITS = 256
 """How often a range is split on the word of servers that may all be lying. It is enough for millions of files."""
@@ -88,7 +89,7 @@ class Comparison:
         return refused and self._doubtful_splits >= 0
 
     async def _list(self, key: bytes, where: Range, cells: list[int]) -> dict[int, tuple[bytes, bytes | None]]:
-        reply = await self._sources.ask(key, wire.GetHeads(where, cells), wire.Heads)
+        reply = await self._sources.ask(key, wire.GetHeads(where, cells), wire.Heads, len(cells) * _CELL_BYTES)
         edges = where.edges(CELL_BITS)
         if (
             not reply

@@ -38,13 +38,15 @@ class Sources:
     def can_spare(self, keys: Collection[bytes]) -> bool:
         return self._suffice([key for key in self.remaining if key not in keys])
 
-    async def ask(self, key: bytes, request: Message, kind: type[R]) -> R | None:
+    async def ask(self, key: bytes, request: Message, kind: type[R], reply_bytes: int = 0) -> R | None:
+        """A long reply must be announced by its `reply_bytes`, so that it comes on a stream."""
         now = self._contacts.host.now
         if key not in self.remaining:
             return None
         started_at = now()
         future: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
-        self._contacts.send(key, request, lambda reply: None if future.done() else future.set_result(reply))
+        link = self._contacts.link(key)
+        link.send(request, lambda reply: None if future.done() else future.set_result(reply), reply_bytes=reply_bytes)
         self._waiting[key] += 1
         ahead = self._waiting[key]
         try:
