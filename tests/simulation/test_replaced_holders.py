@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.peers.timing import LATE_S
+from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.world import simulated
 
 
@@ -34,3 +35,14 @@ async def test_a_bare_majority_of_a_council_that_started_lately_replaces_six_hol
     file = await world.device().open(file.cap)
     await file.append(b"er")
     assert await file.read() == b"older"
+
+
+@simulated(servers=16, group_bits=0, seeds=range(2))
+async def test_a_save_that_begins_while_stand_ins_catch_up_waits_for_them(world):
+    file = await world.device().create(bytes(200_000))
+    await asyncio.sleep(5)
+    for server in world.holders(file)[:4]:
+        server.pause()
+    world.loop.call_later(27, world.hold(GetStates).release)
+    await asyncio.sleep(8)
+    await (await world.device().open(file.cap)).write(0, b"edit")

@@ -395,7 +395,9 @@ class Saver:
 
     async def _pause(self, save: _Save) -> Event:
         peers, batch, index = self._peers, save.batch, self._finder.index
-        if READ_QUORUM <= timing.responsive(self._finder.links()) < WRITE_QUORUM and peers.groups.stand_ins(index):
+        responsive, view = timing.responsive(self._finder.links()), peers.groups.view(index)
+        joining = view.bidders != view.servers  # Stand-ins answer while they catch up, but do not count yet.
+        if responsive >= READ_QUORUM and (joining or (responsive < WRITE_QUORUM and peers.groups.stand_ins(index))):
             save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
         if save.patience.spent():
             return Event.UNANSWERED
