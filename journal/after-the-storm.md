@@ -12,7 +12,7 @@ that. But a lone holder kept its vote for 15 of the 17 minutes.
 |---|---|
 | 15 minutes | 7.6% |
 | Until what the holder has missed outweighs an adoption | Not built. It needs counters for each group, and would lose the first sitting in each |
-| 2 minutes (chosen) | 3.5% and 3.0% in two seeds. An absence of 2 to 15 minutes now costs a full server's stand-ins about 150 MB of headers, once |
+| 2 minutes (chosen) | 3.5% and 3.0% in two seeds, and 4.3% in the field. An absence of 2 to 15 minutes now costs a full server's stand-ins about 150 MB of headers, once |
 | None | Not built. Every restart of a full server would move all its slots twice |
 
 ## The revocation
@@ -58,6 +58,9 @@ not to be had. Handing the shares over at once would need no room, but would put
 | The bid | 1.5 to 1.9 s, of which 0.5 was a wait for the dead holders. That is gone |
 | Adoption | About 4 s of a core in the simulator, and 6.5 s in the field on the busy machine. Two seconds are two signatures for each file |
 | Becoming the holder, and the save | 2 s |
+
+That is still on the edge of the 15 s: 15.9 to 18.7 s on quiet machines, before the states came over streams, and 15.0 s in one run on the busy one afterwards. A save that began
+after the stand-ins' bids also lost its allowance for the wait, because they answered. That is mended.
 
 Three ways to shorten the adoption were rejected by argument. Trusting what four holders agree on leaves forged signatures in the store, since ids do not cover them. Having three
 more holders confirm the bytes costs the six survivors as much as it saves. Adopting only notices would give stand-ins other summaries than their fellows, and so end incremental comparison.
