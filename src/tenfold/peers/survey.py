@@ -1,5 +1,6 @@
 """Asking a file's holders which version is current. `protocol/file/reading.py` makes the decision."""
 
+import asyncio
 from collections.abc import Callable, Container, Iterable
 from functools import cache, partial
 
@@ -12,7 +13,7 @@ from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
 from tenfold.peers.timing import LATE_S, MOMENT_S
-from tenfold.peers.viewless import SENDERS, VIEW_BYTES, Viewless
+from tenfold.peers.viewless import VIEW_BYTES, Viewless
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import Answer, Choice, Source, Verdict
 from tenfold.protocol.membership import eras
@@ -72,14 +73,20 @@ class Survey(Round):
         def take(key: bytes, reply: Message | None) -> None:
             for server, ready in viewless.take(key, reply):
                 self.receive(server, ready)
-            for server in viewless.to_ask_again():
+            if key in viewless.held:
+                asyncio.get_running_loop().call_later(LATE_S / 4, ask_for_views, True)
+            if viewless.held:
+                ask_for_views(False)
+
+        def ask_for_views(late: bool) -> None:
+            for server in viewless.to_ask_again(late=late):
                 send(server, self.holders.stamp, take_again)
 
         def take_again(key: bytes, reply: Message | None) -> None:
             if viewless.held.pop(key, None):
                 take(key, reply)
 
-        viewless = Viewless(self.holders.stamp, servers[SENDERS:])
+        viewless = Viewless(self.holders.stamp, servers)
         for key in servers:
             self.expect(key)
             self.hint_for(key, hint)

@@ -4,23 +4,25 @@ An answer counts only along with the view that its stamp names, and a view is se
 the other holders are asked to leave theirs out. Their reports are held back until a view with that stamp has come.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from tenfold.protocol.file.reading import READ_QUORUM
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.view import View
 from tenfold.protocol.wire.messages import Message, Report
 
-SENDERS = 3
-"""For all but one round in 120, one of any three is among the first seven to answer."""
+SENDERS = slice(3, 6)
+"""Of the holders, nearest first. One of these is nearly always among the first seven, and has no chunks to read."""
 VIEW_BYTES = 3000
 """About one in which a few slots have changed hands."""
 
 
 class Viewless:
-    def __init__(self, asked_stamp: int, spared: Iterable[bytes]) -> None:
-        self.spared = set(spared)
+    def __init__(self, asked_stamp: int, servers: Sequence[bytes]) -> None:
+        self._senders = set(servers[SENDERS])
+        """Those that have yet to answer."""
+        self.spared = set(servers) - self._senders
         """Those that were asked to leave their view out, and have not been asked again."""
         self.held: dict[bytes, Report] = {}
         self._asked_stamp = asked_stamp
@@ -30,6 +32,7 @@ class Viewless:
     def take(self, key: bytes, reply: Message | None) -> list[tuple[bytes, Message | None]]:
         """The replies that can be counted now."""
         self._heard += 1
+        self._senders.discard(key)
         ready: list[tuple[bytes, Message | None]] = [(key, reply)]
         if not isinstance(reply, Report) or reply.standing.stamp == self._asked_stamp:
             return ready
@@ -44,8 +47,10 @@ class Viewless:
                 ready.append((other, replace(report, standing=replace(report.standing, view=view))))
         return ready
 
-    def to_ask_again(self) -> list[bytes]:
-        """Once enough have answered for a read, the three may be away, lying, or in another view."""
-        servers = [key for key in self.held if key in self.spared] if self._heard >= READ_QUORUM else []
+    def to_ask_again(self, *, late: bool) -> list[bytes]:
+        """The three may be away, lying, or in another view."""
+        if not (late or self._heard >= WRITE_QUORUM or not self._senders):
+            return []
+        servers = [key for key in self.held if key in self.spared]
         self.spared.difference_update(servers)
         return servers
