@@ -203,6 +203,21 @@ def test_the_devices_keys_are_never_synced(a, on_grid):
     assert on_grid() == {"x": b"x"}
 
 
+@pytest.mark.parametrize("how", ["renamed", "in conflict"])
+def test_whoever_writes_the_directory_cannot_move_the_devices_keys_into_what_is_synced(a, root, on_grid, how):
+    a.write({"settings/x": b"x"})
+    a.home = a.home.rename(a / "settings/keys")
+    a.once()
+    if how == "renamed":
+        (root / "settings").rename(root / "moved")
+    else:
+        (root / "settings").remove(recursive=True)
+        (root / "settings").create(b"x")
+    said = a.once(code=1)
+    assert list(on_grid().values()) == [b"x"]
+    assert (a.home / "keys.json").exists() and "holds this device's own folder" in said
+
+
 def test_a_read_cap_fetches_and_says_why_it_cannot_send(a, b, root, on_grid):
     a.write(TREE)
     b.cap = str(root.cap().read_cap())

@@ -118,6 +118,20 @@ async def test_a_write_survives_the_replacing_of_its_file_at_any_moment(a, root,
     assert contents() == [b"mine", b"theirs"][: 1 + (do is Do.FETCH)]
 
 
+def test_a_late_write_comes_back_inside_the_folder_even_if_a_symlink_has_taken_its_directorys_place(a, tmp_path):
+    a.write({"d/f": b"old"})
+    (outside := tmp_path / "outside").mkdir()
+    (local := LocalTree(a.top, {})).scan([TOP])
+    with closing(Folder(a.top, a.home)) as folder:
+        folder.replace(str(a / "d/f"), local.nodes["d/f"])
+    (kept,) = (folder.own / "replaced").iterdir()
+    kept.write_bytes(b"late")
+    (a / "d").rmdir()
+    (a / "d").symlink_to(outside)
+    a.once()
+    assert not os.listdir(outside) and b"late" in a.files().values()
+
+
 async def test_a_device_that_dies_after_a_save_has_no_conflict_with_itself(a, contents):
     def die(nodes):
         raise Killed

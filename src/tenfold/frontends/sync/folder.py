@@ -163,9 +163,8 @@ class Folder:
                 kept.unlink()
             else:
                 place = self.top / os.fsdecode(was.place)
-                rescued.append(
-                    self.set_aside(str(kept), str(place if place.parent.is_dir() else self.top / place.name))
-                )
+                is_there = place.parent.is_dir() and place.parent.resolve() == place.parent  # No symlink is followed.
+                rescued.append(self.set_aside(str(kept), str(place if is_there else self.top / place.name)))
             self.record.note(kept.name, None)
             self._lingering.pop(kept.name, None)
         return rescued

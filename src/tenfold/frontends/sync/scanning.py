@@ -60,6 +60,11 @@ class LocalTree:
                 return _KINDS.get(stat.S_IFMT(found.st_mode))
         return None
 
+    def check_movable(self, place: str) -> None:
+        """The device's folder is known by its place. Anywhere else, its keys would be synced."""
+        if self._private and Path(self._private).is_relative_to(place):
+            raise BadInputError("it holds this device's own folder, and so keeps its name here")
+
     def scan(self, paths: Iterable[str]) -> None:
         """Looks again at these paths and all under them."""
         try:

@@ -243,6 +243,7 @@ class Steps:
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
         if step.local and step.local.kind is Kind.FILE:
             self._folder.check_complete(source)
+        self._local.check_movable(source)
         try:
             self._folder.add(source, target)
         except FileExistsError:
@@ -265,6 +266,7 @@ class Steps:
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
+        self._local.check_movable(place)
         with self._forgetting(step):
             kept = os.path.basename(self._folder.set_aside(place))
         log.warning("%r was changed on both sides; this device's is now %r", step.path, kept)
