@@ -155,3 +155,38 @@ async def test_unsharing_loses_no_change_that_races_with_it(commands):
             assert await shown(tree, tree.files[2]) is None
         await tree.assert_all_can_be_freed()
     assert unshared > SEEDS / 4
+
+
+@pytest.mark.parametrize("name", ["c/c.txt", "c/d"])
+async def test_a_tree_keeps_no_key_that_an_unfinished_unsharing_left_in_it(name):
+    """The tree's old caps could read that key, and its writers could have put one there."""
+    recorded = 0
+    for steps in itertools.count():
+        tree = await Tree.make(steps)
+        before = await tree.names()
+        _, ended = await tree.run(f"unshare {name}", steps=steps)
+        grid = MemoryGrid(tree.world)
+        caps = [entry.next_cap async for _, entry in (grid.path(tree.top) / "c").walk() if entry.next_cap]
+        await grid.chores.close()
+        recorded += len(caps)
+        assert await tree.run("unshare c") == (None, True)
+        assert not any([await shown(tree, cap) is not None for cap in caps])
+        assert await tree.names() == before
+        await tree.assert_all_can_be_freed()
+        if ended:
+            break
+    assert recorded
+
+
+async def test_whoever_has_the_write_cap_cannot_undo_an_unsharing_by_saving_over_the_closed_file():
+    async def reopen(world, index):
+        while not world.pointers.pop(index, None):
+            await asyncio.sleep(0)
+        world.versions[index] = b"back", world.versions[index][1] + 1
+
+    for seed in range(20):
+        tree = await Tree.make(seed)
+        result, _ = await asyncio.gather(tree.run("unshare c/c.txt"), reopen(tree.world, tree.files[2].index))
+        assert result == (None, True)
+        assert (await shown(tree, tree.files[2]), (await tree.names())["c/c.txt"]) == (None, b"c")
+        await tree.assert_all_can_be_freed()

@@ -9,7 +9,7 @@ from functools import partial
 import pytest
 
 import tenfold
-from tenfold.format import pointer
+from tenfold.format import pointer, sections
 from tenfold.format.caps import ReadCap
 from tests.spec.validator import hash_of
 
@@ -147,6 +147,28 @@ def test_a_file_that_was_deleted_by_its_cap_does_not_stop_the_rest_from_being_un
     cap = (root / "tree/b").create(b"b").cap
     (root / "tree").unshare()
     assert is_gone(grid, cap) and (root / "tree/b").open().read() == b"b"
+
+
+def test_a_file_that_only_pretends_to_be_deleted_is_not_passed_over(grid, root):
+    """Whoever has its write cap could bring it back afterwards, still under its name."""
+
+    async def closed(draft):
+        return pointer.closed(cap)
+
+    cap = (root / "note").create(b"text").cap
+    grid.thread.run(partial(grid.twin.file(cap).point, closed))
+    with pytest.raises(tenfold.ConflictError, match="note"):
+        (root / "note").unshare()
+
+
+def test_a_header_that_is_full_of_sections_does_not_keep_a_cap_alive(grid, root):
+    async def fill(draft):
+        draft.sections[200] = bytes(sections.MAX_BYTES - 3)
+
+    cap = (root / "note").create(b"text").cap
+    grid.thread.run(partial(grid.twin.file(cap).edit, fill))
+    (root / "note").unshare()
+    assert is_gone(grid, cap) and (root / "note").open().read() == b"text"
 
 
 def test_a_pointer_is_written_as_specified(grid, root):

@@ -141,7 +141,7 @@ class File(Reader):
         async def apply(draft: Draft) -> None:
             pointer = await section(draft)
             await draft.truncate(0)
-            draft.sections[Tag.SUCCESSOR] = pointer
+            draft.sections = {Tag.SUCCESSOR: pointer}  # Others might leave it no room.
 
         await self._in_turn()
         await self._apply(Edit(apply, alone=True, itself=True))

@@ -74,8 +74,7 @@ class Rows:
     async def get(self, name: str) -> Entry | None:
         entry = await self.row(fold(name))
         if entry and await is_superseded(self.session, entry):
-            await self.discard(entry.but(next_cap=None))
-            await self.set(entry.name, entry := entry.superseded())
+            entry = await self.supersede(entry)
         closing = entry and entry.state is State.CLOSING
         if entry and closing and await presence(self.session.file(entry.write_cap)) is Presence.DELETED:
             await self.remove(entry)
@@ -126,6 +125,12 @@ class Rows:
     async def remove(self, entry: Entry, *, hold: bool = False) -> Entry | None:
         await self.set(entry.name, None)
         return await self.discard(entry, hold=hold)
+
+    async def supersede(self, entry: Entry) -> Entry:
+        """Gives the name to the copy of a file that has been closed."""
+        await self.discard(entry.but(next_cap=None))
+        await self.set(entry.name, entry := entry.superseded())
+        return entry
 
     async def receive(self, arrival: Arrival) -> Entry:
         """Takes over a file that was expected. The same edit must give the entry a name."""

@@ -6,11 +6,13 @@
    whoever reads one of the names goes on to the copy. So no write is lost, wherever this is cut off.
 4. The names are rewritten, and the old file and its pointers are deleted.
 
-A tree goes from the top down, so that no fresh key is ever put where an old cap could read it.
+A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
+found inside it is not fresh for that reason, so that copy is finished and then moved again.
 """
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
@@ -24,11 +26,11 @@ from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishi
 from tenfold.client.directory.mending import copy_content
 from tenfold.client.directory.moving import contains
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
+from tenfold.client.directory.rows import Rows, is_superseded
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, DeletedError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, ReadCap, WriteCap
 from tenfold.format.deed import owner_of
@@ -72,11 +74,12 @@ class Unsharing:
         waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
         with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._moved)):
             ready = [top] if await self._are_all(top) else []
-            waiting[top[0].entry.cap] = top
+            waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
             while ready:
                 for names in ready:
                     del waiting[names[0].entry.cap]
-                found = [name for below in await each(ready, self._move, _AT_ONCE) for name in below]
+                found = [name for below in await each(ready, move, _AT_ONCE) for name in below]
+                move = partial(self._move, inside=True)
                 for name in found:
                     (waiting[name.entry.cap] if name.entry.counted else self._links).append(name)
                 caps = dict.fromkeys(name.entry.cap for name in found if name.entry.counted)
@@ -93,8 +96,8 @@ class Unsharing:
         entry = names[0].entry
         return not entry.register or {*await Register(self._session, entry).tokens()} <= {*_tokens(names)}
 
-    async def _move(self, names: list[Name]) -> list[Name]:
-        """Returns the names in it, if it is a directory."""
+    async def _move(self, names: list[Name], *, inside: bool, former: Sequence[Cap] = ()) -> list[Name]:
+        """Returns the names in it, if it is a directory. `former` are the caps that it has just been moved from."""
         entry = names[0].entry
         if await self._is_dangling(names[0]):
             return []
@@ -107,7 +110,8 @@ class Unsharing:
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
-        self._moved |= dict.fromkeys([cap.index for cap in (entry.write_cap, *names[0].entry.pointers)], new)
+        former = [*former, *names[0].entry.caps]
+        self._moved |= dict.fromkeys([cap.index for cap in former], new)
         freeing: list[Chore] = []
         for holder, old in names:
             await holder.edit(partial(_rewrite, old, times), freeing=freeing)
@@ -115,12 +119,16 @@ class Unsharing:
             raise error
         if not entry.counted:
             await self._session.file(entry.write_cap).delete(itself=True)
+        if recorded and inside:
+            names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
+            return await self._move(names, inside=True, former=former)
         below = Directory(self._session, new)
         return [Name(below, child) for child in await below.entries() if child.cap] if new.directory else []
 
     async def _is_dangling(self, name: Name) -> bool:
-        """Whether someone has deleted the file by its cap, and so left no cap that works."""
-        if await presence(self._session.file(name.entry.write_cap)) is Presence.EXISTS:
+        """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""
+        with suppress(NotFoundError):
+            await self._session.file(name.entry.write_cap).own_header()
             return False
         now = await name.holder.get(name.entry.name)
         return bool(now and now.names_same(name.entry))
@@ -209,7 +217,9 @@ async def _record(old: Entry, new: WriteCap, rows: Rows) -> Entry:
 
 
 async def _rewrite(old: Entry, times: tuple[Stat, Stat] | None, rows: Rows) -> None:
-    """Reading the row has it lead to the copy. A time that was set goes on holding."""
+    """Has the row lead to the copy, even if someone has saved over the closed file. A time that was set holds on."""
     entry = await rows.get(old.name)
+    if entry and entry.next_cap and (entry.cap, entry.next_cap) == (old.cap, old.next_cap):
+        entry = await rows.supersede(entry)
     if entry and times and (entry.cap, entry.kind, entry.sequence) == (old.next_cap, Kind.FILE, times[0].sequence):
         await rows.set(entry.name, entry.timed(entry.mtime_ns, times[1]))
