@@ -2,7 +2,9 @@
 
 import fcntl
 import os
+import signal
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
@@ -94,6 +96,28 @@ def test_a_journals_cap_never_shows_a_later_file(here, root):
             assert os.listdir(here.path) == ["db"]
         assert database.execute("SELECT sum(n) FROM t").fetchall() == [(9,)]
         wait_for(lambda: all(map(is_deleted, journals)))
+
+
+def test_df_shows_usage_and_a_killed_mount_leaves_none_behind(make_grid, start_mount):
+    def used_bytes(mount):
+        space = os.statvfs(mount.path)
+        return (space.f_blocks - space.f_bfree) * space.f_frsize
+
+    servers = make_grid()
+    servers.cli("alias", "create", "home")
+    mount, other = (start_mount(servers.home, "home:") for _ in range(2))
+    before = used_bytes(other)
+    sh("head -c 5M /dev/urandom > file; cp file copy; sqlite3 db 'CREATE TABLE t(n)'; touch late", mount.path)
+    wait_for(lambda: 10 << 20 < used_bytes(other) - before < 11 << 20)
+    with open(mount / "late") as late:
+        os.unlink(other / "late")
+        time.sleep(1)
+        with pytest.raises(OSError):
+            fcntl.flock(late, fcntl.LOCK_EX)
+    sh("rm db; sleep 1; rm file copy", mount.path)
+    mount.stop(signal.SIGKILL)
+    servers.cli("tidy")
+    wait_for(lambda: used_bytes(other) - before <= 4096)
 
 
 def test_a_lock_does_not_hide_a_file_for_its_names_ending(here, root):

@@ -41,6 +41,8 @@ def test_a_file_keeps_its_cap(here, there, root, tmp_path, editor):
         assert (root / "note").entry().mode == 0o640
         if not backup:
             assert (shared.read().decode(), (root / "note").cap()) == (after, shared.cap)
+        elif before == "old old\n":  # The next save replaces or removes this backup.
+            assert (shared.read().decode(), (root / backup).cap()) == (before, shared.cap)
         assert set(os.listdir(there.path)) == {"note", backup} - {None}
         assert not backup or (there / backup).read_text() == before
 

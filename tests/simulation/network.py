@@ -13,7 +13,7 @@ from tenfold.net.channel import KEPT_S, Ending
 from tenfold.net.hello import hello
 from tenfold.net.host import Host
 from tenfold.net.uplink import Uplink
-from tenfold.protocol.wire.messages import Refused, may_be_replayed
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused, may_be_replayed
 from tests.simulation.loop import Loop
 
 EPOCH_US = 1_800_000_000_000_000
@@ -339,7 +339,9 @@ class End:
         if self.closed or self._deaf:
             return
         self.local.received_bytes += len(body)
-        if not self.dialed:
+        if len(body) > MAX_FRAME_BYTES:
+            self.close()
+        elif not self.dialed:
             self._work(self.local.request_cost_s, self._serve, number, body)
         elif number in self._unanswered:
             self._unanswered.remove(number)

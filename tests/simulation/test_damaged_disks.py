@@ -53,4 +53,5 @@ async def losses(world, rate, small_files, chunks):
 async def test_zeroed_sectors_on_every_server_lose_only_what_they_must_and_are_mended(world, rate):
     doomed, lost = await losses(world, rate, small_files=20, chunks=420)
     assert lost == doomed
+    assert len(doomed) <= (rate > 0.03), "at the highest rate, chance dooms one file in about one run of thirty"
     world.caps = [cap for cap in world.caps if cap not in doomed]  # All others must get their ten shares back.

@@ -132,3 +132,17 @@ async def test_the_limit_on_repair_does_not_hold_up_a_save_on_an_unsaved_base(wo
     began_s = world.clock()
     await file.write(0, b"next")
     assert world.clock() - began_s < 5
+
+
+@simulated(servers=16, **SLOW)
+async def test_a_device_that_has_not_heard_of_six_stand_ins_saves_long_before_they_have_the_file(world):
+    content = bytearray(world.random.randbytes(SIZE))
+    file = await world.device().create(bytes(content))
+    await asyncio.sleep(1)
+    await switch(off=world.holders(file)[:6])
+    began_s = world.clock()
+    for at in 5, 70:
+        content[at * CHUNK_BYTES : (at + 1) * CHUNK_BYTES] = edit = world.random.randbytes(CHUNK_BYTES)
+        await file.write(at * CHUNK_BYTES, edit)
+    assert world.clock() - began_s < 5 and len(await whole_shares(world, file)) < 7
+    assert await (await world.device().open(file.cap)).read() == content
