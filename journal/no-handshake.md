@@ -26,7 +26,7 @@ as median / p99 in ms. The floor was 78 to 81 / 106 to 131.
 Datagrams won every cold row by a round trip. The TCP column is somewhat unfair to TCP: it pays for echoes that a design for TCP alone could drop.
 A connected device gained nothing from either. Its time goes on disks and on needing two rounds; see [field-tail.md](field-tail.md).
 
-The price is code and processor time. `net/` grew from 1,440 to about 3,000 lines, since it now does what the kernel and OpenSSL did, and on loopback a save
+The price is code and processor time. `net/` grew from 1,486 to about 3,070 lines, since it now does what the kernel and OpenSSL did, and on loopback a save
 costs the device more than before.
 
 ## Decisions inside it
@@ -71,6 +71,9 @@ That version confirmed 56% and 67% of saves where 0.2.0 confirmed 92%. With the 
 
 **Failing quickly, then waiting blindly.** 0.2.0 failed an operation after six refusals for overload, which lost 28 operations to a blackout of 3 s. Waiting instead kept the servers busy refusing,
 since ten refusals cost about as much as the read. Now a device asks one holder first.
+
+**A server's small replies starved its large ones.** They were charged to the rate but not held by it, so on a thin uplink the line never seemed free again, and a fetch of 378 kB waited
+for over 30 s. The audit found it in the field. Now the queue makes way only briefly, and each of a server's streams may always have 5 kB on its way.
 
 **One system call for each datagram** woke the server four times for a small write. Linux can send and receive a message's datagrams in one call.
 

@@ -6,8 +6,9 @@ import pytest
 
 from tenfold.net.packets import OVERHEAD_BYTES
 from tenfold.net.pieces import units_in
+from tenfold.net.uplink import SERVER_UNITS
 from tests.net.test_sessions import ask
-from tests.net.wire import wired
+from tests.net.wire import request, wired
 
 
 async def save(wire, links, length):
@@ -93,3 +94,23 @@ async def test_another_program_that_keeps_the_queue_full_does_not_starve_an_uplo
     hogging = asyncio.ensure_future(hog())
     assert await save(wire, links, 2_000_000) < 3 * 10 * 2_000_000 / wire.bytes_s
     hogging.cancel()
+
+
+@wired(servers=10, mbit_s=5)
+async def test_a_servers_small_replies_do_not_starve_its_large_ones(wire):
+    """The device stands for a server here. Its small messages leave at once, in bursts that make a queue."""
+    links = wire.device()
+    links[0]._host.uplink.least_units = SERVER_UNITS
+
+    async def chatter():
+        while True:
+            for link in links[1:] * 3:
+                link.send(request(wire.random, 1200), lambda reply: None)
+            await asyncio.sleep(0.09)
+
+    await ask(wire, links[0], 400_000)
+    chattering = asyncio.ensure_future(chatter())
+    for _ in range(5):
+        assert await asyncio.wait_for(ask(wire, links[0], 400_000), 60) < 8
+        await asyncio.sleep(3)
+    chattering.cancel()

@@ -14,7 +14,7 @@ from tenfold.net.answer import Answer, Route, Shelf
 from tenfold.net.channel import KEPT_S, Accept
 from tenfold.net.packets import CLOSE, OPENING, OVERHEAD_BYTES, REJECTED, SESSION_ID, UNKNOWN, Keys, Packet
 from tenfold.net.tcp import Stream
-from tenfold.net.uplink import Uplink
+from tenfold.net.uplink import SERVER_UNITS, Uplink
 from tenfold.protocol.wire import messages
 
 MAX_STREAMS = 8192
@@ -37,6 +37,7 @@ class Listener:
     ) -> None:
         self._key, self._private_key = signer.key, packets.private_key(signer)
         self._accept, self._uplink, self._now = accept, uplink, uplink.now
+        uplink.least_units = SERVER_UNITS
         self._loop = asyncio.get_running_loop()
         self._cookie_key = os.urandom(32)
         self._sessions: dict[bytes, tuple[Answer, bytes]] = {}

@@ -16,10 +16,13 @@ from tenfold.net.packets import OVERHEAD_BYTES, UNIT_BYTES, Packet
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
 MAX_PIECE_BYTES = 400 * UNIT_BYTES
+SERVER_UNITS = 4
 _PIECE_S = 0.004
 _BURST_S = 0.02
 """Datagrams may run this far ahead of the rate, so that a usual save leaves at once."""
 _MOST_OWED_S = 0.1
+_MAKING_WAY_S = 0.02
+"""The queue makes way for what passes it within this long of its last piece. Any longer, and it could be starved."""
 _FLIGHT_S = 0.06
 """What is on its way may be a round trip's worth and this much more."""
 _MOST_FLIGHT_BYTES = 4 << 20
@@ -84,9 +87,13 @@ class Uplink:
         self._streams: dict[Path, None] = {}
         self._free_at = 0.0
         """When the line will have sent all that it has been given."""
+        self._paced_at = 0.0
+        """The same for the queue, and what it has made way for."""
         self._total = self._passed = 0
-        """Bytes sent, and how many of them are known to be past the line's queue."""
-        self._held_back_at = self._echoed_at = -math.inf
+        """Those bytes, and how many of them are known to be past the line's queue."""
+        self.least_units = 0
+        """What a stream may have on its way whatever the rate. A server's small replies keep a thin line busy."""
+        self._piece_at = self._held_back_at = self._echoed_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._inward, self._outward = Cap(), Cap()
         self._capped_until = math.inf
@@ -130,7 +137,7 @@ class Uplink:
         return waiting_bytes > self.pace.line_bytes_s * _MOST_OWED_S
 
     def send_now(self, path: Path, message: Outgoing, units: int) -> None:
-        """Send datagrams past the queue. Others make up for them."""
+        """Send datagrams past the queue."""
         assert path.carrier
         seal, body = path.owner.seal_piece, message.body
         if message.units == 1:
@@ -141,7 +148,9 @@ class Uplink:
         length = len(body) * units.bit_count() // message.units + units.bit_count() * (OVERHEAD_BYTES + _IP_BYTES)
         now = message.left_at = self.now()
         message.unsent = 0
-        self._total += length
+        if now < self._piece_at + _MAKING_WAY_S:
+            self._total += length
+            self._paced_at = min(self._paced_at + length / self.pace.bytes_s, now + _MOST_OWED_S)
         if self._free_at < now + _MOST_OWED_S:
             self._free_at = max(self._free_at, now) + length / self.pace.line_bytes_s
 
@@ -192,7 +201,7 @@ class Uplink:
         self._passed = max(self._passed, flight.total)
         if flight.length:
             self.pace.echoed(flight, now, owner.least_s, owner)
-        if self._streams and not self._timer:
+        if self._streams and (not self._timer or (self.least_units and not flights)):
             self._pump()
 
     def _fits(self, message: Outgoing, now: float) -> bool:
@@ -204,6 +213,8 @@ class Uplink:
             self._timer = asyncio.get_running_loop().call_later(0, self._pump)
 
     def _pump(self) -> None:
+        if self._timer:
+            self._timer.cancel()
         self._timer = None
         while True:
             while self._datagrams and self._datagrams[0][1] not in self._datagrams[0][0]:
@@ -213,8 +224,9 @@ class Uplink:
                 self._wake_for_caps()
                 return
             now = self.now()
-            free_at = max(self._free_at, self.pace.free_at(self._total))
-            if (wait_s := free_at - now - (_BURST_S if self._datagrams else _PIECE_S)) > 0:
+            free_at = max(self._free_at if self._datagrams else self._paced_at, self.pace.free_at(self._total))
+            is_owed = self.least_units and not (self._datagrams or path.flights)
+            if not is_owed and (wait_s := free_at - now - (_BURST_S if self._datagrams else _PIECE_S)) > 0:
                 self._held_back_at = now + (wait_s := min(max(wait_s, 0.001), _BURST_S))
                 self._timer = asyncio.get_running_loop().call_later(wait_s, self._pump)
                 return
@@ -235,7 +247,7 @@ class Uplink:
 
     def _take_turn(self, path: Path, now: float) -> None:
         self._streams[path] = self._streams.pop(path)
-        piece_bytes = min(self.pace.bytes_s * _PIECE_S, MAX_PIECE_BYTES)
+        piece_bytes = min(max(self.pace.bytes_s * _PIECE_S, self.least_units * UNIT_BYTES), MAX_PIECE_BYTES)
         if not path.small:
             piece_bytes = min(piece_bytes, self._outward.piece_bytes, path.cap.piece_bytes)
         units, waiting = max(1, int(piece_bytes // UNIT_BYTES)), path.small or path.large
@@ -245,8 +257,8 @@ class Uplink:
             self._send_piece(path, message, most_units, now, last=units <= 0 or len(waiting) == 1)
 
     def _next_stream(self) -> Path | None:
-        """A stream with nothing on its way may always send, so that silent peers cannot hold the others up."""
-        self._capped_until = math.inf
+        """A stream with nothing on its way comes first, and needs no room, so silent peers cannot hold it up."""
+        self._capped_until, found = math.inf, None
         for path in list(self._streams):
             if not (path.small or path.large):
                 del self._streams[path]
@@ -257,18 +269,23 @@ class Uplink:
             least_s = path.owner.least_s if path.owner.least_s < math.inf else _FLIGHT_S
             window = min(self.pace.bytes_s * (least_s + _FLIGHT_S), self.pace.proved_bytes)
             has_room = path.flying_bytes < min(window, _MOST_FLIGHT_BYTES)
-            if not path.flights or (has_room and (least_s < NEAR_S or self._total - self._passed < window)):
+            if not path.flights:
                 return path
-            self._held_back_at = self.now()
-        return None
+            if has_room and (least_s < NEAR_S or self._total - self._passed < window):
+                found = found or path
+            else:
+                self._held_back_at = self.now()
+        return found
 
     def _send_piece(self, path: Path, message: Outgoing, most_units: int, now: float, *, last: bool) -> None:
         """The last piece of a stream's turn asks for an echo, and so does the last datagram of a message."""
         assert path.carrier
         first, piece = message.take(most_units)
+        self._piece_at = now
         length = len(piece) + OVERHEAD_BYTES + _IP_BYTES
         self._total += length
-        self._free_at = max(self._free_at, now) + length / self.pace.bytes_s
+        self._free_at = min(max(self._free_at, now) + length / self.pace.bytes_s, now + _MOST_OWED_S)
+        self._paced_at = min(max(self._paced_at, now) + length / self.pace.bytes_s, now + 2 * _MOST_OWED_S)
         if len(message.body) > MAX_DATAGRAM_MESSAGE_BYTES:
             self._outward.charge(length, now)
             path.cap.charge(length, now)
