@@ -50,9 +50,12 @@ async def test_returning_holders_get_their_slots_back_a_second_apart(world):
     assert times[-1] - times[0] >= 4.5
 
 
-@pytest.mark.parametrize("seed", [12014617, 12097616])
+@pytest.mark.parametrize("seed", [12014617, 12097616, 22009912])
 def test_schedules_in_which_many_slots_move_bring_no_storm(seed):
-    """The first storms if every holder polls at every move, and the second if a slot may move again at once."""
+    """The first storms if every holder polls at every move, and the second if a slot may move again at once.
+
+    The third storms if a slot that its holder has just won back may be contested again at once.
+    """
     assert run_schedule(seed)[1] == []
 
 

@@ -192,8 +192,8 @@ class Seat(Known):
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
         if view.holders != before.holders:
             now = self.moved_at = self.local.host.now()
-            for slot, key in enumerate(view.servers):
-                if key != before.servers[slot]:
+            for slot, holder in enumerate(view.holders):
+                if holder.rank != before.holders[slot].rank:  # Also if a holder has won its slot back from a bidder.
                     self.rests[slot] = self.rests[slot].after_move(now)
         self.restate()
         self._on_rise(self, before)
