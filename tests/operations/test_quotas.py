@@ -279,3 +279,16 @@ async def test_removing_while_four_disks_are_full_leaks_nothing(world):
         assert await heir.run((heir.grid.path(top) / "a/b/file").find())
     await heir.run(clear(heir.grid, top))
     await world.until(lambda: holds_only_an_empty_directory(world))
+
+
+@simulated(converges=False)
+async def test_an_edit_that_is_refused_does_not_cost_the_holders_their_notice_of_the_last_save(world):
+    file = await world.device().create(bytes([1]) * FILE_BYTES)
+    for server in world.servers:
+        server.server.quota.max_row_bytes = 0  # No file may grow.
+    await asyncio.sleep(20)
+    stat = await file.write(0, b"saved")
+    await asyncio.sleep(1)
+    assert isinstance(await outcome(file.append(bytes([2]) * FILE_BYTES)), RefusedError)
+    hand = Hand(world, file)
+    assert [(await hand.look(server)).floor().id.hex() for server in hand.holders] == [stat.version] * 10

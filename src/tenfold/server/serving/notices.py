@@ -42,12 +42,15 @@ class Notices:
 
     def settle(self, index: bytes, implied: Version = NO_VERSION) -> None:
         """Check a file's notice now, unless it says no more than that `implied` is saved."""
-        if waiting := self._waiting.pop(index, None):
-            notice, timer = waiting
-            timer.cancel()
-            if notice.saved > implied:
-                with suppress(Refusal, DiskFullError, StoreError):
-                    self._believe(notice)
+        if (waiting := self._waiting.get(index)) and (notice := waiting[0]).saved > implied:
+            self.drop(index, notice.saved)
+            with suppress(Refusal, DiskFullError, StoreError):
+                self._believe(notice)
+
+    def drop(self, index: bytes, floor: Version) -> None:
+        """Forget a file's notice if the state has caught up with it. A write that is refused leaves it waiting."""
+        if (waiting := self._waiting.get(index)) and waiting[0].saved <= floor:
+            self._waiting.pop(index)[1].cancel()
 
     def settle_all(self, but: bytes = b"") -> None:
         """Members are charged for what these would free. `but` is a file whose state is being changed."""

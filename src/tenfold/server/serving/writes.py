@@ -149,6 +149,7 @@ class Writes:
             reply.contended = self._turns.is_contended(index, header.session)
             reply.overloaded = peer.overload.is_overloaded
             self._bases.note_written(index)
+            self._shares.notices.drop(index, state.floor())
             if header.deleted:
                 self.uploads.end_all(index)
             end_turn()
