@@ -242,3 +242,14 @@ async def test_an_address_that_is_not_proved_gets_at_most_three_times_what_came_
             sent += len(data)
             assert sum(map(len, victim)) <= 3 * sent
     assert victim
+
+
+@wired()
+async def test_a_server_frees_the_session_of_a_caller_that_has_vanished(wire):
+    (link,), (server,) = wire.device(), wire.servers
+    await ask(wire, link, 400_000)
+    wire.udp = wire.tcp = False
+    await asyncio.sleep(KEPT_S - 5)
+    assert not server.closed
+    await asyncio.sleep(30)
+    assert server.closed == 1

@@ -104,7 +104,7 @@ class FakeServer:
         self.wire, self.trip_s = wire, trip_s
         self.signer = Signer(wire.random.randbytes(32))
         self.entry = ServerEntry(self.signer.key, "server:1", 0, "")
-        self.served = []
+        self.served, self.closed = [], 0
         self.work_s = 0.005
         self.up = self.admits = True
         self.listener = None
@@ -137,7 +137,7 @@ class _Served:
         asyncio.get_running_loop().call_later(self._server.work_s, self._channel.send, number, reply)
 
     def on_close(self):
-        pass
+        self._server.closed += 1
 
 
 def request(rng, length, reply_length=0, kind="Look"):

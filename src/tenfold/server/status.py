@@ -23,12 +23,16 @@ from tenfold.protocol.wire.status_messages import (
     Reached,
     Status,
 )
+from tenfold.server.limits.pool import Pool
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.service import Stats
 from tenfold.server.serving.connection import Connection, Connections
 from tenfold.server.sync import table
 from tenfold.store.store import Store
+
+MAX_KNOCKS = 64
+"""Each holds sockets for seconds, and sends datagrams to a place that the caller chooses."""
 
 _version = cache(version)
 
@@ -49,6 +53,7 @@ class Reporter:
         self._membership = membership
         self._connections = connections
         self._repair = repair
+        self._knocks = Pool(MAX_KNOCKS)
         self._started = peers.host.now()
         self._release = _version("tenfold")  # Now, since an upgrade replaces the files before the restart.
 
@@ -111,5 +116,11 @@ class Reporter:
         entry = self._membership.book.find(peer.admission.key)
         if not entry:
             raise Refusal(Reason.NOT_ADMITTED, "only a server in the roster may ask that")
+        if not self._knocks.has_room(entry.key):
+            raise Refusal(Reason.BUSY, "too many addresses are being tried")
         entry = replace(entry, address=request.address or entry.address)
-        return Reached(entry.address, *await knock(entry, peers.identity))
+        self._knocks.take(entry.key)
+        try:
+            return Reached(entry.address, *await knock(entry, peers.identity))
+        finally:
+            self._knocks.take(entry.key, -1)
