@@ -100,6 +100,10 @@ Cold saves on simulated disks with seeks and syncs of 40 ms, served each second:
 The first guess was that the shedding was at fault. It was mostly that syncs starved the reads. Longer queues and smoothed arcs were tried in twelve settings, and gave 1 to 22 of 64:
 holders then disagree more, and read chunks for saves that the others refuse.
 
+Those low thresholds were wrong outside a true overload. They refused the backlog after a blackout, and reads that waited only because a starved processor handed the disk one at a time.
+So shedding now begins only once the queue has kept growing, at a cost of 26.7 for 28.6, and a starved loop hands over several reads at once. Letting a refused fetch wait and ask
+again, without a new look or claim, gave 21.8 and was dropped.
+
 ## Downloads
 
 The suspicion was that the store had become slower at large reads. It had not. For 512 MiB the ten servers together used 2.6 to 3.2 s of processor time with

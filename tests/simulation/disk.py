@@ -80,6 +80,8 @@ class Drive:
         self.capacity_bytes = CAPACITY_BYTES
         self.latency_s = 0.001
         self.seek_s = self.sync_s = 0.0
+        self.handover_s = 0.0
+        """How long a job's result takes to reach a caller whose processor is busy."""
         self.cached = 0.7
         """The chance that a read is answered by the page cache."""
         self.counts = Counter()
@@ -274,7 +276,7 @@ class SimDisk:
             except Exception as error:
                 outcome = future.set_exception, error
             drive.free_at = loop.scheduler.now + drive.busy_s - busy_s + drive.random.random() * drive.latency_s
-            loop.post(drive.free_at, finish, *outcome)
+            loop.post(drive.free_at + drive.handover_s, finish, *outcome)
 
         def finish(settle, value):
             if not future.done():
@@ -282,6 +284,9 @@ class SimDisk:
 
         loop.post(max(loop.scheduler.now, drive.hung_until) + drive.random.random() * drive.latency_s, perform)
         return await future
+
+    def handover_s(self):
+        return self._hardware.handover_s
 
     def close(self):
         pass

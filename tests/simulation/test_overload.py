@@ -8,7 +8,7 @@ from types import SimpleNamespace
 from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Refusal
-from tenfold.protocol.wire.messages import Look, Write
+from tenfold.protocol.wire.messages import Look, Refused, Write
 from tenfold.protocol.wire.sync_messages import GetDigests
 from tenfold.server.limits.overload import CROWD, Overload
 from tests.simulation.machines import outcome
@@ -83,6 +83,28 @@ async def test_past_the_disks_capacity_most_of_it_is_still_served_and_no_save_is
     await asyncio.sleep(1)
     await read_for(2, round(capacity / 3))
     assert list(outcomes) == [(bytes, True)] and arcs(world) == [1.0] * 10
+    for server in world.servers:
+        server.drive.seek_s = 0
+
+
+@simulated(servers=10)
+async def test_a_backlog_of_reads_that_is_draining_is_not_refused(world):
+    writer, readers = world.device(), [world.device() for _ in range(CROWD)]
+    caps = [(await writer.create(bytes([1]) * CHUNK_BYTES)).cap.read_cap() for _ in range(120)]
+    await asyncio.sleep(15)
+    for server in world.servers:
+        server.drive.spin()
+        server.drive.seek_s = 0.04
+
+    async def read(number):
+        await asyncio.sleep(max(0, number - 90) / 10)
+        began_s = world.clock()
+        await (await readers[number % CROWD].open(caps[number])).read()
+        return world.clock() - began_s
+
+    refusals = world.hold(Refused)
+    assert max(await asyncio.gather(*map(read, range(120)))) < 3 and not refusals.caught
+    refusals.lift()
     for server in world.servers:
         server.drive.seek_s = 0
 

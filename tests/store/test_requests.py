@@ -239,6 +239,19 @@ def test_the_least_urgent_work_is_not_starved_by_other_background_work():
     simulate(scenario)
 
 
+def test_a_busy_processor_does_not_leave_the_disk_idle_between_reads():
+    async def read_all(store, files):
+        await asyncio.gather(*(store.read(file.index, file.head.header.id, SHARE, 3, 1) for file in files))
+
+    async def scenario(machine):
+        store, *files = await cold_store(machine, files=32, chunks=4)
+        machine.drive.handover_s, began_s = 0.03, machine.scheduler.now
+        await machine.run(read_all(store, files))
+        assert machine.scheduler.now - began_s < 32 * 0.03 / 2
+
+    simulate(scenario)
+
+
 def test_a_small_save_syncs_one_block_of_the_log_and_adds_one_after_it():
     async def scenario(machine):
         store, file = await cold_store(machine, chunks=2048)

@@ -11,7 +11,7 @@ import asyncio
 import enum
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import NamedTuple
@@ -50,6 +50,9 @@ SYNCS_PER_READ = 0.5
 Saves that come without a pause would otherwise give the whole disk to syncs, and starve the reads that they need.
 """
 MAX_READS_S = 0.3
+MAX_READS_AT_ONCE = 8
+HANDOVER_S = 0.002
+"""A busy processor is slow to pass an answer back, and the disk idles. Each such delay adds a read to the next turn."""
 
 urgency = ContextVar("urgency", default=Urgency.MEMBER)
 """That of the work which the running task does."""
@@ -66,8 +69,10 @@ def working_for(level: Urgency) -> Iterator[None]:
 
 
 class Arm:
-    def __init__(self) -> None:
+    def __init__(self, handover_s: Callable[[], float]) -> None:
+        self._handover_s = handover_s
         self.holder: Urgency | None = None
+        self._jobs = 0
         self.taken_at = 0.0
         self.member_at = -math.inf
         """When a save or a member's read last used the disk."""
@@ -109,6 +114,9 @@ class Arm:
             raise
 
     def give_back(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._jobs -= 1
+        if self._jobs:
+            return
         level, now, self.holder = self.holder, loop.time(), None
         took_s = now - self.taken_at
         if level == Urgency.LOG:
@@ -124,10 +132,14 @@ class Arm:
     def _pass_on(self, loop: asyncio.AbstractEventLoop) -> None:
         now = loop.time()
         while self.holder is None and (level := self._next(now, loop)) is not None:
-            turn, _ = self._queues[level].popleft()
-            if not turn.cancelled():
-                self.holder, self.taken_at = level, now
-                turn.set_result(None)
+            queue = self._queues[level]
+            jobs = 1 + int(self._handover_s() / HANDOVER_S) if level == Urgency.MEMBER else 1
+            for _job in range(min(jobs, len(queue), MAX_READS_AT_ONCE)):
+                turn, _ = queue.popleft()
+                if not turn.cancelled():
+                    self.holder, self.taken_at = level, now
+                    self._jobs += 1
+                    turn.set_result(None)
 
     def _next(self, now: float, loop: asyncio.AbstractEventLoop) -> Urgency | None:
         queues = self._queues

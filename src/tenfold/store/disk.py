@@ -22,6 +22,8 @@ COPIED_PIECE_BYTES = 8 << 10
 """Pieces that are smaller on average are joined before they are written."""
 QUICK_SYNC_S = 0.002
 QUICK_SYNCS = 4
+HANDOVERS = 16
+"""Their time is averaged over about this many."""
 WARY_FACTOR = 100
 MAX_WARY_S = 60.0
 CREDIT_S = 2.0
@@ -76,7 +78,10 @@ class Disk(Protocol):
         """Whether syncs have lately taken so little time that the event loop may as well wait for one."""
 
     async def run(self, work: Callable[[], T]) -> T:
-        """Does blocking work off the event loop. The store has one job in flight, unless its caller was cancelled."""
+        """Does blocking work off the event loop. Jobs are done one at a time, in order."""
+
+    def handover_s(self) -> float:
+        """How long the result of `run` has lately taken to reach its caller."""
 
     def close(self) -> None: ...
 
@@ -108,7 +113,7 @@ class FolderDisk:
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
         self._quick_syncs = 0
-        self._wary_until = 0.0
+        self._wary_until = self._handover_s = 0.0
         self._owner = threading.get_ident()
         self._threads = Threads(MAX_THREADS)
 
@@ -211,7 +216,12 @@ class FolderDisk:
         return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= self._wary_until
 
     async def run(self, work: Callable[[], T]) -> T:
-        return await self._threads.run(work)
+        result, ended = await self._threads.run(lambda: (work(), time.monotonic()))
+        self._handover_s += (time.monotonic() - ended - self._handover_s) / HANDOVERS
+        return result
+
+    def handover_s(self) -> float:
+        return self._handover_s
 
     def close(self) -> None:
         self._threads.close()

@@ -45,7 +45,7 @@ def ballast_for(live_bytes: int) -> int:
 class Volume:
     def __init__(self, disk: Disk) -> None:
         self.disk = disk
-        self.arm = Arm()
+        self.arm = Arm(disk.handover_s)
         self.blocking = True
         """While the store is being opened, every coroutine runs to its end without suspending."""
         self.closing = False

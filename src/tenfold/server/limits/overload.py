@@ -31,7 +31,13 @@ log = logging.getLogger(__name__)
 
 QUEUED_READS = 6
 QUEUED_S = 0.1
-"""The disk's arc narrows once its queue is that long and that old, and is shut at three times as much."""
+"""An overloaded disk's arc narrows once its queue is that long and that old, and is shut at three times as much."""
+GROWING_S = 0.75
+HOPELESS_S = 3.0
+"""A disk is overloaded if such a queue grows through two periods in a row, or a read has waited as long as the second.
+
+The backlog after an outage or a stall comes at once and then shrinks. Refusing any of it would only add work.
+"""
 PROMPT_S = 0.1
 HALVING_S = 0.15
 """The processor's arc narrows once requests wait longer than `PROMPT_S`, and halves for each further `HALVING_S`."""
@@ -79,7 +85,8 @@ class Overload:
         self._wait_s = self._last_wait_s = self._late_since = 0.0
         self._crowd: set[object] = set()
         """Who has asked since the waits were last short."""
-        self._overloaded_until = -math.inf
+        self._overloaded_until = self._disk_overloaded_until = self._disk_checked_at = -math.inf
+        self._queued_reads = self._growths = 0
 
     @property
     def is_overloaded(self) -> bool:
@@ -89,7 +96,22 @@ class Overload:
     def disk_arc(self) -> float:
         """The share of reads that the disk has time for."""
         reads, waited_s = self._store.backlog
-        return min(1.0, max(0.0, (3 - min(reads / QUEUED_READS, waited_s / QUEUED_S)) / 2))
+        arc = min(1.0, max(0.0, (3 - min(reads / QUEUED_READS, waited_s / QUEUED_S)) / 2))
+        if arc == 1.0:
+            self._queued_reads = 0
+            return arc
+        now = self._host.now()
+        if not self._queued_reads:
+            self._disk_checked_at, self._queued_reads, self._growths = now, reads, 0
+        elif now >= self._disk_checked_at + GROWING_S:
+            self._growths = self._growths + 1 if reads > self._queued_reads else 0
+            self._disk_checked_at, self._queued_reads = now, reads
+        # Reads also queue when it is the processor that is short, and its own arc then sees to that.
+        is_own = (self._growths >= 2 or now < self._disk_overloaded_until) and not self.is_overloaded
+        if not (is_own or waited_s > HOPELESS_S):
+            return 1.0
+        self._disk_overloaded_until = now + 2 * GROWING_S
+        return arc
 
     def admit(self, request: Message, peer: object, arrived_at: float) -> Message:
         """A member's request, as far as it is let in. Raises a refusal for new work outside an arc."""
