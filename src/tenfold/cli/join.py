@@ -94,7 +94,7 @@ def _say_rekeyed(home: Path) -> None:
         print("This device has the new key, and devices without it are shut out.")
     else:
         print("This device has the new key, but the lost one still works: the cooperative must publish its roster.")
-    print("Restart any mount or WebDAV server here. Then run 'tenfold recovery-code', and keep what it prints.")
+    print("Restart any sync, mount or WebDAV server here. Then run 'tenfold recovery-code', and keep what it prints.")
 
 
 def add_recovery_code(parser: argparse.ArgumentParser) -> None:
