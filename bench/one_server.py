@@ -2,7 +2,7 @@
 """How many separately signed, durable partial writes one server takes on one core. Prints JSON.
 
 A real client edits a file on nine servers while the tenth is paused, and what it would have sent the tenth is kept.
-Then the nine are paused, and the tenth gets all of it over TLS. Every write must be acknowledged.
+Then the nine are paused, and the tenth gets all of it. Every write must be acknowledged.
 """
 
 import argparse
