@@ -51,3 +51,57 @@ in the same cell and the victim's next version known ahead, and hides that versi
 The store's own formats and the migration; the C code; certificates, endorsing, succession and placement; repair's pacing
 and scrubbing; the mount apart from borrowing; WebDAV apart from its gate; fsspec; the commands apart from joining; the status page;
 the Windows code.
+
+# A third reading, of what is new since 0.2.0
+
+Again the reader had written none of it. Each suspicion became a test, which was seen to fail before its fix.
+
+## Found and fixed
+
+| Fault | Cause | Shown by | Now |
+|---|---|---|---|
+| Whoever could write a synced directory got the member's secret, if the device's folder lay inside a subdirectory of it | That folder was left out by its place. A rename on the grid, or a conflict, moved it, and it was then sent | `sync/test_once.py` | A directory that holds it is never moved, and the status says so |
+| `unshare` of a tree succeeded and left a file under a key that the old caps knew | It took any `next_cap` in an entry for its own fresh key. An interrupted `unshare` of one file leaves one, and any writer can put one there | `members/test_cap_races.py`, `members/test_sharing.py` | That copy is finished, and then moved again |
+| `unshare` succeeded and the old write cap still worked | Its holder saved over the closed file before the entry was rewritten, and the rewrite asked the file again | `members/test_cap_races.py` | Whoever has closed the file rewrites the entry without asking |
+| The same | Its holder had closed the file first. It passed for deleted and was skipped, though a closed file can come back | `members/test_sharing.py` | Only a deletion is skipped. This gives an error |
+| A write cap could keep its file from ever becoming a pointer | Unknown sections are carried on, and 2 KiB of them left no room | `members/test_sharing.py` | A pointer has no other section |
+| After a refused edit, no holder knew that the last small save was saved | A waiting notice was dropped when a later header arrived, before that write was accepted | `operations/test_quotas.py` | It is dropped once the state says as much |
+| A synced folder wrote a file outside itself | A late write to a replaced file came back through a symlink that had taken its directory's name | `sync/test_races.py` | It comes back at the top of the folder |
+| One server could have another hold thousands of sockets and send datagrams to any host | `Reach` gained an address and UDP, and had no limit of its own | `cluster/test_fair_limits.py`, with 40 at once | 64 at once, and half of that for one caller |
+
+Three of these are one mistake. `unshare` is used against someone who still has the write cap, yet it believed what it read from
+the file and from the directory, both of which that person writes. Its tests had crashes and races, but no opponent.
+
+An unfinished `next_cap` could simply have been thrown away. That was not done, because another session may be about to close the
+file in favour of that copy, and the content would be lost.
+
+## Left, and in the threat model
+
+These come from reading alone.
+
+| Limit | Why it stays |
+|---|---|
+| A write cap can make its file or pointer lead to another file, whose cap the writer has | It gains no key by that, and could replace the content anyway |
+| A write cap can make `unshare` fail with an error | It can also ruin the file. Copying and removing still works |
+| A directory's writer can turn an entry into a link, which `unshare` leaves alone | Nothing tells it from a link that the owner made |
+| A directory's writer can change `.tenfoldignore`, or rename what a pattern names, and so get files that were left out | The list is shared so that all devices agree |
+
+Two more are within what a writer may do already. A write cap can use up its owner's 1 MiB for directories, by setting that
+section. A directory's writer can make its change log huge, and devices read all of it when they announce a change.
+
+## Read, with nothing found
+
+- Pointers: every mask depends on the successor's index, and the write mask on the old secret. No cap yields a stronger one, and
+  nobody can lead a writer to a file without having its write cap. A directory's readers get only the pointer key.
+- Sections are bounded and canonical. Quotas go by chunks, so a size that disagrees with them gains nothing.
+- Extents: depth, lengths and chunk numbers are checked on the way down. Checksums are only clues, and a salt still has 17 bytes
+  that depend on the plaintext or on chance.
+- Twins, for what a peer's input can do to them. The rule itself was left to its model.
+- The rows of deleted files on disk, roster descent and merging, features, and the new fields of `status`.
+- Address changes need four servers that get through. A peer's cap on bandwidth has a floor, and its wait a ceiling.
+- The synced folder's steps: none runs beside a step on a directory above it, so no symlink can take a directory's place under one.
+
+## Not read
+
+The transport as it first landed, which had a reading of its own; placing and matching of chunks in detail; the store's parity and
+trees in C; succession; the mount's, WebDAV's and fsspec's changes.

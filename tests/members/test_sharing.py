@@ -10,7 +10,7 @@ import pytest
 
 import tenfold
 from tenfold.format import pointer, sections
-from tenfold.format.caps import ReadCap
+from tenfold.format.caps import ReadCap, WriteCap
 from tests.spec.validator import hash_of
 
 
@@ -147,6 +147,17 @@ def test_a_file_that_was_deleted_by_its_cap_does_not_stop_the_rest_from_being_un
     cap = (root / "tree/b").create(b"b").cap
     (root / "tree").unshare()
     assert is_gone(grid, cap) and (root / "tree/b").open().read() == b"b"
+
+
+def test_a_writer_cannot_choose_the_key_that_a_tree_is_unshared_to(grid, root):
+    shared = (root / "shared").mkdir()
+    (root / "shared/note").create(b"text")
+    (root / "shared/link").link(grid.path((root / "shared/note").cap()))
+    directory, chosen = grid.twin.directory(shared), WriteCap(random.randbytes(32))
+    grid.thread.run(lambda: directory.edit(lambda rows: rows.swap("note", lambda old: old.but(next_cap=chosen))))
+    (root / "shared").unshare()
+    (root / "shared/note").put(b"private")
+    assert is_gone(grid, chosen) and (root / "shared/link").open().read() == b"private"
 
 
 def test_a_file_that_only_pretends_to_be_deleted_is_not_passed_over(grid, root):
