@@ -15,7 +15,7 @@ from tenfold.client.api import blocking
     ("name", "internal"),
     [
         ("Grid", set()),
-        ("File", {"create", "drain", "own_header", "point"}),
+        ("File", {"create", "own_header", "point"}),
         ("GridPath", {"file", "holder", "known_trail"}),
     ],
 )
@@ -26,6 +26,16 @@ def test_every_async_method_has_a_blocking_twin(name, internal):
         if not method.startswith("_") and (inspect.iscoroutinefunction(code) or inspect.isasyncgenfunction(code))
     }
     assert waiting - set(vars(getattr(blocking, name))) == internal
+
+
+def test_it_prepares_for_edits_and_revives_aliases(grid):
+    file = grid.create(b"a")
+    file.expect_edit()
+    file.append(b"b")
+    file.drain()
+    assert file.read() == b"ab"
+    grid.aliases.create("revived")
+    assert grid.aliases.revive() is False
 
 
 async def test_it_works_inside_a_running_loop(grid):

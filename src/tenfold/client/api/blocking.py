@@ -126,6 +126,7 @@ class File(_Twin[file.File]):
     update = _blocking(file.File.update)
     delete = _blocking(file.File.delete)
     revive = _blocking(file.File.revive)
+    drain = _blocking(file.File.drain)
 
     @property
     def cap(self) -> Cap:
@@ -135,6 +136,12 @@ class File(_Twin[file.File]):
     def snapshot(self, near: tuple[int, int] | None = None) -> Iterator[Snapshot]:
         with _entered(self.thread, self.twin.snapshot(near)) as version:
             yield Snapshot(self.thread, version)
+
+    def expect_edit(self) -> None:
+        async def expect() -> None:
+            self.twin.expect_edit()
+
+        self.thread.run(expect)
 
     def look(self, function: Callable[[Snapshot], T]) -> T:
         with self._on_helper(function, Snapshot) as read:
@@ -207,6 +214,7 @@ class Aliases(_Twin[aliases.Aliases]):
     create = _blocking(aliases.Aliases.create)
     add = _blocking(aliases.Aliases.add)
     remove = _blocking(aliases.Aliases.remove)
+    revive = _blocking(aliases.Aliases.revive)
 
 
 class Grid(_Twin[grid.Grid]):
