@@ -157,6 +157,14 @@ async def test_a_new_address_costs_a_small_request_nothing_and_an_upload_goes_on
 
 
 @wired()
+async def test_sockets_that_silently_stop_working_cost_a_small_request_under_a_second(wire):
+    (link,) = wire.device()
+    await ask(wire, link, 100_000)
+    wire.generation = wire.sockets = 1
+    assert await ask(wire, link) < 1
+
+
+@wired()
 async def test_a_server_that_is_gone_is_down_within_seconds(wire):
     (link,) = wire.device()
     await ask(wire, link)

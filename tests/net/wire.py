@@ -68,8 +68,8 @@ class Wire:
         """Each datagram that was sent to a server, with that server."""
         self.waits_s = []
         """How long each packet queued in the household's router."""
-        self.generation = 0
-        """Streams of an earlier one carry nothing, as when the router has forgotten them."""
+        self.generation = self.sockets = 0
+        """Streams and sockets of an earlier one carry nothing, as when the router has forgotten them."""
         self._free_at = 0.0
         self.servers = [FakeServer(self, rng.uniform(*trips_s)) for _ in range(servers)]
 
@@ -190,7 +190,7 @@ class _Socket:
 
     def __init__(self, host, server, on_packet):
         self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet
-        self._port = host.wire.random.randrange(65536)
+        self._port, self._generation = host.wire.random.randrange(65536), host.wire.sockets
 
     def send(self, *packets):
         assert all(len(packet) == DATAGRAM_BYTES for packet in packets[:-1])
@@ -199,6 +199,8 @@ class _Socket:
 
     def _send(self, packet):
         wire, server, address = self._wire, self._server, (self._host.address, self._port)
+        if self._generation != wire.sockets:
+            return
         wire.sent["datagrams"] += 1
         wire.recorded.append((packet, server))
         climb_s = wire.climb(len(packet), drops=True)

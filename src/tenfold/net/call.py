@@ -368,7 +368,7 @@ class Call:
         carriers = self._carriers
         unopened = not self._epoch and now > self._began_at + max(_STUCK_S, 4 * self._known.round_trip.mean_s)
         if unopened or any(self._is_stuck(request, now) for request in due):
-            carriers.doubts_datagrams = True
+            carriers.doubt_datagrams()
             if carriers.stream.carrier and not carriers.stream.flights:
                 carriers.stream.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(carriers.stream)))
             elif not carriers.has_stream and self._budget.take(budget.DIAL):
@@ -404,11 +404,11 @@ class Call:
 
     def greet(self, path: Path) -> None:
         assert path.carrier
-        path.carrier.send(self._opening)
         if path.carrier.reliable:
-            path.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(path)))
+            path.carrier.send(self._opening, self._seal(PADDING, mark=self._uplink.ask_echo(path)))
             self._wake_at(self._now() + STREAM_S)
-        else:
+        elif not self._epoch:
+            path.carrier.send(self._opening)
             self._pad()
 
     def leave(self, path: Path) -> None:

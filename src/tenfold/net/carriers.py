@@ -90,6 +90,13 @@ class Carriers:
             self._wanted_since = min(self._wanted_since, self._dialled_at)
             self._dialling = asyncio.create_task(self._open_stream())
 
+    def doubt_datagrams(self) -> None:
+        """The first time, try a new socket. The old one may belong to a network that this machine has left."""
+        if not self.doubts_datagrams and self._socket and self._endpoint and self._heard_at > -math.inf:
+            self._socket.close()
+            self._aim(self._endpoint)
+        self.doubts_datagrams = True
+
     def heard(self, path: Path, cookie: int, now: float) -> None:
         """If the stream answers while datagrams do not, the network blocks them."""
         self._heard_at, known = now, self._known

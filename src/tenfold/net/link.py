@@ -61,17 +61,20 @@ class _Session:
         self.identity, self.known = link.identity, Acquaintance() if relayed else link.known
         self.relayed = relayed
         self.open = False
+        self.silent = False
+        """Probes have gone unanswered since the last reply."""
         self.number = 0
         self.on_left, self.on_frame = link.on_left, link.on_frame
         self._link = link
 
     def on_open(self, round_trip_s: float) -> None:
-        self.open = True
+        self.open, self.silent = True, False
         if round_trip_s:
             self.known.round_trip.add(round_trip_s)
         self._link.on_open(self)
 
     def on_silent(self) -> None:
+        self.silent = True
         if not self.relayed:
             self._link.try_relay()
 
@@ -131,7 +134,9 @@ class Link:
 
     @property
     def answers(self) -> bool:
-        return self.connected and self.silent_s() <= max(self.overdue_s(), RELAY_S[0] / 2)
+        session = self._session
+        is_open = session is not None and session.open and not session.silent
+        return is_open and self.silent_s() <= max(self.overdue_s(), RELAY_S[0] / 2)
 
     def overdue_s(self) -> float:
         """How long after a request has left its reply counts as late."""
@@ -240,6 +245,8 @@ class Link:
         except Refusal:
             reply = None
         now = self._heard_at = self._host.now()
+        assert self._session
+        self._session.silent = False
         if self.down:
             self.down, self._rejection, self._redial_s = False, None, REDIAL_S[0]
         if asked.about and self._last_about.get(asked.about) is asked:
