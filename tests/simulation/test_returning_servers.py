@@ -113,7 +113,7 @@ async def test_a_share_is_not_freed_for_a_copy_on_a_disk_that_has_another_one(wo
     assert (second, 1) not in await whole_shares(world, file)
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [*range(4), 2001])
 def test_volunteers_come_and_go_at_random(seed):
     world, violations = commuting.run_schedule(seed)
     assert not violations, world.story()

@@ -190,11 +190,13 @@ class Seat(Known):
         former = tuple(key for key in dict.fromkeys((*replaced, *self.former)) if key not in view.servers)
         preferred = self.local.book.roster.placement.councillors(self.group)[:TOTAL_SHARES]
         self._store(view=view, former=former[:MAX_FORMER], homes=succession.homes_after(before, preferred, self.homes))
+        now = self.local.host.now()
         if view.holders != before.holders:
-            now = self.moved_at = self.local.host.now()
-            for slot, holder in enumerate(view.holders):
-                if holder.rank != before.holders[slot].rank:  # Also if a holder has won its slot back from a bidder.
-                    self.rests[slot] = self.rests[slot].after_move(now)
+            self.moved_at = now
+        for slot, key in enumerate(view.servers):
+            # A holder that outbids a rival starts a rest too, or the two could go on outbidding each other.
+            if key != before.servers[slot] or before.bidders[slot] != key == view.bidders[slot]:
+                self.rests[slot] = self.rests[slot].after_move(now)
         self.restate()
         self._on_rise(self, before)
 
