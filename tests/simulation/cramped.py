@@ -11,6 +11,7 @@ LIMITS = (
     {
         **{f"client.{module}.MAX_RUN_CHUNKS": _RUN_CHUNKS for module in _SPLITTING_RUNS},
         **{f"client.{module}.WINDOW_BYTES": _RUN_CHUNKS * CHUNK_BYTES for module in _SPLITTING_WINDOWS},
+        "client.read.readahead.REGION_BYTES": _RUN_CHUNKS * CHUNK_BYTES,
     },
     {"peers.fetch._MAX_CACHED_NODES": 4, "peers.fetch._NODES_PER_REQUEST": 2},
     {f"{module}.INLINE_CHUNKS": 0 for module in ("peers.fetch", "client.read.snapshot")},
