@@ -44,7 +44,7 @@ def measure(scratch: Path, files: int) -> None:
     last.write_text("changed")
     timed("looking at one changed file", lambda: later.scan([last.relative_to(top).as_posix()]))
     assert later.files_read == 1
-    assert len(timed("a plan", lambda: plan(later.nodes, remote, synced))) == 1
+    assert len(timed("a plan", lambda: plan(later.nodes, remote, synced, {}))) == 1
 
 
 if __name__ == "__main__":

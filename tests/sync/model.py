@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync import planner
 from tenfold.frontends.sync.planner import has_changed
-from tenfold.frontends.sync.trees import TOP, Local, Remote, Synced, child_of, is_within, parent_of
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, child_of, is_within, parent_of
 
 NAMES = "abcd"
 
@@ -132,7 +132,7 @@ class Device(Disk):
     def __init__(self, world, name):
         super().__init__(world)
         self.name, self.grid = name, world.grid
-        self.synced, self.sent, self.steps = {}, set(), []
+        self.synced, self.attempts, self.steps = {}, {}, []
         self.online, self.dying = True, False
 
     def look(self, rng=None):
@@ -146,7 +146,7 @@ class Device(Disk):
                 for path in [path for path in tree if path != top and is_within(path, [top])]:
                     del tree[path]
                 tree[top] = replace(tree[top], content=b"", skip="it cannot be read")
-        self.steps = self.world.plan(local, remote, self.synced)
+        self.steps = self.world.plan(local, remote, self.synced, self.attempts)
         return self.steps
 
     def step(self, rng):
@@ -163,10 +163,16 @@ class Device(Disk):
     def put(self, nodes):
         if self.dying:
             raise Died
-        self.sent = {(path, content) for path, content in self.sent if path not in nodes}
+        for path, node in nodes.items():
+            if not (node and node.local.content == UNKNOWN):
+                self.attempts.pop(path, None)
         self.synced = {path: node for path, node in (self.synced | nodes).items() if node}
 
+    def begin(self, step, **attempt):
+        self.attempts.setdefault(step.path, []).append(Attempt(**attempt))
+
     def forget_under(self, top):
+        self.attempts = {path: tried for path, tried in self.attempts.items() if not is_within(path, [top])}
         self.synced = {path: node for path, node in self.synced.items() if not is_within(path, [top])}
 
     def agree(self, step, local, remote):
@@ -201,15 +207,22 @@ class Device(Disk):
         self.put({step.path: None})
 
     def refill(self, step):
-        self.put(dict.fromkeys(self.synced.keys() - self.all().keys()))
+        self.put(dict.fromkeys((self.synced | self.attempts).keys() - self.all().keys()))
 
     def send(self, step):
         content, thing = self.mine(step).content, self.seen[step.path]
-        self.sent.add((step.path, content))
+        self.begin(step, sent=step.local)
         need(remote_node(thing).content == step.remote.content)
         self.grid.write(thing, content)
         self.theirs(step)
         self.agree(step, step.local, remote_node(thing))
+
+    def confirm(self, step):
+        thing = self.theirs(step)
+        for attempt in self.attempts[step.path]:
+            if attempt.sent and (attempt.sent.kind, attempt.sent.content) == (Kind.FILE, thing.content):
+                return self.agree(step, attempt.sent, remote_node(thing))
+        del self.attempts[step.path]
 
     def fetch(self, step):
         thing, was = self.seen[step.path], step.synced and step.synced.local
@@ -218,7 +231,7 @@ class Device(Disk):
         if step.local:
             if step.local.content == new.content:
                 return self.agree(step, step.local, remote)
-            if (was and was.content == new.content) or (step.path, new.content) in self.sent:
+            if was and was.content == new.content:
                 return self.agree(step, replace(step.local, content=new.content), remote)
             new.executable = self.mine(step).executable
             if not has_changed(step.local, was):
@@ -232,7 +245,7 @@ class Device(Disk):
 
     def add_remote(self, step):
         mine, (names, name) = self.mine(step), self.holder(step.path)
-        self.sent.add((step.path, mine.content))
+        self.begin(step, sent=step.local)
         need(name not in names)
         names[name] = self.grid.new(mine.kind, mine.content, mine.executable)
         self.put({step.path: Synced(step.local, remote_node(names[name]))})
@@ -257,6 +270,7 @@ class Device(Disk):
     def move_remote(self, step):
         thing, (old, name), (new, new_name) = self.theirs(step), self.holder(step.path), self.holder(step.to)
         where = {there: path for path, there in self.grid.all().items()}
+        self.begin(step, to=step.to)
         need(new_name not in new or (thing.kind is Kind.SYMLINK and remote_node(new[new_name]) == step.remote))
         need(not is_within(where[self.seen[parent_of(step.to)]], [where[thing]]))
         new[new_name] = old.pop(name)
@@ -268,9 +282,15 @@ class Device(Disk):
 
     def move_record(self, step):
         old = [path for path in self.synced if is_within(path, [step.path])]
+        tried = {path: attempts for path, attempts in self.attempts.items() if is_within(path, [step.path])}
         self.put(dict.fromkeys(old) | {step.to + path[len(step.path) :]: self.synced[path] for path in old})
+        for path, attempts in tried.items():
+            self.attempts.pop(path, None)
+            if carried := [attempt for attempt in attempts if not attempt.to]:
+                self.attempts[step.to + path[len(step.path) :]] = carried
 
     def mode_remote(self, step):
+        self.begin(step, executable=step.local.executable)
         self.theirs(step).executable = step.local.executable
         self.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
 
@@ -306,7 +326,7 @@ class World:
             elif luck < 0.27:
                 device.dying = True
             elif luck < 0.273:
-                device.synced, device.steps = {}, []
+                device.synced, device.attempts, device.steps = {}, {}, []
                 self.story.append(f"{device.name} loses its database")
             elif luck < 0.33 and device.online:
                 self.settle([device], rng)

@@ -23,7 +23,7 @@ class Listener:
 
     async def _run(self):
         grid, woken, rules = self.device.grid, asyncio.Event(), Rules()
-        remote = self.remote = RemoteTree(grid, [self.top], {})
+        remote = self.remote = RemoteTree(grid, [self.top], {}, {})
 
         async def refresh():
             while True:

@@ -1,9 +1,11 @@
 """What happens between a plan and its step, or in the middle of one."""
 
 import os
+import subprocess
 from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
+from msgspec.structs import replace
 
 import tenfold
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, Checked, digest_of
@@ -12,7 +14,7 @@ from tenfold.frontends.sync.planner import Do, plan
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.steps import Steps
-from tenfold.frontends.sync.trees import TOP, Synced
+from tenfold.frontends.sync.trees import TOP, Attempt, Synced
 
 FILES = {"f": b"old", "other": b"other"}
 
@@ -28,15 +30,15 @@ async def planned(device, do, folder_kind=Folder):
     """The block runs after a step is planned, and before it is carried out. That may fail."""
     async with tenfold.connect(device.home) as grid:
         with closing(folder_kind(device.top, device.home)) as folder:
-            synced = folder.record.synced
+            synced, attempts = folder.record.synced, folder.record.attempts
             local = LocalTree(device.top, synced)
-            remote = RemoteTree(grid, [await grid.path(device.cap).cap()], synced)
+            remote = RemoteTree(grid, [await grid.path(device.cap).cap()], synced, attempts)
             local.scan([TOP])
             while not remote.is_current:
                 await remote.refresh(local.rules)
-            notes = [step for step in plan(local.nodes, remote.nodes, synced) if step.do is Do.RECORD]
+            notes = [step for step in plan(local.nodes, remote.nodes, synced, attempts) if step.do is Do.RECORD]
             folder.record.put({step.path: Synced(step.local, step.remote) for step in notes})
-            (step,) = (step for step in plan(local.nodes, remote.nodes, synced) if step.do is do)
+            (step,) = (step for step in plan(local.nodes, remote.nodes, synced, attempts) if step.do is do)
             yield folder
             with suppress(ChangedError, tenfold.ConflictError, Killed):
                 await Steps(folder, local, remote).run(step)
@@ -132,15 +134,98 @@ def test_a_late_write_comes_back_inside_the_folder_even_if_a_symlink_has_taken_i
     assert not os.listdir(outside) and b"late" in a.files().values()
 
 
-async def test_a_device_that_dies_after_a_save_has_no_conflict_with_itself(a, contents):
-    def die(nodes):
+async def die_after(device, do):
+    """The step takes effect on the grid, and the device is killed before it records that."""
+
+    def die(*arguments):
         raise Killed
 
-    a.write({"f": b"first"})
-    async with planned(a, Do.SEND) as folder:
-        folder.record.put = die
-    a.write({"f": b"second"})
-    assert contents() == [b"second"]
+    async with planned(device, do) as folder:
+        folder.record.put = folder.record.move = die
+
+
+def change(device, *commands):
+    subprocess.run(" && ".join(commands), shell=True, cwd=device.top, check=True, timeout=30)
+
+
+def picture(device):
+    """Every name, with its mode and its content or target."""
+    paths = (path for path in device.top.rglob("*") if ".tenfold-sync" not in path.parts)
+    return {
+        str(path.relative_to(device.top)): (
+            path.lstat().st_mode,
+            path.readlink() if path.is_symlink() else path.is_file() and path.read_bytes(),
+        )
+        for path in paths
+    }
+
+
+EDIT, SAVE, ADD = "echo mine > d/g", "echo mine > d/t && mv d/t d/g", "echo mine > d/new"
+
+
+@pytest.mark.parametrize(
+    ("first", "do", "then"),
+    [
+        (EDIT, Do.SEND, "echo again > d/g"),
+        (EDIT, Do.SEND, "printf old > d/g"),
+        (EDIT, Do.SEND, "rm d/g"),
+        (EDIT, Do.SEND, "rm -r d"),
+        (EDIT, Do.SEND, "mv d e && echo again > e/g"),
+        (SAVE, Do.SEND, "mv d/g h"),
+        (ADD, Do.ADD_REMOTE, "rm -r d"),
+        (ADD, Do.ADD_REMOTE, "mv d/new h"),
+        ("mkdir e", Do.ADD_REMOTE, "mv e h"),
+        ("ln -s f link", Do.ADD_REMOTE, "rm link"),
+        ("mv d/g h", Do.MOVE_REMOTE, "rm h"),
+        ("mv d e", Do.MOVE_REMOTE, "rm e/g"),
+        ("mv d e", Do.MOVE_REMOTE, "mv e h"),
+        ("mv d e", Do.MOVE_REMOTE, "mv e d"),
+        ("chmod +x f", Do.MODE_REMOTE, "chmod -x f"),
+    ],
+)
+async def test_an_unrecorded_change_does_not_undo_the_next_one(a, on_grid, first, do, then):
+    a.write({"d/g": b"old"})
+    a.once()
+    change(a, first)
+    await die_after(a, do)
+    change(a, then)
+    wanted = picture(a)
+    a.once()
+    assert picture(a) == wanted and on_grid() == a.files()
+
+
+async def test_a_rename_after_an_unrecorded_save_keeps_the_cap(a, root):
+    cap = (root / "f").cap()
+    change(a, "echo mine > t", "mv t f")
+    await die_after(a, Do.SEND)
+    change(a, "mv f g")
+    a.once()
+    assert (root / "g").cap() == cap
+
+
+@pytest.mark.parametrize(("name", "do"), [("f", Do.SEND), ("new", Do.ADD_REMOTE)])
+@pytest.mark.parametrize("theirs", [b"same", b"another size"])
+async def test_a_colleagues_edit_of_an_unrecorded_save_beats_a_deletion(a, root, contents, name, do, theirs):
+    a.write({name: b"mine"})
+    await die_after(a, do)
+    (root / name).put(theirs)
+    (a / name).unlink()
+    assert theirs in contents()
+
+
+async def test_an_attempt_that_never_arrived_has_no_claim_on_a_later_file(a, root, contents):
+    with closing(Folder(a.top, a.home)) as folder:
+        folder.record.begin("new", Attempt(sent=replace(folder.record.synced["f"].local, stamp="")))
+    a.once()
+    (root / "new").put(FILES["f"])
+    assert contents() == [b"old", b"old"]
+
+
+async def test_an_emptied_folder_gets_an_unrecorded_file_back_too(a, contents):
+    a.write({"new": b"mine"})
+    await die_after(a, Do.ADD_REMOTE)
+    change(a, "rm f other new")
+    assert contents() == [b"mine", b"old"]
 
 
 async def test_a_file_that_changes_while_it_is_read_is_not_saved(a, root, live):

@@ -44,7 +44,7 @@ class Engine:
     def __init__(self, grid: Grid, trail: list[Cap], folder: Folder) -> None:
         self._folder, self._record = folder, folder.record
         self.local = LocalTree(folder.top, self._record.synced, grid.folder)
-        self.remote = RemoteTree(grid, trail, self._record.synced)
+        self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts)
         self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended)
         self._dirty = {TOP}
         self._woken = asyncio.Event()
@@ -125,15 +125,15 @@ class Engine:
         synced = self._record.synced
         if self._record.notes.get("folder") != self._folder.identity:
             # It has been copied or restored, with its database. What it lacks may never have arrived.
-            self._record.put(dict.fromkeys(synced.keys() - self.local.nodes.keys()))
+            self._record.forget_missing(self.local.nodes)
             self._record.note("folder", self._folder.identity)
         await self.remote.refresh(self.local.rules)
         if isinstance(self.remote.failures.get(identity_of(self.remote.top)), DeletedError):
             raise DeletedError("the directory has been deleted, or its cap taken back; the folder stays as it is")
-        steps = plan(self.local.nodes, self.remote.nodes, synced)
+        steps = plan(self.local.nodes, self.remote.nodes, synced, self._record.attempts)
         while notes := self._workers.free([step for step in steps if step.do in _NOTES]):
             self._record.put({step.path: _agreement(step) for step in notes})
-            steps = plan(self.local.nodes, self.remote.nodes, synced)
+            steps = plan(self.local.nodes, self.remote.nodes, synced, self._record.attempts)
         self._record.flush()
         missing = synced.keys() - self.local.nodes.keys() - self._workers.ended
         if missing - self._missing:

@@ -14,20 +14,37 @@ A side has *changed* a path if its node differs from the one that it had when th
 The rules for removing and moving also hold with the sides swapped. A directory is removed only once it is empty, and
 it counts as changed if anything under it is.
 
+A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
+that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
+member has done since. Attempts end when their path is next recorded or forgotten.
+
 A plan holds only the steps that can start now, in any order. The caller carries some out, looks again, and asks for a
 new plan. So no list of work is kept, and being killed is no special case. The trees may be out of date, since each step
 checks that what it destroys is what the plan saw.
 """
 
 import enum
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tenfold.client.directory.entry import Kind
-from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Local, Remote, Synced, above, is_within, parent_of
+from tenfold.frontends.sync.trees import (
+    LEFT_OUT,
+    TOP,
+    UNKNOWN,
+    Attempt,
+    Local,
+    Remote,
+    Synced,
+    above,
+    is_within,
+    parent_of,
+)
+
+Attempts = Mapping[str, Sequence[Attempt]]
 
 
 class Do(enum.Enum):
@@ -38,6 +55,7 @@ class Do(enum.Enum):
     REFILL = "fetch everything again, because the folder was emptied"
     MERGE = "compare it afresh, because it was revived"
     SEND = "send the change"
+    CONFIRM = "check whether the last change arrived"
     FETCH = "fetch"
     ADD_REMOTE = "add to the grid"
     ADD_LOCAL = "add to the folder"
@@ -61,8 +79,10 @@ class Step(NamedTuple):
     """Where a move leads."""
 
 
-def plan(local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced]) -> list[Step]:
-    planning = _Planning(local, remote, synced)
+def plan(
+    local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced], attempts: Attempts
+) -> list[Step]:
+    planning = _Planning(local, remote, synced, attempts)
     if revived := planning.revived():
         return [Step(Do.MERGE, path) for path in revived]
     if planning.is_emptied():
@@ -135,14 +155,16 @@ class _Side:
 
 
 class _Planning:
-    def __init__(self, local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced]) -> None:
-        self._local, self._remote, self._synced = local, remote, synced
+    def __init__(
+        self, local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced], attempts: Attempts
+    ) -> None:
+        self._local, self._remote, self._synced, self._attempts = local, remote, synced, attempts
         self._here, self._there = _Side(local, synced, is_local=True), _Side(remote, synced, is_local=False)
         self._sides = (self._here, self._there), (self._there, self._here)
         skips = [(path, side.tree[path].skip) for side, _ in self._sides for path in side.unlike]
         self._skipped = {path for path, skip in skips if skip}
         self._left_out = {path for path, skip in skips if skip == LEFT_OUT}
-        self._paths = sorted({path for side, _ in self._sides for path in (*side.unlike, *side.gone)})
+        self._paths = sorted({path for side, _ in self._sides for path in (*side.unlike, *side.gone, *attempts)})
 
     def revived(self) -> list[str]:
         """What these lack on the grid was lost with its disks. Nobody has deleted it, and it may be only here."""
@@ -167,17 +189,55 @@ class _Planning:
     def steps(self, *, patient: bool) -> list[Step]:
         held = set(self._skipped)
         steps = self._moves(held, patient=patient)
+        steps += (confirming := self._confirmations(held))
+        # Whether their directories are still wanted depends on the outcome.
+        waiting = {directory for step in confirming for directory in above(step.path)}
         for path in self._paths:
             if not is_within(path, held):
-                do = self._decide(path)
+                do = None if path in waiting else self._decide(path)
             else:
                 # Or taking a pattern out again would delete what was removed here while it was left out.
-                do = Do.FORGET if path in self._synced and is_within(path, self._left_out) else None
+                known = path in self._synced or path in self._attempts
+                do = Do.FORGET if known and is_within(path, self._left_out) else None
             if do:
                 steps.append(self._step(do, path))
             if do is Do.SET_ASIDE:
                 held.add(path)
         return steps
+
+    def _confirmations(self, held: set[str]) -> list[Step]:
+        """Adds their paths to `held`, and the new names of what was sent, which will then be moves."""
+        steps = [step for path in sorted(self._attempts) if not is_within(path, held) and (step := self._confirm(path))]
+        sent = {one.sent.identity for step in steps for one in self._attempts[step.path] if one.sent} - {""}
+        held.update(step.path for step in steps)
+        held.update(at for at in self._here.unlike if at not in self._synced and self._local[at].identity in sent)
+        return steps
+
+    def _confirm(self, path: str) -> Step | None:
+        remote, was = self._remote.get(path), self._synced.get(path)
+        if not remote:
+            return None
+        for attempt in self._attempts[path]:
+            if (sent := attempt.sent) and sent.kind is remote.kind and has_changed(remote, was.remote if was else None):
+                if sent.kind is Kind.FILE:
+                    return self._step(Do.CONFIRM, path)  # Only its content can tell.
+                if sent.content == remote.content:
+                    return Step(Do.RECORD, path, sent, remote, was)
+            if (
+                was
+                and _is_same(remote, was.remote)
+                and attempt.executable == remote.executable != was.remote.executable
+            ):
+                local = replace(was.local, executable=remote.executable, settled=False)
+                return Step(Do.RECORD, path, local, replace(was.remote, executable=remote.executable), was)
+        return None
+
+    def _own_moves(self) -> Iterator[tuple[str, str]]:
+        """The attempted moves that the grid shows, wherever the folder has the thing now."""
+        for source in sorted(self._attempts.keys() & self._synced.keys()):
+            for to in (attempt.to for attempt in self._attempts[source] if attempt.to):
+                if to not in self._synced and _is_same(self._remote.get(to), self._synced[source].remote):
+                    yield source, to
 
     def _moves(self, held: set[str], *, patient: bool) -> list[Step]:
         """Adds both ends of each move to `held`, whether it starts now or has to wait."""
@@ -185,7 +245,8 @@ class _Planning:
         moving: set[str] = set()
         unmatched = []
         found = [(source, to, side, other) for side, other in self._sides for source, to in side.moves()]
-        for source, to, side, other in sorted(found, key=lambda move: move[:2]):
+        own = [(source, to, self._here, self._there) for source, to in self._own_moves()]
+        for source, to, side, other in own + sorted(found, key=lambda move: move[:2]):
             was, old, new = other.was[source], other.tree.get(source), other.tree.get(to)
             # The grid has both names after a move that was cut off, and then the move is repeated.
             to_do = old and old.kind is was.kind and not new

@@ -1,31 +1,33 @@
-"""The database of a synced folder: the tree as it was last synced. It holds no cap and no content.
+"""The database of a synced folder: the tree as it was last synced, and the attempts since. It holds no cap or content.
 
 Each change is committed as it is made, so it outlasts the process. A power cut may undo those since the last `flush`.
 That is safe, as is losing the whole database: what both sides seem to have changed is compared, never deleted.
 """
 
 import sqlite3
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import astuple
 
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError, TenfoldError
-from tenfold.frontends.sync.trees import Local, Remote, Synced
+from tenfold.frontends.sync.trees import UNKNOWN, Attempt, Local, Remote, Synced, is_within
 
 FORMAT = 1
 _TABLES = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS synced (path TEXT PRIMARY KEY, node BLOB) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS sent (path TEXT, digest BLOB, PRIMARY KEY (path, digest));
+CREATE TABLE IF NOT EXISTS attempts (path TEXT, attempt BLOB, PRIMARY KEY (path, attempt));
 CREATE TABLE IF NOT EXISTS notes (key TEXT PRIMARY KEY, value BLOB);
 PRAGMA user_version = {FORMAT};
 """
 _WITHIN = "path = ?1 OR (path >= ?1 || '/' AND path < ?1 || '0')"
+_T = TypeVar("_T")
 
 
 def _encode(node: Synced) -> bytes:
@@ -35,6 +37,24 @@ def _encode(node: Synced) -> bytes:
 def _decode(raw: bytes) -> Synced:
     (kind, *local), (remote_kind, *remote) = msgspec.msgpack.decode(raw)
     return Synced(Local(Kind(kind), *local), Remote(Kind(remote_kind), *remote))
+
+
+def _encode_attempt(attempt: Attempt) -> bytes:
+    sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
+    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable])
+
+
+def _decode_attempt(raw: bytes) -> Attempt:
+    sent, to, executable = msgspec.msgpack.decode(raw)
+    return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable)
+
+
+def _update(table: dict[str, _T], changes: Mapping[str, _T | None]) -> None:
+    for path, value in changes.items():
+        if value:
+            table[path] = value
+        else:
+            table.pop(path, None)
 
 
 class UnwritableError(TenfoldError):
@@ -56,39 +76,63 @@ class Record:
             self._connection.executescript(_TABLES)
             self.synced = {path: _decode(node) for path, node in self._run("SELECT * FROM synced")}
             self.notes: dict[str, bytes] = dict(self._run("SELECT * FROM notes"))
+            self.attempts: dict[str, list[Attempt]] = {}
+            for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
+                self.attempts.setdefault(path, []).append(_decode_attempt(raw))
 
     def put(self, nodes: Mapping[str, Synced | None]) -> None:
-        """All of these or none. None forgets a path."""
-        with self._explaining(), self._connection:
-            self._run("BEGIN")
-            for path, node in nodes.items():
-                self._run("DELETE FROM sent WHERE path = ?", (path,))
-                if node:
-                    self._run("REPLACE INTO synced VALUES (?, ?)", (path, _encode(node)))
-                else:
-                    self._run("DELETE FROM synced WHERE path = ?", (path,))
-        for path, node in nodes.items():
-            if node:
-                self.synced[path] = node
-            else:
-                self.synced.pop(path, None)
+        """All of these or none. None forgets a path.
+
+        That ends the paths' attempts. The notice of a deletion does not, since a save may still arrive ahead of it.
+        """
+        ended = (path for path, node in nodes.items() if not (node and node.local.content == UNKNOWN))
+        self._write(nodes, {path: [] for path in ended if path in self.attempts})
 
     def move(self, top: str, to: str | None) -> dict[str, Synced]:
         """Gives a path and all under it a new place, or with None forgets them. Returns them as they were."""
         with self._explaining():
             within = self._run(f"SELECT path FROM synced WHERE {_WITHIN}", (top,))
             old = {path: self.synced[path] for (path,) in within} if top else dict(self.synced)
-        self.put(dict.fromkeys(old) | ({to + path[len(top) :]: node for path, node in old.items()} if to else {}))
+        nodes: dict[str, Synced | None] = dict.fromkeys(old)
+        attempts: dict[str, list[Attempt]] = {path: [] for path in self.attempts if is_within(path, [top])}
+        if to:
+            nodes |= {to + path[len(top) :]: node for path, node in old.items()}
+            carried = {to + at[len(top) :]: [one for one in self.attempts[at] if not one.to] for at in attempts}
+            attempts |= {path: [] for path in nodes if path in self.attempts} | carried
+        self._write(nodes, attempts)
         return old
 
-    def note_sending(self, path: str, digest: bytes) -> None:
-        """If the answer to a save is lost, this lets the device tell its own content from a colleague's."""
-        with self._explaining():
-            self._run("REPLACE INTO sent VALUES (?, ?)", (path, digest))
+    def forget_missing(self, present: Container[str]) -> None:
+        """So that what the folder lacks is fetched, and not taken for deleted."""
+        self.put({path: None for path in (*self.synced, *self.attempts) if path not in present})
 
-    def was_sent(self, path: str, digest: bytes) -> bool:
-        with self._explaining():
-            return bool(self._run("SELECT 1 FROM sent WHERE path = ? AND digest = ?", (path, digest)).fetchall())
+    def begin(self, path: str, attempt: Attempt) -> None:
+        """If the outcome is never recorded, this lets the device tell its own change from a colleague's."""
+        if attempt not in self.attempts.get(path, ()):
+            with self._explaining():
+                self._add_attempt(path, attempt)
+            self.attempts.setdefault(path, []).append(attempt)
+
+    def forget_attempts(self, path: str) -> None:
+        self._write({}, {path: []})
+
+    def _add_attempt(self, path: str, attempt: Attempt) -> None:
+        self._run("REPLACE INTO attempts VALUES (?, ?)", (path, _encode_attempt(attempt)))
+
+    def _write(self, nodes: Mapping[str, Synced | None], attempts: Mapping[str, list[Attempt]]) -> None:
+        with self._explaining(), self._connection:
+            self._run("BEGIN")
+            for path, node in nodes.items():
+                if node:
+                    self._run("REPLACE INTO synced VALUES (?, ?)", (path, _encode(node)))
+                else:
+                    self._run("DELETE FROM synced WHERE path = ?", (path,))
+            for path, left in attempts.items():
+                self._run("DELETE FROM attempts WHERE path = ?", (path,))
+                for attempt in left:
+                    self._add_attempt(path, attempt)
+        _update(self.synced, nodes)
+        _update(self.attempts, attempts)
 
     def note(self, key: str, value: bytes | None) -> None:
         with self._explaining():

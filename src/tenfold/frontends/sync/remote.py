@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from stat import S_IXUSR
 
@@ -39,9 +39,12 @@ def node_of(entry: Entry, version: str = "", revival: bytes = b"") -> Remote:
 
 
 class RemoteTree:
-    """`trail` is the directories on the path to the one that is synced, which is the last."""
+    """`trail` is the directories on the path to the one that is synced, which is the last.
 
-    def __init__(self, grid: Grid, trail: list[Cap], synced: Mapping[str, Synced]) -> None:
+    `attempted` is the paths that this device may have changed since they were synced.
+    """
+
+    def __init__(self, grid: Grid, trail: list[Cap], synced: Mapping[str, Synced], attempted: Collection[str]) -> None:
         self.grid, self.top = grid, trail[-1]
         self.logs = ChangeLogs(grid, self.top)
         self._trail = [grid.file(cap) for cap in trail]
@@ -54,7 +57,7 @@ class RemoteTree:
         """By identity, as are the next two."""
         self.stats: dict[str, Stat] = {}
         self.failures: dict[str, TenfoldError] = {}
-        self._synced = synced
+        self._synced, self._attempted = synced, attempted
         self._listings: dict[str, list[Entry]] = {}
         self._deleted: set[str] = set()
         """Found so since the tree was last built."""
@@ -197,10 +200,12 @@ class RemoteTree:
         return entries != old
 
     def _build(self, rules: Rules) -> list[Cap]:
-        """Returns the directories that have to be listed first, if there are any."""
+        """Returns the directories and files that have to be looked at first, if there are any."""
         nodes: dict[str, Remote] = {}
         entries, caps, unlisted = {}, {}, []
         entered: Counter[str] = Counter()
+        known = {was.remote.identity: was.remote for was in self._synced.values()}
+        attempted = {self._synced[path].remote.identity for path in self._attempted if path in self._synced}
         waiting = [(TOP, Entry.for_cap("", self.top, owned=True))]
         for path, entry in waiting:
             identity = identity_of(entry.cap) if entry.cap else ""
@@ -212,8 +217,8 @@ class RemoteTree:
             entries[path] = entry
             if identity in self.failures:
                 nodes[path] = Remote(entry.kind, identity=identity, skip=str(self.failures[identity]))
-            elif entry.kind is Kind.FILE:
-                nodes[path] = self._file_node(path, identity, entry)
+            elif entry.kind is Kind.FILE and (identity in self.stats or identity not in attempted):
+                nodes[path] = self._file_node(path, identity, entry, known.get(identity))
             elif entry.kind is Kind.SYMLINK:
                 nodes[path] = node_of(entry)
             elif entered[identity] >= _MOST_NAMES:
@@ -230,15 +235,15 @@ class RemoteTree:
             self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
             self._paths = {node.identity: path for path, node in nodes.items()}
             self._deleted.clear()
-            for known in self._listings, self.stats, self.failures, self._revivals:
-                for identity in known.keys() - caps.keys():
-                    del known[identity]
+            for table in self._listings, self.stats, self.failures, self._revivals:
+                for identity in table.keys() - caps.keys():
+                    del table[identity]
         return unlisted
 
-    def _file_node(self, path: str, identity: str, entry: Entry) -> Remote:
-        """A file that was synced is taken to be unchanged until it has been checked. A new one needs no check."""
+    def _file_node(self, path: str, identity: str, entry: Entry, anywhere: Remote | None) -> Remote:
+        """A file that was synced, under any name, is taken to be unchanged until checked. A new one needs no check."""
         synced = self._synced.get(path)
-        was = synced.remote if synced and synced.remote.identity == identity else None
+        was = synced.remote if synced and synced.remote.identity == identity else anywhere
         if was and identity not in self.stats:
             self.stats[identity] = Stat(0, 0, "" if was.content == UNKNOWN else was.content.decode())
             self._unchecked.add(identity)

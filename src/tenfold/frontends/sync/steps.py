@@ -1,22 +1,23 @@
 """Carrying out one step of a plan.
 
 Each step changes one side, and only then records the new agreement. If it is cut off between the two, the next plan
-finds the same change on both sides. Each checks at the last moment that it destroys only what the plan saw.
+finds the same change on both sides, or finds the attempt that was noted before the grid was changed. Each checks at the
+last moment that it destroys only what the plan saw.
 """
 
 import asyncio
 import logging
 import os
 import stat
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, aclosing, contextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import IO, cast
 
 from msgspec.structs import replace
 
 from tenfold.base import system
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
@@ -27,7 +28,7 @@ from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
-from tenfold.frontends.sync.trees import Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, above, parent_of
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +43,7 @@ class Steps:
         self._grid = remote.grid
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
+            Do.CONFIRM: self._confirm,
             Do.FETCH: self._fetch,
             Do.ADD_REMOTE: self._add_remote,
             Do.ADD_LOCAL: self._add_local,
@@ -65,30 +67,36 @@ class Steps:
 
     async def _send(self, step: Step) -> None:
         assert step.local and step.remote
-        entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        entry = self._remote.entry(step.path, step.remote)
         with ExitStack() as stack:
             data = await self._open(step.path, step.local, stack)
+            self._begin_sending(step.path, step.local)
             with self._remote.doubting(step.remote.identity):
                 saved = await self._grid.file(entry.write_cap).replace(data, if_version=step.remote.content.decode())
         self._remote.note(step.remote.identity, saved, step.remote.revival)
-        self._remote.announce(step.remote.identity)
+        await self._agree_on_save(step, entry, step.local, node_of(entry, saved.version, step.remote.revival))
+
+    async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
+        self._remote.announce(saved.identity)
+        holder = self._remote.holder(step.path)
         # A file that has lost its name can be saved to until it is freed. Unrecorded, the edit beats that deletion.
         if not ((now := await holder.get(entry.name)) and now.names_same(entry)):
             self._remote.suspect(identity_of(holder.cap), unannounced=True)
             raise ChangedError
-        self._agree(step, step.local, node_of(entry, saved.version, step.remote.revival))
+        self._agree(step, sent, saved)
 
     async def _add_remote(self, step: Step) -> None:
         assert step.local
         holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
         name, found, version = os.path.basename(place), os.lstat(place), ""
         with self._remote.changing(holder), ExitStack() as stack:
+            data = await self._open(step.path, step.local, stack) if step.local.kind is Kind.FILE else b""
+            self._begin_sending(step.path, step.local)
             if step.local.kind is Kind.SYMLINK:
                 entry = await holder.symlink(name, os.fsdecode(step.local.content))
             elif step.local.kind is Kind.DIRECTORY:
                 entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
             else:
-                data = await self._open(step.path, step.local, stack)
                 entry = await holder.create(name, data, mode=system.mode_of(found), mtime_ns=found.st_mtime_ns)
                 file = self._grid.file(entry.write_cap)
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
@@ -124,6 +132,7 @@ class Steps:
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
             if not (old and old.names_same(entry)):
                 raise ChangedError
+            self._record.begin(step.path, Attempt(to=step.to))
             if new and new.names_same(entry) and await source.has_other_names(old):
                 await source.remove(entry.name, seen=old)  # An earlier move was cut off before its last step.
             else:
@@ -133,11 +142,15 @@ class Steps:
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote
         entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        self._record.begin(step.path, Attempt(executable=step.local.executable))
         with self._remote.changing(holder):
             await holder.set_attributes(
                 entry.name, mode=_with_execute(entry.mode, step.local.executable), same_as=entry
             )
         self._record.put({step.path: Synced(step.local, replace(step.remote, executable=step.local.executable))})
+
+    def _begin_sending(self, path: str, local: Local) -> None:
+        self._record.begin(path, Attempt(sent=replace(local, stamp="", settled=False)))
 
     async def _open(self, path: str, seen: Local, stack: ExitStack) -> IO[bytes]:
         """The content that the plan saw, or else `ChangedError`, now or while it is read."""
@@ -150,7 +163,6 @@ class Steps:
             raise ChangedError
         with suppress(OSError):  # After a power cut, an older file would be taken for an edit. Windows refuses this.
             await asyncio.to_thread(os.fsync, file.fileno())
-        self._record.note_sending(path, seen.content)
         return cast(IO[bytes], Checked(file, seen.size, seen.content))
 
     # ---- Changing the folder ----
@@ -163,15 +175,22 @@ class Steps:
             self._folder.check_free(place, mine)
         elif os.path.lexists(place):
             raise _taken(self._local.kind_now(step.path))
-        mode = stat.S_IMODE(os.stat(place).st_mode) if mine else None
-        incoming, identity = self._folder.new_incoming(), step.remote.identity
+        async with self._fetched(entry, place if mine else None) as (incoming, theirs, remote):
+            await self._install(step, place, incoming, theirs, remote)
+
+    @asynccontextmanager
+    async def _fetched(self, entry: Entry, like: str | None) -> AsyncIterator[tuple[str, Local, Remote]]:
+        """The grid's file as a temporary one. It takes its mode, and any shared parts, from the file `like`."""
+        assert entry.cap
+        mode = stat.S_IMODE(os.stat(like).st_mode) if like else None
+        incoming, identity = self._folder.new_incoming(), identity_of(entry.cap)
 
         async def download(snapshot: Snapshot) -> tuple[Local, Remote]:
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
             with ExitStack() as stack:
                 out = stack.enter_context(open(incoming, "xb", opener=_creating(entry.mode & 0o777 | 0o600)))
-                parts = stream_like(snapshot, stack.enter_context(open(place, "rb"))) if mine else snapshot.stream()
+                parts = stream_like(snapshot, stack.enter_context(open(like, "rb"))) if like else snapshot.stream()
                 async with aclosing(parts):
                     async for part in parts:
                         await asyncio.to_thread(out.write, part)
@@ -180,11 +199,10 @@ class Steps:
             self._remote.note(identity, snapshot.stat, remote.revival)
             return node, remote
 
-        assert entry.cap
         try:
             with self._remote.doubting(identity):
                 theirs, remote = await self._grid.file(entry.cap).look(download)
-            await self._install(step, place, incoming, theirs, remote)
+            yield incoming, theirs, remote
         finally:
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
@@ -194,10 +212,8 @@ class Steps:
         if step.synced and is_revived(remote, step.synced.remote):
             raise ChangedError
         if mine and mine.content == theirs.content:
-            if self._record.was_sent(step.path, mine.content):
-                self._remote.announce(remote.identity)
             return self._agree(step, mine, remote)
-        if mine and ((was and was.content == theirs.content) or self._record.was_sent(step.path, theirs.content)):
+        if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
         if mine and not has_changed(mine, was):
@@ -273,6 +289,21 @@ class Steps:
 
     # ---- Changing only the record ----
 
+    async def _confirm(self, step: Step) -> None:
+        """The grid's file has changed. That is this device's doing only if it holds exactly what was sent."""
+        assert step.remote
+        entry, known = self._remote.entry(step.path, step.remote), self._remote.stats.get(step.remote.identity)
+        attempts = self._record.attempts.get(step.path, ())
+        sent = {one.sent.content: one.sent for one in attempts if one.sent and one.sent.kind is Kind.FILE}
+        if not (known and known.version) or any(local.size == known.size for local in sent.values()):
+            like = self._local.on_disk(step.path) if step.local and step.local.kind is Kind.FILE else None
+            async with self._fetched(entry, like) as (_, theirs, remote):
+                if step.synced and is_revived(remote, step.synced.remote):
+                    raise ChangedError
+            if theirs.content in sent:
+                return await self._agree_on_save(step, entry, sent[theirs.content], remote)
+        self._record.forget_attempts(step.path)
+
     async def _move_record(self, step: Step) -> None:
         self._record.move(step.path, step.to)
 
@@ -281,7 +312,7 @@ class Steps:
 
     async def _refill(self, step: Step) -> None:
         log.warning("every synced file is gone from the folder, so none is deleted, and they are fetched again")
-        self._record.put(dict.fromkeys(self._record.synced.keys() - self._local.nodes.keys()))
+        self._record.forget_missing(self._local.nodes)
 
     @contextmanager
     def _forgetting(self, step: Step) -> Iterator[None]:

@@ -51,6 +51,17 @@ class Synced(msgspec.Struct, frozen=True, gc=False):
     remote: Remote
 
 
+class Attempt(msgspec.Struct, frozen=True, gc=False):
+    """A change to a path on the grid that was begun, and may have taken effect. One field is set."""
+
+    sent: Local | None = None
+    """What was saved or added."""
+    to: str = ""
+    """Where it was moved."""
+    executable: bool | None = None
+    """What its mode was set to."""
+
+
 def parent_of(path: str) -> str:
     return path.rpartition("/")[0]
 
