@@ -22,7 +22,7 @@ async def shares_of(grid: Grid, cap: Cap) -> int:
         survey.look()
         await survey.signal.until(lambda: not _awaits(survey), _ANSWER_S)  # noqa: B023
         if survey.shed:
-            await grid.peers.retries.wait()
+            await asyncio.sleep(1)
         elif grid.peers.groups.holders(cap.index).servers == survey.holders.servers:
             break
     shares = defaultdict(set)
