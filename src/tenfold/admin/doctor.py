@@ -101,7 +101,10 @@ async def _roster(census: Census, book: AddressBook, folder: Device | ServerFold
     try:
         await census.exchange_news(book)
     except UnavailableError as error:
-        return _problem(f"{error}; check this machine's network, or whether roster {book.roster.serial} is too old")
+        return _problem(
+            f"{error}; check this machine's network, whether roster {book.roster.serial} is too old,"
+            " and that the servers run release 0.3.0 or later"
+        )
     if await census.find_rival(book.roster, await census.all_statuses(book)):
         return _problem(
             "some servers' roster and the one here were signed from different copies of the cooperative's folder;"

@@ -190,7 +190,7 @@ class Claims:
             # Unless something higher has been granted, this claim is only queued, and keeps its place.
             self._waiting_with = proposal.claim.sequence if self._turn and not proposal.is_fallback else 0
             return Overtaken()
-        return UnavailableError(f"only {len(proposal.counted)} of the {WRITE_QUORUM} servers needed could answer")
+        return UnavailableError(f"fewer than the {WRITE_QUORUM} servers needed could answer")
 
     def _withdraw(self) -> None:
         turn, self._turn = self._turn, None
