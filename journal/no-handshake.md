@@ -79,6 +79,12 @@ for over 30 s. The audit found it in the field. Now the queue makes way only bri
 
 **A stream that had answered long ago** was taken for a way round a total blackout, and requests moved to it waited for its replacement. They now move only when it answers again.
 
+**A relay won the race as a blackout ended.** The first server to answer again became the relay for the other nine, which were only a probe behind, and they
+stayed relayed until the review at 15 s. Medians were doubled for 12 s after a blackout of 3. The clue was that this ended in one step. Now a direct reply
+ends the trial, and a relayed link tries the direct way at once. All is normal after 3 s.
+
+**After a change of network, requests moved to a stream that had died with the socket,** and waited 2 s for it. Now the socket's error ends both.
+
 ## Not built
 
 - A native module for sealing and sending. The profile of a small save is flat, with `net/` at 30% of a server's time and 45% of a device's.

@@ -18,6 +18,7 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.server.serving import relay
+from tests.cluster.raw import raw_member
 from tests.net.test_frames import Echo, Inbox
 
 
@@ -33,15 +34,15 @@ class CutOff(Host):
 
 
 @pytest.fixture(params=["refused", "unanswered"])
-async def cut_off(request, shared_grid):
+async def cut_off(request, shared_grid, port):
     """A client that cannot reach four of the ten servers, and its peers."""
     device = load_device(shared_grid.home)
     with socket.socket() as nowhere, socket.socket(type=socket.SOCK_DGRAM) as deaf:
-        nowhere.bind(("127.0.0.1", 0))
+        nowhere.bind(("127.0.0.1", port))
         if request.param == "unanswered":
             nowhere.listen()
             deaf.bind(nowhere.getsockname())
-        host = CutOff(list(device.roster.by_key)[:4], f"127.0.0.1:{nowhere.getsockname()[1]}")
+        host = CutOff(list(device.roster.by_key)[:4], f"127.0.0.1:{port}")
         peers = Peers(host, device.identity, device.roster, device.roster_raw)
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback((grid := Grid(peers)).close)
@@ -73,7 +74,15 @@ async def test_a_member_cannot_go_outside_the_roster(raw):
         await proved_stream(raw.device.roster.servers[0], raw.identity, bytes(32))
 
 
-async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(raw):
+@pytest.fixture
+async def unspent(make_grid):
+    """On a grid of its own. The saves above use up the member's allowance at the shared grid's relays."""
+    with raw_member(make_grid()) as member:
+        yield member
+
+
+async def test_a_member_has_only_so_many_tunnels_and_gets_them_back(unspent):
+    raw = unspent
     through, target = raw.device.roster.servers[8:]
 
     async def tunnel(stack):

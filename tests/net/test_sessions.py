@@ -156,12 +156,13 @@ async def test_a_new_address_costs_a_small_request_nothing_and_an_upload_goes_on
     assert wire.sent["bytes"] < 2_400_000 and wire.sent["sessions"] == 1
 
 
+@pytest.mark.parametrize(("reports_errors", "most_s"), [(False, 1), (True, 0.2)])
 @wired()
-async def test_sockets_that_silently_stop_working_cost_a_small_request_under_a_second(wire):
+async def test_sockets_that_stop_working_cost_a_small_request_little(wire, reports_errors, most_s):
     (link,) = wire.device()
     await ask(wire, link, 100_000)
-    wire.generation = wire.sockets = 1
-    assert await ask(wire, link) < 1
+    wire.generation, wire.sockets, wire.reports_errors = 1, 1, reports_errors
+    assert await ask(wire, link) < most_s
 
 
 @wired()

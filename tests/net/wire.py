@@ -70,6 +70,8 @@ class Wire:
         """How long each packet queued in the household's router."""
         self.generation = self.sockets = 0
         """Streams and sockets of an earlier one carry nothing, as when the router has forgotten them."""
+        self.reports_errors = False
+        """Whether such a socket fails aloud, as when the machine has left its network."""
         self._free_at = 0.0
         self.servers = [FakeServer(self, rng.uniform(*trips_s)) for _ in range(servers)]
 
@@ -169,7 +171,7 @@ class _Ways:
         return Endpoint(0, ("server", 1))
 
     def datagrams(self, endpoint, on_packet, on_error):
-        return _Socket(self._host, self._server, on_packet)
+        return _Socket(self._host, self._server, on_packet, on_error)
 
     async def stream(self):
         wire, server = self._wire, self._server
@@ -188,8 +190,9 @@ class _Ways:
 class _Socket:
     reliable = refused = False
 
-    def __init__(self, host, server, on_packet):
+    def __init__(self, host, server, on_packet, on_error):
         self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet
+        self._on_error = on_error
         self._port, self._generation = host.wire.random.randrange(65536), host.wire.sockets
 
     def send(self, *packets):
@@ -200,6 +203,8 @@ class _Socket:
     def _send(self, packet):
         wire, server, address = self._wire, self._server, (self._host.address, self._port)
         if self._generation != wire.sockets:
+            if wire.reports_errors:
+                asyncio.get_running_loop().call_soon(lambda: self._on_error())
             return
         wire.sent["datagrams"] += 1
         wire.recorded.append((packet, server))
@@ -210,7 +215,7 @@ class _Socket:
         )
 
     def close(self):
-        self._on_packet = lambda data: None
+        self._on_packet = self._on_error = lambda *data: None
 
     def _answer(self, address, *packets):
         for packet in packets if address == self._host.address else ():

@@ -142,7 +142,9 @@ class Carriers:
             self._open(path, self._socket)
 
     def _on_error(self) -> None:
-        """The server's port is closed, or this machine has left its network."""
+        """The server's port is closed, or this machine has left its network. Either way an old stream is dead too."""
+        if self.stream_answers and not self.doubts_datagrams:
+            self._drop_stream()
         self._close_path(self.datagrams)
         self.doubts_datagrams = True
         self._session.leave(self.datagrams)

@@ -225,6 +225,7 @@ class Link:
         if session is self._trial:
             self._trial = None
             self._use(session)
+            self._try_direct()
         elif self._trial and not session.relayed:
             self._end_trial()
         self._rejection, self._relay_s, self._relay_at = None, RELAY_S[0], 0.0
@@ -247,6 +248,8 @@ class Link:
         now = self._heard_at = self._host.now()
         assert self._session
         self._session.silent = False
+        if self._trial and self._trial.relayed:
+            self._end_trial()
         if self.down:
             self.down, self._rejection, self._redial_s = False, None, REDIAL_S[0]
         if asked.about and self._last_about.get(asked.about) is asked:
@@ -404,10 +407,14 @@ class Link:
         if self.silent_s() > DEAD_S or (not self.backlog and quiet_s > (IDLE_S if self.connected else DEAD_S)):
             self.reset()
             return
+        self._try_direct()
+        self._review_later()
+
+    def _try_direct(self) -> None:
+        """A relay may have won only because it was asked just as an outage ended."""
         if self.relayed:
             self._end_trial()
             self._trial = self._dial()
-        self._review_later()
 
 
 class Links:
