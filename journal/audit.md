@@ -299,3 +299,52 @@ Seen and left: a `mkdir` without a name that is killed when its first version ha
 
 Not shown from outside: lies about membership, which `liar.py` does not tell; liars in the field or on several machines; killed WebDAV
 and fsspec programs; a device rolled back while running; and each row of [the promises](../docs/promises.md) whose last column is empty.
+
+## The seventh round
+
+Small messages had moved to UDP, which the audit's cuts, meters and far links did not touch. They now act on packets of either kind.
+This kernel has no `netem`, so nftables hands packets to a relay through a tun device. Most rounds of faults also lose, double, delay or
+block datagrams. `probes.py` shows with plain sockets that each fault does what it says.
+
+Sixteen new scripts cover renames, given caps, `unshare`, copied devices, refusals, a stolen laptop, returning servers, splices and the
+synced folder. Three sheets of the random runs now have a table of extents. Some of the new scripts were checked against known faults:
+
+| Run against | Fails, as it should |
+|---|---|
+| Release 0.2.0 | `renames_move_nothing`, `refused_is_true` (3 refused edits applied), `returning_servers`, `stolen_laptop` |
+| Release 0.2.0 | `rotated_logs` (13 confirmed appends lost), but only once it also renamed over existing files |
+| A copy with the rule for twins taken out | `copied_devices` (16 confirmed edits lost). It passes on 0.2.0, whose plain copies have no claim |
+
+It found four faults in the product. None lost a confirmed edit or gave an old read.
+
+| Fault | Found by | Fixed in |
+|---|---|---|
+| `server status --json` always ended in a traceback | The field, which reads the servers' ids from it | bea164f |
+| On a busy file with three late holders, `check` gave 0 shares, and `repair` said that no server had the file, or never ended | `far_sharers` with UDP blocked. `busy_file_is_healthy` is the smallest case | eedc9ab |
+| Small replies starved a 5 Mbit/s server's streams, so its shares could not be fetched for minutes. One had megabytes waiting and no echo for 85 s | The field, in both runs that got that far, and in a traced third | eb37830 |
+| A file that was deleted from a synced folder came back, if its last save had been applied but not recorded | `synced_folders`, in three runs of three. `sync_knows_its_own_save` is the smallest case | bff9f2b |
+
+Five times the audit was wrong. `rotated_logs` read a directory as a log. `refused_is_true` asked for a quota that is too small, and
+`true_reports` for an option that `doctor` lacks. `revive_amid_faults` had no relay for its stray datagrams. And `put_repeated` ran as a
+shell's background job, which ignores Ctrl-C, so its `put` was never stopped. That also weakened the first run of `killed_commands`.
+
+The machine was shared, with a load of up to 100 on 32 cores. No script was late.
+
+| Run | Commit | Seeds | Confirmed edits | Result |
+|---|---|---|---|---|
+| `any` for 60 s; `three`, `lies` and `damage` for 90 s | 5ad3888 | 14001; 14003 to 14005 | 3,919; 6,980, 6,483, 4,532 | Held |
+| The 61 older scripts and two new ones | bb3189a | 14006 | | 60 held. **`far_sharers` failed**, and two by the audit's mistakes |
+| The field, 14 servers, 150 s | 50c6b16; 5a3fc6e | 14012 | not counted; 6,749 | **Repair never ended; not restored** |
+| `any` on 22 servers, `lies`, `damage`, and `three` on 14, each for 120 s | 4f58696 | 14021 to 14024 | 11,376, 11,523, 10,621, 8,751 | Held |
+| The field, `any` and `three` | eb37830 | 14012, 14031 | 3,650, 5,516 | Held |
+| `python -m tests.chaos 100` | eb37830 | | 22,715 | No violation |
+| All 77 scripts | eb37830 | 14030 | | 74 held. **Both of the synced folder's failed.** `returning_servers` was stopped, see below |
+| `any`, `lies` and `damage` for 100 s | 1ccf137 | 14041 to 14043 | 5,910, 8,588, 8,405 | Held |
+| The synced folder's two; `synced_folders` again | bff9f2b | 14011; 14030 | | Held |
+
+`returning_servers` held on 5ad3888, in two minutes. Since then `bandwidth` also limits members' large reads, so each of its reads takes
+three minutes. On eb37830 it was stopped after 16, with three of its four turns read back right and its last part not reached.
+
+Not shown from outside: several machines and real power loss; renames through WebDAV; a device that is forked or rolled back while it runs;
+a device that floods its own line; blocked or doubled datagrams in the field; a synced folder that goes missing; and each row of
+[the promises](../docs/promises.md) whose last column is empty.
