@@ -60,7 +60,7 @@ class Carriers:
         """Since when a stream has been wanted, while none has answered."""
         self._stream_s = STREAM_S
         self._dialling: asyncio.Task[None] | None = None
-        self._resolving: asyncio.Task[None] | None = None
+        self._resolving: asyncio.Future[Endpoint] | None = None
         self._closed = False
 
     @property
@@ -80,7 +80,8 @@ class Carriers:
         if isinstance(endpoint, Endpoint):
             self._aim(endpoint)
         elif endpoint:
-            self._resolving = asyncio.create_task(self._resolve(endpoint))
+            self._resolving = asyncio.ensure_future(endpoint)
+            self._resolving.add_done_callback(self._on_resolved)
         if not self.has_datagrams:
             self.dial()
 
@@ -125,12 +126,12 @@ class Carriers:
             if task:
                 task.cancel()
 
-    async def _resolve(self, endpoint: Awaitable[Endpoint]) -> None:
-        try:
-            self._aim(await endpoint)
-        except OSError:
-            self._session.on_unreachable(only_stream=False)
+    def _on_resolved(self, resolving: asyncio.Future[Endpoint]) -> None:
         self._resolving = None
+        if resolving.cancelled() or resolving.exception():
+            self._session.on_unreachable(only_stream=False)
+        elif not self._closed:
+            self._aim(resolving.result())
 
     def _aim(self, endpoint: Endpoint) -> None:
         path, self._endpoint = self.datagrams, endpoint

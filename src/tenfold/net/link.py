@@ -442,13 +442,14 @@ class Links:
             link.close()
 
     def find_relay(self, target: Link) -> ServerEntry | None:
-        """One of the nearest servers that this device reaches. By chance, so that a retry may find a better one.
+        """One of the nearest fellow holders that this device reaches. By chance, so that a retry may find a better one.
 
         None unless a save needs it. Most silent servers are away, and in a storm every device has dozens.
         """
         fellows = (self._links.get(key) for key in target.fellows)
-        if not target.fellows or sum(bool(link and link.answers) for link in fellows) >= WRITE_QUORUM:
+        reached = [link for link in fellows if link and link.answers]
+        if len(reached) >= WRITE_QUORUM:
             return None
-        reached = [link for link in self._links.values() if link is not target and not link.relayed and link.answers]
-        nearest = sorted(reached, key=lambda link: link.least_s)[:_RELAY_CHOICES]
+        direct = (link for link in reached if link is not target and not link.relayed)
+        nearest = sorted(direct, key=lambda link: link.least_s)[:_RELAY_CHOICES]
         return self._host.random.choice(nearest).server if nearest else None
