@@ -1,6 +1,7 @@
 """A request is carried out once, and gets its own reply, whatever the network does to the packets."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -184,6 +185,25 @@ async def test_a_refusal_proves_nothing_if_its_request_was_early_or_was_repeated
     assert [await is_doubtful(), await is_doubtful()] == [True, False]
     server.restart()
     assert [await is_doubtful(), await is_doubtful()] == [True, False]
+
+
+@wired()
+async def test_a_new_session_repeats_only_the_requests_that_are_still_worth_an_answer(wire):
+    (link,), (server,) = wire.device(), wire.servers
+    ignored, replies = [request(wire.random, 100, 100) for _ in range(40)], {}
+    for body in ignored:
+        server.work_s = 0.005
+        await ask(wire, link)
+        server.work_s = 1000
+        link.send(body, partial(replies.__setitem__, body), patient=True)
+        await asyncio.sleep(4)
+    server.restart()
+    server.served, server.work_s = [], 0.005
+    await ask(wire, link)
+    await asyncio.sleep(1)
+    old, recent = ignored[:-7], ignored[-7:]
+    assert replies == dict.fromkeys(old) | {body: reply_to(body) for body in recent}
+    assert set(old).isdisjoint(server.served)
 
 
 @wired()

@@ -345,12 +345,19 @@ class Link:
         return session
 
     def _use(self, session: _Session) -> None:
-        """Go over to this session, and repeat there whatever is unanswered."""
-        waiting = self._clear()
+        """Go over to this session, and repeat there whatever is unanswered.
+
+        A request that left over DEAD_S ago fails instead. They pile up at a server that answers only some requests.
+        """
+        waiting, now = self._clear(), self._host.now()
         self._session, self._round_trip = session, session.known.round_trip
         for asked in waiting:
-            asked.repeated, asked.left_at = asked.repeated + 1, None
-            self._hand_over(asked)
+            if asked.left_at is not None and now > asked.left_at + DEAD_S:
+                asked.body = b""
+                asyncio.get_running_loop().call_soon(asked.on_reply, None)
+            else:
+                asked.repeated, asked.left_at = asked.repeated + 1, None
+                self._hand_over(asked)
         self._review_later()
 
     def _clear(self) -> list[_Asked]:
