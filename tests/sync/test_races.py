@@ -194,6 +194,42 @@ async def test_an_unrecorded_change_does_not_undo_the_next_one(a, on_grid, first
     assert picture(a) == wanted and on_grid() == a.files()
 
 
+def dying(moment):
+    """A folder whose device is killed just before or just after it puts a fetched file in place."""
+
+    def cut_off(method):
+        def call(*arguments):
+            if moment == "after":
+                method(*arguments)
+            raise Killed
+
+        return call
+
+    return type("Dying", (Folder,), {"replace": cut_off(Folder.replace), "add": cut_off(Folder.add)})
+
+
+@pytest.mark.parametrize("name", ["f", "new"])
+@pytest.mark.parametrize("moment", ["before", "after"])
+@pytest.mark.parametrize("last", [b"theirs", b"later", b"old", None])
+async def test_a_fetch_that_is_cut_off_leaves_nothing_that_passes_for_an_edit(a, root, contents, name, moment, last):
+    (root / name).put(b"theirs")
+    async with planned(a, Do.FETCH, dying(moment)):
+        pass
+    (root / name).put(last) if last else (root / name).remove()
+    assert contents() == sorted(filter(None, (FILES | {"other": None, name: last}).values()))
+
+
+@pytest.mark.parametrize("moment", ["before", "after"])
+@pytest.mark.parametrize("mine", [b"mine", b"old"])
+async def test_an_edit_after_a_fetch_that_was_cut_off_is_kept(a, root, contents, moment, mine):
+    (root / "f").put(b"theirs")
+    async with planned(a, Do.FETCH, dying(moment)):
+        pass
+    (a / "f").write_bytes(mine)
+    (root / "f").put(b"later")
+    assert contents() == ([b"later"] if (moment, mine) == ("before", b"old") else [b"later", mine])
+
+
 async def test_a_rename_after_an_unrecorded_save_keeps_the_cap(a, root):
     cap = (root / "f").cap()
     change(a, "echo mine > t", "mv t f")

@@ -16,7 +16,8 @@ it counts as changed if anything under it is.
 
 A change to the grid is noted as an *attempt* before it begins. If the grid shows an attempt's effect, the agreement
 that it would have recorded is recorded first. Otherwise it would pass for a colleague's change, and undo what the
-member has done since. Attempts end when their path is next recorded or forgotten.
+member has done since. A fetch notes both files that the folder may be left with, so that neither passes for the
+member's edit. Attempts end when their path is next recorded or forgotten.
 
 A plan holds only the steps that can start now, in any order. The caller carries some out, looks again, and asks for a
 new plan. So no list of work is kept, and being killed is no special case. The trees may be out of date, since each step
@@ -214,7 +215,10 @@ class _Planning:
         return steps
 
     def _confirm(self, path: str) -> Step | None:
-        remote, was = self._remote.get(path), self._synced.get(path)
+        here, remote, was = self._local.get(path), self._remote.get(path), self._synced.get(path)
+        for agreed in (attempt.agreed for attempt in self._attempts[path] if attempt.agreed):
+            if here and _is_same(here, agreed.local) and not has_changed(here, agreed.local):
+                return Step(Do.RECORD, path, agreed.local, agreed.remote, was)
         if not remote:
             return None
         for attempt in self._attempts[path]:

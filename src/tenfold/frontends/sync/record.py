@@ -5,7 +5,7 @@ That is safe, as is losing the whole database: what both sides seem to have chan
 """
 
 import sqlite3
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
@@ -41,12 +41,12 @@ def _decode(raw: bytes) -> Synced:
 
 def _encode_attempt(attempt: Attempt) -> bytes:
     sent = attempt.sent and (attempt.sent.kind.value, *astuple(attempt.sent)[1:])
-    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable])
+    return msgspec.msgpack.encode([sent, attempt.to, attempt.executable, attempt.agreed and _encode(attempt.agreed)])
 
 
 def _decode_attempt(raw: bytes) -> Attempt:
-    sent, to, executable = msgspec.msgpack.decode(raw)
-    return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable)
+    sent, to, executable, agreed = msgspec.msgpack.decode(raw)
+    return Attempt(sent and Local(Kind(sent[0]), *sent[1:]), to, executable, agreed and _decode(agreed))
 
 
 def _update(table: dict[str, _T], changes: Mapping[str, _T | None]) -> None:
@@ -88,8 +88,11 @@ class Record:
         ended = (path for path, node in nodes.items() if not (node and node.local.content == UNKNOWN))
         self._write(nodes, {path: [] for path in ended if path in self.attempts})
 
-    def move(self, top: str, to: str | None) -> dict[str, Synced]:
-        """Gives a path and all under it a new place, or with None forgets them. Returns them as they were."""
+    def move(self, top: str, to: str | None, begun: Sequence[Attempt] = ()) -> dict[str, Synced]:
+        """Gives a path and all under it a new place, or with None forgets them. Returns them as they were.
+
+        The attempts that are `begun` are noted for the old path in the same commit.
+        """
         with self._explaining():
             within = self._run(f"SELECT path FROM synced WHERE {_WITHIN}", (top,))
             old = {path: self.synced[path] for (path,) in within} if top else dict(self.synced)
@@ -99,7 +102,7 @@ class Record:
             nodes |= {to + path[len(top) :]: node for path, node in old.items()}
             carried = {to + at[len(top) :]: [one for one in self.attempts[at] if not one.to] for at in attempts}
             attempts |= {path: [] for path in nodes if path in self.attempts} | carried
-        self._write(nodes, attempts)
+        self._write(nodes, attempts | {top: list(begun)} if begun else attempts)
         return old
 
     def forget_missing(self, present: Container[str]) -> None:

@@ -1,8 +1,8 @@
 """Carrying out one step of a plan.
 
 Each step changes one side, and only then records the new agreement. If it is cut off between the two, the next plan
-finds the same change on both sides, or finds the attempt that was noted before the grid was changed. Each checks at the
-last moment that it destroys only what the plan saw.
+finds the same change on both sides, or finds the attempt that was noted before the change. Each checks at the last
+moment that it destroys only what the plan saw.
 """
 
 import asyncio
@@ -216,14 +216,14 @@ class Steps:
         if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
-        if mine and not has_changed(mine, was):
-            with self._forgetting(step):
+        if mine and step.synced and not has_changed(mine, was):
+            with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
                 self._folder.replace(place, mine, incoming, theirs.content)
             await _make_durable(place)
             return self._agree(step, theirs, remote)
         if mine:
             await self._set_aside(step)
-        with self._forgetting(step):
+        with self._forgetting(step, Synced(theirs, remote)):
             self._folder.add(incoming, place)
         await _make_durable(place)
         self._record.put({step.path: Synced(theirs, remote)})
@@ -315,9 +315,12 @@ class Steps:
         self._record.forget_missing(self._local.nodes)
 
     @contextmanager
-    def _forgetting(self, step: Step) -> Iterator[None]:
-        """Around a change that must never be taken for the member's own. If it is cut off, the sides are compared."""
-        if forgotten := self._record.move(step.path, None):
+    def _forgetting(self, step: Step, *outcomes: Synced) -> Iterator[None]:
+        """Around a change that must never be taken for the member's own.
+
+        If it is cut off, the one of the `outcomes` that the folder shows is recorded. Otherwise the sides are compared.
+        """
+        if forgotten := self._record.move(step.path, None, [Attempt(agreed=outcome) for outcome in outcomes]):
             self._record.flush()
         try:
             yield
@@ -326,15 +329,19 @@ class Steps:
             raise
 
     def _agree(self, step: Step, local: Local, remote: Remote) -> None:
-        """On the content alone. A change of mode stays to be seen."""
-        if was := step.synced:
-            settled = local.settled and local.executable == was.local.executable
-            local = replace(local, executable=was.local.executable, settled=settled)
-            remote = replace(remote, executable=was.remote.executable)
-        self._record.put({step.path: Synced(local, remote)})
+        self._record.put({step.path: _agreement(step, local, remote)})
 
     def _new_place(self, path: str) -> str:
         return os.path.join(self._local.on_disk(parent_of(path)), self._remote.spelling(path))
+
+
+def _agreement(step: Step, local: Local, remote: Remote) -> Synced:
+    """On the content alone. A change of mode stays to be seen."""
+    if was := step.synced:
+        settled = local.settled and local.executable == was.local.executable
+        local = replace(local, executable=was.local.executable, settled=settled)
+        remote = replace(remote, executable=was.remote.executable)
+    return Synced(local, remote)
 
 
 def _taken(kind: Kind | None) -> OSError:

@@ -52,7 +52,7 @@ class Synced(msgspec.Struct, frozen=True, gc=False):
 
 
 class Attempt(msgspec.Struct, frozen=True, gc=False):
-    """A change to a path on the grid that was begun, and may have taken effect. One field is set."""
+    """A change to a path that was begun, and may have taken effect. One field is set."""
 
     sent: Local | None = None
     """What was saved or added."""
@@ -60,6 +60,8 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     """Where it was moved."""
     executable: bool | None = None
     """What its mode was set to."""
+    agreed: Synced | None = None
+    """A fetch was putting a file in place. This holds if the folder has that very file, unchanged."""
 
 
 def parent_of(path: str) -> str:
