@@ -98,6 +98,12 @@ class Member:
         """Through the read cap, which finishes nobody's work."""
         return {line.rstrip("/") for line in insist(self.grid, "ls", "-r", self.view).splitlines()}
 
+    def has(self, name):
+        """`ls -r` shows what is in a directory under only one of its names, and a move that is cut off leaves two."""
+        parent, _, last = f"{self.view}/{name}".rpartition("/")
+        result = self.grid.run("ls", parent)
+        return result.returncode == 0 and last in {line.rstrip("/") for line in result.stdout.decode().splitlines()}
+
     def choose(self, names):
         """A command, and the names that it may change. Folders' names start with d, and files' with f."""
         pick, new = self.random.choice, self.random.randbytes(3).hex()
@@ -141,7 +147,7 @@ class Member:
         if code not in (0, *NOT_APPLIED) or {*touched} & self.unsure:
             self.unsure.update(touched)
         if words[0] == "mv" and touched[0] in names and not self.unsure.isdisjoint(touched):
-            assert {*touched} & after, f"a move of {touched} left neither name"
+            assert {*touched} & after or any(map(self.has, touched)), f"a move of {touched} left neither name"
         return after
 
     def work(self, deadline):
