@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import tenfold
 from tenfold.grid.layout import MEMBER
@@ -22,8 +23,8 @@ from tests.live_grid import LiveGrid, wait_for
 SEGMENT_BYTES = 128 << 10
 QUIET_S = 8
 """Long enough for notices to go out, and for every store to write a checkpoint."""
-RENEWAL_S = 40
-"""Long enough for every holder to take its turn in a new generation."""
+RENEWAL_S = 200
+"""Long enough for every group, and every holder in it, to take its turn in a new generation."""
 
 
 def lose_seven_disks(servers):
@@ -39,7 +40,7 @@ def lose_seven_disks(servers):
 
 
 def change_the_roster(servers):
-    """Leaves an added server, a retired one, a quota, a revoked member and a change of address.
+    """Leaves an added server, a retired one, a quota, a revoked member, a contact and a change of address.
 
     Returns an unused invitation.
     """
@@ -48,6 +49,7 @@ def change_the_roster(servers):
     servers.cli("coop", "quota", "Zoë", "1 GB", *cooperative)
     servers.cli("coop", "invite", "Sam", *cooperative)
     servers.cli("coop", "revoke", "Sam", *cooperative)
+    servers.cli("coop", "change", "server-1", "--contact", "amal@example.org", *cooperative)
     servers.add(1)
     servers.cli("coop", "retire", "server-9", *cooperative)
     servers.cli("publish", servers.folder / "cooperative" / "roster")
@@ -99,6 +101,45 @@ def make_names(grid):
     return {"linked": ["names:first", "names:inner/second"], "decomposed": decomposed}
 
 
+def make_spliced_files(grid):
+    """One file with its table of extents in the header, and one with pages. Both are mostly holes, to stay small."""
+    spliced, rng = [], random.Random(2)
+    for depth in range(2):
+        file, content = grid.create(start := rng.randbytes(9000)), bytearray(start).ljust(4 << 20, b"\0")
+        file.truncate(len(content))
+        for offset in 5000, *range(SEGMENT_BYTES + 77, len(content), SEGMENT_BYTES):
+            file.splice(offset, 10, data := rng.randbytes(100))
+            content[offset : offset + 10] = data
+            with file.snapshot() as snapshot:
+                if snapshot.twin.layout.depth == depth:
+                    break
+        spliced.append({"cap": str(file.cap), "sha256": hashlib.sha256(content).hexdigest(), "depth": depth})
+    return {"spliced": spliced}
+
+
+def make_pointers(grid):
+    """A name that was saved twice by renaming, and one that was then unshared. Returns the caps given out before."""
+    grid.aliases.add("saves", grid.create(directory=True).cap)
+    caps = {}
+    for name in "letter", "private":
+        (path := grid.path(f"saves:{name}")).create(b"first")
+        caps[name] = [str(cap := path.cap()), str(cap.read_cap())]
+        for content in b"second", b"third":
+            (draft := grid.path("saves:draft")).create(content)
+            draft.rename(path)
+    grid.path("saves:private").unshare()
+    return {"pointer": caps["letter"], "unshared": caps["private"]}
+
+
+def make_synced_folder(servers):
+    """Leaves a directory with a change log, and its local folder with a database."""
+    (folder := servers.folder / "synced" / "inner").mkdir(parents=True)
+    (folder / "plan").write_text("dig")
+    (folder.parent / "list").write_text("twine")
+    servers.cli("alias", "create", "synced")
+    servers.cli("sync", "synced:", folder.parent, "--once")
+
+
 def rekey(servers):
     """Shuts out the grid's own device, and gives it the new key. Returns the recovery code that it had before."""
     cooperative, other = ("--dir", servers.folder / "cooperative"), ("--home", servers.folder / "other-home")
@@ -146,6 +187,14 @@ async def describe_views(folder):
         return stored_views(store)
 
 
+async def bury_deleted_files(folder, index):
+    """As a server does by itself after thousands of deletions."""
+    with mock.patch("tenfold.store.cleaner.DEAD_ROW_BYTES", 0):
+        async with store_of(folder, index):
+            await asyncio.sleep(QUIET_S)
+    assert any((folder / "data" / str(index)).glob("graves-*"))
+
+
 def catalog_of(folder):
     """It changes at each checkpoint."""
     return {path.name: path.read_bytes() for path in folder.glob("catalog-*")}
@@ -156,10 +205,11 @@ def fill(servers):
     expected |= {"invitation": change_the_roster(servers), "recovery_code": servers.cli("recovery-code").text}
     with tenfold.connect_blocking(servers.home) as grid:
         contents, expected["symlinks"] = make_files(grid)
-        expected |= make_names(grid)
+        expected |= make_names(grid) | make_spliced_files(grid) | make_pointers(grid)
+        make_synced_folder(servers)
         (deleted := grid.create(b"gone")).delete()
         expected["deleted"] = str(deleted.cap)
-        for alias in "home:", "names:":
+        for alias in "home:", "names:", "saves:", "synced:":
             servers.cli("repair", "-r", alias)
         leave_a_receipt(servers, "home:empty")
         time.sleep(QUIET_S)
@@ -187,6 +237,8 @@ def main(archive):
     with tempfile.TemporaryDirectory() as scratch:
         with LiveGrid(Path(scratch, "grid")) as servers:
             expected = fill(servers)
+        expected["buried"] = max({*expected["files"]["home:ledger"]["holders"]} - {expected["killed"]})
+        asyncio.run(bury_deleted_files(servers.folder, expected["buried"]))
         expected["views"] = asyncio.run(describe_views(shutil.copytree(servers.folder, Path(scratch, "copy"))))
         (servers.folder / EXPECTED_FILE).write_text(json.dumps(expected, indent=2))
         pack(servers.folder, archive)
