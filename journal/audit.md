@@ -348,3 +348,26 @@ three minutes. On eb37830 it was stopped after 16, with three of its four turns 
 Not shown from outside: several machines and real power loss; renames through WebDAV; a device that is forked or rolled back while it runs;
 a device that floods its own line; blocked or doubled datagrams in the field; a synced folder that goes missing; and each row of
 [the promises](../docs/promises.md) whose last column is empty.
+
+### Repeated on new seeds
+
+No run gave a wrong answer or lost a confirmed edit. Three scripts and two schedules failed.
+
+| Run | Commit | Seeds | Confirmed edits | Result |
+|---|---|---|---|---|
+| 76 scripts | 5a806f5 to 42051fe | 15010 | | 74 held. **`synced_folders` and `killed_commands` failed** |
+| `returning_servers`, at 4 Mbit/s | 0e9bcfe | 15001 | | Held, in 17 minutes |
+| `synced_folders` after its fix; both of the synced folder's | a33af82; c64bed5 | 15010; 15011 | | Held |
+| The 48 other scripts that had run before the fixes | 42051fe | 15040 | | 47 held. **`caps_follow_editors` failed** |
+| `any`; the field; `lies` | 5a806f5; d17c9e3; d17c9e3 | 15021 to 15023 | 7,377; 5,705; 8,841 | Held |
+| `three`; `damage`; `outages` on 22 servers | c64bed5; 42051fe; 42051fe | 15024 to 15026 | 10,167; 10,151; 8,271 | Held |
+| `python -m tests.chaos 100` | 42051fe | | 18,631 | No violation |
+| 5,000, 4,000 and 2,000 schedules | 7d4cfe1; d17c9e3; 42051fe | From 31000000; 32000000; 33000000 | | **One failed in each of the first two** |
+
+| Failure | Cause | Change |
+|---|---|---|
+| `synced_folders`: a conflict copy of a file that one device alone had changed | Another device was killed during a fetch, after it had forgotten the path's record and before it replaced the file | a33af82 |
+| Seed 31004472: over 200 claims to one server at once | A new session repeated four minutes of unanswered requests | 2ae6577 |
+| `killed_commands`: a move seemed to leave neither name | The script's. An interrupted move had left the target directory with two names, and `ls -r` enters it once. This is inferred from the log of commands, and shown on a fresh grid | c64bed5: it also lists the parent |
+| `caps_follow_editors`: 9,783 bytes stayed charged | One file had its deletion on all ten servers and the notice on none. All ten were killed 0.3 s after the deletion was numbered | **Not fixed.** A directory would have to keep the row until seven have the notice on disk |
+| Seed 32002549: a move left a chunk on nine servers | `recovery.replacement` accepts a version above the floor from a holder that lacks the floor's own | **Not fixed.** Requiring that copy might keep a retiring server from handing over a file whose writer died before its notice |
