@@ -5,11 +5,14 @@ import asyncio
 import pytest
 
 from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.format.refusal import Reason
+from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
-from tenfold.protocol.wire.messages import Announce, Look, Write
+from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
+from tests.simulation.test_meddling_servers import always
 from tests.simulation.world import simulated
 
 YEAR_S = 365 * 86400
@@ -68,6 +71,34 @@ async def test_a_read_does_not_return_a_version_that_a_later_save_may_drop(world
     world.network.partition([writer.device], holders[:3])
     await writer.append(b"B")
     assert await reader.read() == b"_B"
+
+
+@pytest.mark.parametrize(
+    ("sign", "late_s"), [("a slow claim", 4), ("slow holders", 4), ("an overloaded holder", 4), ("slow holders", 60)]
+)
+@simulated(converges=False)
+async def test_a_read_waits_for_a_rival_that_is_only_slow(world, sign, late_s):
+    """Four holders have an edit. A rival who has not seen it saves over it, but takes longer than a read's 3 s."""
+    file, holders = await unrepaired_file(world)
+    loser, rival, reader = Hand(world, file), Hand(world, file), await world.device().open(file.cap)
+    base = (await loser.look(holders[0])).head
+    lost, won = loser.sign(base, b"lost"), rival.sign(base, b"won", base.sequence + PROMISED + 2)
+    for server in holders[:4]:
+        await loser.send(lost, server)
+    for server in holders[4:9]:
+        assert await rival.claim(server, won.header.sequence)
+    if sign == "an overloaded holder":
+        always(holders[9], Look, Refused(Reason.OVERLOADED))
+    for server in holders if sign == "slow holders" else ():
+        server.latency_s = 0.3
+    reading = asyncio.ensure_future(outcome(reader.read()))
+    await asyncio.sleep(1)
+    if sign == "a slow claim":
+        assert await rival.claim(holders[9], won.header.sequence)
+    await asyncio.sleep(late_s)
+    await asyncio.gather(*(rival.send(won, server) for server in holders))
+    found = await reading
+    assert found == b"won" if late_s < 10 else isinstance(found, UnavailableError)
 
 
 @simulated()

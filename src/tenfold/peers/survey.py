@@ -12,7 +12,7 @@ from tenfold.peers.gathering import EDITED_CHUNKS
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
-from tenfold.peers.timing import LATE_S, MOMENT_S
+from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.peers.viewless import VIEW_BYTES, Viewless
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import Answer, Choice, Source, Verdict
@@ -194,6 +194,17 @@ class Survey(Round):
     def is_settled(self, header: Header) -> bool:
         """Whether every later version will descend from this one."""
         return header.version == self.choice.floor or reading.is_acknowledged(self._heard(), header)
+
+    def may_yet_settle(self, header: Header) -> bool:
+        """Whether it is undecided only because writers or holders are slow, and not because they are gone."""
+        if self.is_settled(header):
+            return False
+        first, servers = self.answers, self.holders.servers
+        return (
+            any(later.highest() > first[later.server].highest() for later in self._later if later.server in first)
+            or bool(self.shed or self.peers.crowding.among(servers))
+            or quorum_round_trip_s(map(self.peers.link, servers)) > LATE_S / 6
+        )
 
     def highest(self) -> int:
         return max((answer.highest() for answer in self.answers.values()), default=0)

@@ -135,7 +135,7 @@ class Finder:
             last = self.latest
             beside = last.fetch_beside(hint, chunks) if last and hint[1] and not last.header.plain else None
             header = await survey.decide(floor, returned=self._returned)
-            if header:
+            if header and (header.version == self._returned or not survey.may_yet_settle(header)):
                 self._returned = header.version
                 snapshot = await self.snapshot_of(survey, header, offered=header.id != have)
                 if beside and last and last.header.id == header.id:
