@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.errors import DeletedError
+from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.world import simulated
 
@@ -55,3 +56,19 @@ async def test_a_buried_file_stays_deleted_on_new_disks_when_its_old_shares_retu
         assert isinstance(await outcome((await world.device().open(file.cap)).read()), DeletedError)
         for server in world.servers:
             assert [copy.header.deleted for copy in (await server.state(file.cap.index)).copies] == [True]
+
+
+@simulated()
+async def test_a_deletion_frees_its_space_although_every_holder_is_killed_just_afterwards(world):
+    file = await world.device().create(b"x")
+    await file.delete()
+    await asyncio.sleep(0.2)
+    for server in world.servers:
+        server.kill()
+    for server in world.servers:
+        server.start()
+    await asyncio.sleep(60)
+    hand = Hand(world, file)
+    for server in hand.holders:
+        state = await hand.look(server)
+        assert state.floor() == state.head.version

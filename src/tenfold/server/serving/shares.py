@@ -45,6 +45,11 @@ class Need(msgspec.Struct, frozen=True):
     rotten_share: int | None = None
 
 
+def _is_deleted(state: FileState) -> bool:
+    """The next save makes up for a lost notice. A deletion has no next save, and its space would stay taken."""
+    return any(header.deleted for header in state.headers())
+
+
 def _wake(waiter: asyncio.Future[None]) -> None:
     if not waiter.done():
         waiter.set_result(None)
@@ -128,12 +133,14 @@ class Shares:
             self._believe(notice)
             if state.high < notice.saved:
                 self.needs.put_nowait(Need(notice.index))
+            if _is_deleted(state):
+                await self.store.durable(notice.index)
 
     def _believe(self, notice: Notice) -> None:
         self.peers.verified(notice.raw)
         old = self.store.head(notice.index)
         if (old.copies or old.doubts) and (new := accept.with_notice(old, notice)) is not old:
-            self._save(notice.index, new, None, lazy=True)
+            self._save(notice.index, new, None, lazy=not _is_deleted(old))
 
     def _save(self, index: bytes, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
         self.store.save(index, state, delta, lazy=lazy)
