@@ -29,6 +29,9 @@ A connected device gained nothing from either. Its time goes on disks and on nee
 The price is code and processor time. `net/` grew from 1,486 to about 3,070 lines, since it now does what the kernel and OpenSSL did, and on loopback a save
 costs the device more than before.
 
+On a quiet machine with 30 servers, the finished design did help a connected device too. Over six seeds, alternately with 0.2.0, its p99 went from 314–390 ms to 275–301,
+which is 2.20 to 2.40 times the floor's. A new device's first save went from about 400 ms to 240. Saves of 100 kB to 2 MB, which are now paced, became 11 to 30% slower.
+
 ## Decisions inside it
 
 **Remember requests, or make them all harmless to repeat?** A stateless server is simpler. But then every probe of a slow server repeats its work, which is the

@@ -66,3 +66,18 @@ only ever a candidate in a maximum.
 
 `test_a_writer_stops_building_on_a_version_that_the_other_servers_cannot_get` had a version on five servers, three of them rotten, and
 expected a writer to pass it over. That is exactly a save with two liars. It now expects "unavailable", and that `replace` ends it.
+
+## Slow is not gone
+
+The rule that four witnesses are enough after 3 s was meant for two devices that had both stopped. With 30 servers and all devices on 8 cores, the field's checker found
+reads that showed an append which was then dropped, in 4 runs of 16. The first guess was reads with six witnesses, since overloaded holders refuse. But every such read had taken over 3 s.
+The rival had not stopped. Its claim and its write took that long. 0.2.0 has the same rule, and probably hid it by failing such operations early.
+
+| Rule | Runs with a read that did not stay |
+|---|---|
+| Four witnesses after 3 s | 4 of 16 |
+| While a claim or version has newly appeared, a holder is overloaded, or the holders are slow: ask again, and return it only at the timeout | 3 of 16, on busier hosts. Two of them were reads of 12 and 22 s |
+| The same, but say "unavailable" at the timeout. Chosen | WCRESULT |
+
+The price is that one liar can plead overload, and keep such a version unreadable until the next save. Judging slowness by the time above the least round trip would spare very slow lines,
+but a new device has no quick sample to compare with. The case is narrowed and not decided: a rival that sleeps for 3 s on a calm grid can still wake and win.
