@@ -101,6 +101,37 @@ async def test_a_read_waits_for_a_rival_that_is_only_slow(world, sign, late_s):
     assert found == b"won" if late_s < 10 else isinstance(found, UnavailableError)
 
 
+@pytest.mark.parametrize("sign", ["slow holders", "an overloaded holder"])
+@simulated(converges=False)
+async def test_slowness_does_not_hide_a_save_whose_notice_is_lost_while_four_holders_are_down(world, sign):
+    file, holders = await unrepaired_file(world)
+    world.hold(Announce)
+    await file.append(b"saved")
+    await asyncio.sleep(1)
+    for server in holders[6:]:
+        server.kill()
+    if sign == "an overloaded holder":
+        always(holders[5], Look, Refused(Reason.OVERLOADED))
+    for server in holders if sign == "slow holders" else ():
+        server.latency_s = 0.3
+    assert await (await world.device().open(file.cap)).read() == b"_saved"
+
+
+@simulated(converges=False)
+async def test_a_new_watch_outlasts_an_undecided_version_on_slow_holders(world):
+    file, holders = await unrepaired_file(world)
+    hand = Hand(world, file)
+    undecided = hand.sign((await hand.look(holders[0])).head, b"undecided")
+    for server in holders[:4]:
+        await hand.send(undecided, server)
+    for server in holders:
+        server.latency_s = 0.3
+    watching = asyncio.ensure_future((await world.device().open(file.cap)).watch([]))
+    await asyncio.sleep(100)
+    assert not watching.done()
+    watching.cancel()
+
+
 @simulated()
 async def test_a_read_that_meets_a_save_on_its_way_waits_only_for_that(world):
     file, holders = await unrepaired_file(world)

@@ -200,9 +200,12 @@ class Survey(Round):
         if self.is_settled(header):
             return False
         first, servers = self.answers, self.holders.servers
+        overloaded = self.peers.crowding.among(servers)
+        if len(self.counted) + self.shed < reading.WRITE_QUORUM:
+            return len(overloaded) >= TOO_MANY_SHED  # Otherwise the others are away, and asking again shows no more.
         return (
             any(later.highest() > first[later.server].highest() for later in self._later if later.server in first)
-            or bool(self.shed or self.peers.crowding.among(servers))
+            or bool(self.shed or overloaded)
             or quorum_round_trip_s(map(self.peers.link, servers)) > LATE_S / 6
         )
 
