@@ -159,3 +159,40 @@ library's, which hands over one record for each call. The profiles are flat.
 
 Half of a small command's time goes on starting Python and its libraries (`bench/commands.py`). The mount reads the version that it opened, so its small
 reads need no quorum.
+
+## 900 servers
+
+900 servers ran on 36 virtual machines (8 AMD EPYC cores, 32 GiB and one virtual disk each), and 2,000 devices on 25 more (4 cores each). From the
+devices, 33% of the servers were 28 ms away, 36% 50, 25% 100 and 6% 250, with 0.2 to 1% of packets lost each way. Between two servers it was the sum of theirs.
+Bandwidth was not capped, and the disks were not hard disks. The network was a user-space tunnel, which used some of those cores. TLS, validation and
+fsync were on, with default settings. The scenario was `long-storm`, and **the history checker found nothing**.
+
+| Calm | Saves: median / p99 ms | Reads | Confirmed | Servers' cores |
+|---|---|---|---|---|
+| 1,500 saves and 1,500 reads a second | 118 / 574 | 58 / 317 | All | 94 |
+| 3,000 and 3,000. The record of 13% of them was lost, when two machines ran out of memory later | 109 / 510 | 54 / 311 | All | 102 |
+| About 2,800 and 2,800, probably on busier hosts. The record of 2,350 and 2,370 is left | 138 / 1,040 | 76 / 379 | 99.97% of saves | 133 |
+
+A save on a device with no connections took 293 / 1,061 ms in the first of these. The target for a LAN, a save p99 of 50 ms, was not measured with this release.
+
+### The storm
+
+135 servers picked at random are paused, so they close nothing and answer nothing. Then 81 of them return: a third each with current, old and empty
+disks. Last, the keeper revokes the other 54. This run had `--load 0.5 --pace 0.7`, and read all 100,000 files back.
+
+![Save p99, saves confirmed, and files by number of shares through a storm](scale-0.2.0-storm.png)
+
+| Phase | Saves: median / p99 ms | Confirmed | Reads |
+|---|---|---|---|
+| The first 21 s | 168 / 8,831; files that keep seven holders, 165 / 1,243 | All | 105 / 3,154 |
+| The next 105 s | 144 / 1,486, which is 2.6 times calm. The target is 2 | All | 103 / 647 |
+| Servers return, 42 s | 144 / 1,082 | All | 103 / 598 |
+| After the revocation, 168 s | 179 / among the failures | **98.6%** | 109 / 14,204; 99.7% confirmed |
+
+- **The revocation overloads the grid.** Every stand-in copies at once, with no limit on bandwidth, and every device works out the new placement. Most failures were refusals for overload.
+  The counts of shares dip meanwhile, probably because slow servers miss the count.
+- **Repair had not finished** when the run ended: 94% of the files showed ten shares, and 4% nine. About 1.3% showed fewer than seven to a count that waits
+  only 1.5 s for new connections. All of those were then read whole.
+- **At the full load the storm is not handled.** Each of the harness's processes has twenty devices, and they fell behind by seconds. In two runs the save p99 was
+  over a minute, and up to 4% of saves failed. Two faults that these showed have been mended, and the full load has not been run since.
+

@@ -77,7 +77,10 @@ The rival had not stopped. Its claim and its write took that long. 0.2.0 has the
 |---|---|
 | Four witnesses after 3 s | 4 of 16 |
 | While a claim or version has newly appeared, a holder is overloaded, or the holders are slow: ask again, and return it only at the timeout | 3 of 16, on busier hosts. Two of them were reads of 12 and 22 s |
-| The same, but say "unavailable" at the timeout. Chosen | WCRESULT |
+| The same, but say "unavailable" at the timeout. Chosen | 0 of 12, on 7 cores |
 
 The price is that one liar can plead overload, and keep such a version unreadable until the next save. Judging slowness by the time above the least round trip would spare very slow lines,
 but a new device has no quick sample to compare with. The case is narrowed and not decided: a rival that sleeps for 3 s on a calm grid can still wake and win.
+
+The first form of that rule also applied with four holders down, and to `watch`. An independent reading showed that it made a confirmed save unreadable on a slow line if its notice was lost. It now
+applies only where seven are in reach, or four are overloaded.

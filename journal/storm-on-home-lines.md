@@ -57,3 +57,21 @@ Of about 100,000 on the code of the second run, 14 failed, and none with a wrong
 | 1 | An unconfirmed version on exactly three servers, one of which rots, and then a power cut: reads stay unavailable | Not mended |
 
 After those two changes, 13,000 more had no failure.
+
+## With datagrams
+
+Three runs at the full load, on 900 servers. [The manual](../docs/scale.md) has the last.
+
+| Devices' processes | Calm | Storm | After the revocation |
+|---|---|---|---|
+| 49 of 112; the others started too late, and the run was stopped | | Saturated | |
+| 112 on 16 machines | 85% of saves confirmed | 66% | 44% |
+| 204 on 34 machines | All; 141 / 686 ms | 95% | 47% |
+
+A profile in the first found 45% of a device's time in `find_relay`, which looked at all 900 links for every probe. It now looks at the file's ten.
+
+That was not the whole cause. In the second run the devices' processes were saturated before any server had failed. At half the load they used 32 cores, where 0.2.0's had used 22. Once a process is behind,
+its timers fire before it has read the replies. It then probes, dials and asks relays, and one machine had 131,000 closed TCP connections. The budget for repeats is one device's, so it does not protect a process that has eighteen.
+Putting a probe off when its timer fires late was tried on one machine with 150 servers. That machine showed no collapse with or without it, so nothing was learnt, and it was not kept.
+
+Making groups renew in turn stopped the failures after a revocation on 40 servers, and did not on 900. What the servers spend their time on then has not been profiled. That comes first, and then the late timers.
