@@ -83,4 +83,5 @@ The price is that one liar can plead overload, and keep such a version unreadabl
 but a new device has no quick sample to compare with. The case is narrowed and not decided: a rival that sleeps for 3 s on a calm grid can still wake and win.
 
 The first form of that rule also applied with four holders down, and to `watch`. An independent reading showed that it made a confirmed save unreadable on a slow line if its notice was lost. It now
-applies only where seven are in reach, or four are overloaded.
+applies only where seven are in reach, or four are overloaded. With that, none of 22 runs had such a read. But more saves failed in them than in the first 16: 13% in the middle run, where
+there had been almost none. The hosts were busier, and the reads that ask again also add load. The two were not told apart.
