@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from tenfold.net.channel import Receiver
 from tenfold.net.packets import (
+    AMPLIFICATION,
     CLOSE,
     ECHO,
     GONE,
@@ -23,7 +24,7 @@ from tenfold.net.packets import (
     Keys,
     Packet,
 )
-from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, first_run, is_last, unit_set
 from tenfold.net.tcp import Stream
 from tenfold.net.udp import Address
 from tenfold.net.uplink import Path, Uplink
@@ -33,7 +34,6 @@ _NUMBERS = 1 << 16
 """How far a request's number may be ahead of one that has yet to come."""
 _MOST_REPEATS = 24
 _ENTRY_BYTES = 600
-_AMPLIFICATION = 3
 
 
 class Route:
@@ -52,7 +52,7 @@ class Route:
         self._send = send
 
     def note(self, length: int, cookie: int) -> None:
-        self.allowed_bytes += math.inf if cookie == self.cookie else _AMPLIFICATION * length
+        self.allowed_bytes += math.inf if cookie == self.cookie else AMPLIFICATION * length
 
     def send(self, *packets: bytes) -> None:
         if (length := sum(map(len, packets))) <= self.allowed_bytes:
@@ -246,7 +246,7 @@ class Answer:
 
     def _deliver(self, exchange: _Exchange, body: bytes) -> None:
         seen = self._seen | 1 << (exchange.number - self._lowest)
-        run = (~seen & (seen + 1)).bit_length() - 1
+        run = first_run(seen)
         self._lowest, self._seen = self._lowest + run, seen >> run
         self.receiver.on_frame(exchange.number, body)
 

@@ -76,7 +76,7 @@ class Call:
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
         self._carriers = Carriers(self, ways, self._known, uplink)
         self._weight = self._epoch = self._reopenings = 0
-        self._padding_bytes = 1 if self._known.cookie else _USUAL_REPLY_BYTES // 3
+        self._padding_bytes = 1 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         """Some is always sent. The system reports a refused opening only when the next datagram is."""
         self._began_at = self._now()
         self._returned_at = self._reopen_at = self._heard_at = self._probed_at = -math.inf
@@ -119,7 +119,7 @@ class Call:
             if self._known.needs_stream:
                 self._retest()
         elif not (self._known.cookie or self._epoch):
-            self._padding_bytes += max(0, reply_bytes // 3 - len(body))
+            self._padding_bytes += max(0, reply_bytes // packets.AMPLIFICATION - len(body))
             self._pad()
         request.unsent = request.whole
         if not self._epoch:
@@ -366,7 +366,7 @@ class Call:
     def _probe_all(self, due: list[_Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
         carriers = self._carriers
-        unopened = not self._epoch and now > self._began_at + max(_STUCK_S, 4 * self._known.round_trip.mean_s)
+        unopened = not self._epoch and now > self._began_at + self._stuck_s()
         if unopened or any(self._is_stuck(request, now) for request in due):
             carriers.doubt_datagrams()
             if carriers.stream.carrier and not carriers.stream.flights:
@@ -386,8 +386,10 @@ class Call:
     def _is_stuck(self, request: _Request, now: float) -> bool:
         """Whether datagrams may be failing it. A server that is merely slow must not be given streams to serve too."""
         probes = _STUCK_PROBES * (2 if self._heard_at > request.sent_at + self.least_s else 1)
-        late_s = max(_STUCK_S, 4 * self._known.round_trip.mean_s)
-        return bool(request.weight) and request.probes >= probes and now > request.sent_at + late_s
+        return bool(request.weight) and request.probes >= probes and now > request.sent_at + self._stuck_s()
+
+    def _stuck_s(self) -> float:
+        return max(_STUCK_S, 4 * self._known.round_trip.mean_s)
 
     def _probe(self, request: _Request, carrier: Carrier, now: float) -> None:
         request.probes += 1

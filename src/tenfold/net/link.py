@@ -51,6 +51,10 @@ class _Asked:
         self.repeated = 0
         """How many earlier sessions may have carried it out."""
 
+    def fail(self, rejection: Refused | None = None) -> None:
+        self.body = b""
+        asyncio.get_running_loop().call_soon(self.on_reply, rejection)
+
 
 class _Session:
     """A `Caller`. It passes on what it hears only while the link uses it, or is trying it."""
@@ -353,8 +357,7 @@ class Link:
         self._session, self._round_trip = session, session.known.round_trip
         for asked in waiting:
             if asked.left_at is not None and now > asked.left_at + DEAD_S:
-                asked.body = b""
-                asyncio.get_running_loop().call_soon(asked.on_reply, None)
+                asked.fail()
             else:
                 asked.repeated, asked.left_at = asked.repeated + 1, None
                 self._hand_over(asked)
@@ -374,8 +377,7 @@ class Link:
             self._dial_at = self._host.now() + self._redial_s
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for asked in self._clear():
-            asked.body = b""
-            asyncio.get_running_loop().call_soon(asked.on_reply, rejection)
+            asked.fail(rejection)
         if self._timer:
             self._timer.cancel()
             self._timer = None

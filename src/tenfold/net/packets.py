@@ -54,6 +54,9 @@ OVERHEAD_BYTES = _HEAD.size + 16
 UNIT_BYTES = DATAGRAM_BYTES - OVERHEAD_BYTES
 """A message is cut only at multiples of this."""
 
+AMPLIFICATION = 3
+"""An address that has not shown its cookie is sent at most this many times what has come from it."""
+
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _INFO = b"tenfold/1/opening"
 _KEY_BYTES = 32

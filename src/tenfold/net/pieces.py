@@ -14,6 +14,11 @@ def unit_set(units: int) -> bytes:
     return units.to_bytes((units.bit_length() + 7) // 8, "little")
 
 
+def first_run(bits: int) -> int:
+    """How many of the lowest bits are set."""
+    return (~bits & (bits + 1)).bit_length() - 1
+
+
 class Outgoing:
     __slots__ = ("body", "left_at", "number", "tag", "units", "unsent", "whole")
 
@@ -38,7 +43,7 @@ class Outgoing:
         """The next run of unsent units: where it begins, and its bytes."""
         first = (self.unsent & -self.unsent).bit_length() - 1
         run = self.unsent >> first
-        count = min((~run & (run + 1)).bit_length() - 1, most_units)
+        count = min(first_run(run), most_units)
         self.unsent = run >> count << (first + count)
         return first, memoryview(self.body)[first * UNIT_BYTES : (first + count) * UNIT_BYTES]
 
@@ -46,13 +51,17 @@ class Outgoing:
 class Incoming:
     """Pieces may come in any order, twice, and cut differently the second time."""
 
-    __slots__ = ("_pieces", "_whole", "have", "held_bytes", "length")
+    __slots__ = ("_pieces", "_whole", "have", "length")
 
     def __init__(self, length: int) -> None:
         self.length = length
-        self.have = self.held_bytes = 0
+        self.have = 0
         self._whole = (1 << units_in(length)) - 1
         self._pieces: dict[int, bytes] = {}
+
+    @property
+    def held_bytes(self) -> int:
+        return self.have.bit_count() * UNIT_BYTES
 
     def add(self, piece: Packet) -> bytes | None:
         """The message, if this completes it. A piece that does not fit is ignored."""
@@ -68,7 +77,6 @@ class Incoming:
             new = (at for at in range(count) if not self.have >> (first + at) & 1)
             self._pieces |= {first + at: body[at * UNIT_BYTES : (at + 1) * UNIT_BYTES] for at in new}
         self.have |= units
-        self.held_bytes = self.have.bit_count() * UNIT_BYTES
         return b"".join([self._pieces[at] for at in sorted(self._pieces)]) if self.have == self._whole else None
 
 

@@ -115,15 +115,13 @@ class Uplink:
         """Whether these units left at once. If not, the owner hears when they have. They never overtake `after`."""
         message.unsent = units
         carrier = path.carrier
-        if carrier and not carrier.reliable:
-            now = self.now()
-            has_room = not self._datagrams and self._free_at < now + _BURST_S
-            if (message.units == 1 and after not in path.small) or (has_room and self._fits(message, now)):
-                self.send_now(path, message, units)
-                return True
+        by_datagrams = carrier and not carrier.reliable
+        if by_datagrams and ((message.units == 1 and after not in path.small) or self._fits(message)):
+            self.send_now(path, message, units)
+            return True
         if message not in path:
             path.add(message, after)
-            if carrier and not carrier.reliable:
+            if by_datagrams:
                 self._datagrams.append((path, message))
         if carrier and carrier.reliable:
             self._streams.setdefault(path)
@@ -204,8 +202,11 @@ class Uplink:
         if self._streams and (not self._timer or (self.least_units and not flights)):
             self._pump()
 
-    def _fits(self, message: Outgoing, now: float) -> bool:
-        return max(self._free_at, now) + len(message.body) / self.pace.line_bytes_s < now + _BURST_S
+    def _fits(self, message: Outgoing) -> bool:
+        """Whether it can leave at once, with nothing to overtake."""
+        now = self.now()
+        sent_at = max(self._free_at, now) + len(message.body) / self.pace.line_bytes_s
+        return not self._datagrams and sent_at < now + _BURST_S
 
     def _wake(self) -> None:
         """In the next turn of the loop, by when a save has handed over all ten of its messages."""

@@ -18,7 +18,8 @@ was saved when the read began. That is why a read ends even while the file chang
 
 Check 3 cannot always be made. With fewer than seven witnesses in reach it is left out. If it is still open when the
 answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over. A
-reader that has waited that long for a version does not wait for it again.
+reader that has waited that long for a version does not wait for it again. While others are only slow, a reader
+takes neither way out: see `Survey.may_yet_settle`.
 
 A version is also passed over if a lower one under the same claim may have been saved in its place: see `twins.py`.
 Two things can still overrule the choice. A version from before the witnesses' era is never the one, because later ones
