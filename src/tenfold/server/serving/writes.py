@@ -8,7 +8,8 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
-from tenfold.format.tree import Node
+from tenfold.format.tree import Node, Span
+from tenfold.peers.fetch import compute
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
@@ -40,6 +41,20 @@ from tenfold.store.store import Delta, Run
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
+
+
+def _hashed(request: Write) -> tuple[list[Run], list[Span], dict[Node, bytes]]:
+    """A write's records with their leaves, where they lie, and the nodes that cover them."""
+    runs, spans, room_bytes = [], [], MAX_RUN_CHUNKS * RECORD_BYTES
+    written: dict[Node, bytes] = {}
+    for first, records in request.runs:
+        if (room_bytes := room_bytes - len(records)) < 0:
+            raise Refusal(Reason.TOO_LARGE, f"a write has at most {MAX_RUN_CHUNKS} chunks")
+        leaves = validate.leaves_of(records, request.share)
+        runs.append(Run(first, records, leaves))
+        spans.append((first, len(records) // RECORD_BYTES))
+        written |= tree.cover_hashes(first, leaves)
+    return runs, spans, written
 
 
 class Writes:
@@ -107,6 +122,11 @@ class Writes:
         if len(request.records) > MAX_RUN_CHUNKS * RECORD_BYTES:
             raise Refusal(Reason.TOO_LARGE, f"a part has at most {MAX_RUN_CHUNKS} chunks")
         if state.find(header.id, request.share):
+            if request.records:
+                check = partial(validate.check_records, header, request.share, request.first, request.records)
+                await compute(
+                    self._shares.peers.host, len(request.records) // RECORD_BYTES, partial(check, request.proof)
+                )
             return Done()  # Its commit needs no parts, and any reader could send these.
         sender = peer.admission.key
         upload = self.uploads.find(sender, header, request.share)
@@ -167,7 +187,10 @@ class Writes:
             if request.base and not state.find(request.base, share):
                 state = await self._bases.get(request, header)
             if isinstance(request, Write):
-                reply = await self._shares.change(index, partial(self._written, request, header), answer)
+                rule: Rule = partial(self._written, request, header)
+                if request.base and not state.find(request.base, share) and (held := state.copy(header.id, share)):
+                    rule = await self._repeated(request, held)
+                reply = await self._shares.change(index, rule, answer)
             else:
                 rule = await self._committed(peer, request, header, state)
                 reply = await self._shares.change(index, rule, answer)
@@ -193,33 +216,31 @@ class Writes:
     def _written(self, request: Write, header: Header, state: FileState) -> Step:
         """Everything is checked against the two signed roots, so no disk read stands before the acknowledgement."""
         share = request.share
-        held = state.find(header.id, share)
-        if held and request.base and not state.find(request.base, share):
-            return state
         base = self._base_for(request, header, state)
-        runs, spans, added = [], [], 0
-        written: dict[Node, bytes] = {}
-        for first, records in request.runs:
-            if added * RECORD_BYTES + len(records) > MAX_RUN_CHUNKS * RECORD_BYTES:
-                raise Refusal(Reason.TOO_LARGE, f"a write has at most {MAX_RUN_CHUNKS} chunks")
-            leaves, count = validate.leaves_of(records, share), len(records) // RECORD_BYTES
-            runs.append(Run(first, records, leaves))
-            spans.append((first, count))
-            written |= tree.cover_hashes(first, leaves)
-            added += count
+        runs, spans, written = _hashed(request)
         change = validate.Change(base.header.chunks if base else 0, header.chunks, spans, request.holes)
         kept = change.check_kept(base.header if base else None, request.hashes)
         change.check(header, kept, written)
         delta = partial(Delta, header.id, share, header.chunks, runs=runs, holes=change.holes)
         hashes = tree.unpack(change.kept, kept)
-        if held:
+        if state.find(header.id, share):
             # The same again. Its records are written afresh, in case the first ones have rotted.
             return (
                 (accept.with_records(state, header.id, share, spans), delta(header.id, kept=hashes)) if runs else state
             )
-        self.admit(state, header, added, 0)
+        self.admit(state, header, tree.total(spans), 0)
         copy = accept.changed_copy(base, header, share, spans, change.holes)
         return accept.with_copy(state, copy), delta(request.base, kept=hashes)
+
+    async def _repeated(self, request: Write, held: Copy) -> Rule:
+        """A write of a version that is here without its base. The held copy's own hashes stand in for the base's."""
+        _, spans, written = _hashed(request)
+        validate.check_spans(sorted([*spans, *request.holes]), held.header.chunks)
+        if spans:
+            around = tree.around(sorted(spans), held.header.chunks)
+            hashes = await self._shares.hashes(held, around)
+            validate.check_tiling(held.header, dict(zip(around, hashes, strict=True)) | written)
+        return lambda state: state
 
     async def _committed(self, peer: Connection, request: Commit, header: Header, state: FileState) -> Rule:
         """Put the parts together. That reads the base's hashes, so the rule checks again what may have changed."""
