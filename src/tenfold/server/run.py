@@ -22,7 +22,7 @@ from tenfold.net.listener import MAX_STREAMS
 from tenfold.server.logs import log_to_stderr
 from tenfold.server.membership import found
 from tenfold.server.server import Server
-from tenfold.store.disk import FolderDisk
+from tenfold.store.disk import FolderDisk, Stalls
 from tenfold.store.errors import ForgottenError, StoreError
 from tenfold.store.store import Store
 
@@ -58,11 +58,12 @@ async def _run(folder: ServerFolder, on_listening: Callable[[], None]) -> None:
 async def _serve(folder: ServerFolder, stop: asyncio.Event, on_listening: Callable[[], None]) -> None:
     settings = folder.settings
     folder.check_mounted()
+    stalls = Stalls()
     async with AsyncExitStack() as stack:
-        store = Store.open(FolderDisk(settings.data), folder.disk_bytes)
+        store = Store.open(FolderDisk(settings.data, stalls), folder.disk_bytes)
         stack.push_async_callback(store.close)
         opened = _identity_of(settings.data)
-        keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER)))
+        keys = stack.enter_context(closing(FolderDisk(folder.path / PROGRESS_FOLDER, stalls)))
         host = Host()
         if settings.bandwidth_bytes_s:
             host.uplink.limit(settings.bandwidth_bytes_s)

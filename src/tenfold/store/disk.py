@@ -96,10 +96,20 @@ class _Descriptor:
         close(self.number)
 
 
+class Stalls:
+    """Until when nothing is written on the event loop. A server's folders share one: they may be on the same disk."""
+
+    def __init__(self) -> None:
+        self.wary_until = 0.0
+
+    def note(self, ended: float, took_s: float) -> None:
+        self.wary_until = min(max(self.wary_until, ended - CREDIT_S) + took_s * WARY_FACTOR, ended + MAX_WARY_S)
+
+
 class FolderDisk:
     """A real folder, locked against a second server until `close`."""
 
-    def __init__(self, path: str | os.PathLike[str]) -> None:
+    def __init__(self, path: str | os.PathLike[str], stalls: Stalls | None = None) -> None:
         self.path = Path(path)
         try:
             make_folder(self.path, 0o700)
@@ -113,7 +123,8 @@ class FolderDisk:
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
         self._quick_syncs = 0
-        self._wary_until = self._handover_s = 0.0
+        self._stalls = stalls or Stalls()
+        self._handover_s = 0.0
         self._owner = threading.get_ident()
         self._threads = Threads(MAX_THREADS)
 
@@ -168,7 +179,7 @@ class FolderDisk:
 
     def write_cached(self, name: str, offset: int, data: bytes) -> bool:
         descriptor, started = self._open.get(name), time.monotonic()
-        if descriptor is None or started < self._wary_until:
+        if descriptor is None or started < self._stalls.wary_until:
             return False
         try:
             return os.pwrite(descriptor.number, data, offset) == len(data)
@@ -194,8 +205,7 @@ class FolderDisk:
         """A throttled or failing disk is quick until it stalls, again and again. In a thread, large jobs take time."""
         took_s = time.monotonic() - started
         if took_s >= (QUICK_SYNC_S if threading.get_ident() == self._owner else STALL_S):
-            ended = started + took_s
-            self._wary_until = min(max(self._wary_until, ended - CREDIT_S) + took_s * WARY_FACTOR, ended + MAX_WARY_S)
+            self._stalls.note(started + took_s, took_s)
         return took_s
 
     def remove(self, name: str) -> None:
@@ -213,7 +223,7 @@ class FolderDisk:
         return os.urandom(length)
 
     def is_quick(self) -> bool:
-        return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= self._wary_until
+        return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= self._stalls.wary_until
 
     async def run(self, work: Callable[[], T]) -> T:
         result, ended = await self._threads.run(lambda: (work(), time.monotonic()))

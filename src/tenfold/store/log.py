@@ -183,17 +183,22 @@ class Log:
             frame = self._frames[0]
             small = frame.end - frame.offset <= MAX_INLINE_BYTES and frame.end + BLOCK_BYTES <= self.sizes[frame.file]
             if small and volume.write_now(self._write_frame, frame):
-                self._writing = False
+                stalled = self._writing = not volume.is_quick()
                 volume.arm.member_at = volume.loop.time()
                 self._advance()
                 # After the waiters have replied, and before the next commit.
-                volume.loop.call_soon(volume.write_now, self._write_trailer, frame)
+                if stalled:
+                    volume.spawn(self._write_in_turn(frame))
+                else:
+                    volume.loop.call_soon(volume.write_now, self._write_trailer, frame)
                 return
         if not volume.failure:
             volume.spawn(self._write_in_turn())
 
-    async def _write_in_turn(self) -> None:
+    async def _write_in_turn(self, without_trailer: _Closed | None = None) -> None:
         urgency.set(Urgency.LOG)
+        if without_trailer:
+            await self._volume.write(partial(self._write_trailer, without_trailer))
         await self._write_frames()
         self._writing = False
 
