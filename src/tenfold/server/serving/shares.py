@@ -20,7 +20,7 @@ from tenfold.peers.fetch import compute
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Announce
 from tenfold.server.serving import rot
 from tenfold.server.serving.notices import Notices, can_wait
 from tenfold.store.errors import CrampedError, DamagedError, DiskFullError
@@ -122,8 +122,8 @@ class Shares:
                 return await self._apply(index, rule)
         return old, new
 
-    async def take_notice(self, notice: Notice) -> None:
-        """It has not been verified."""
+    async def take_notice(self, request: Announce) -> None:
+        notice = Notice.parse(request.notice)
         state = await self.store.load(notice.index)
         if notice.saved <= state.floor() and notice.saved <= state.high:
             return

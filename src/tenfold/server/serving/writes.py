@@ -7,7 +7,7 @@ from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role, owner_of
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import Claim, Header, Notice, parse_statement
+from tenfold.format.statements import Claim, Header, parse_statement
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import compute
 from tenfold.protocol.file import accept
@@ -149,7 +149,7 @@ class Writes:
         return Resumed(inherited[:MAX_SPANS]) if inherited else Done()
 
     async def announce(self, peer: Connection, request: Announce) -> Done:
-        await self._shares.take_notice(Notice.parse(request.notice))
+        await self._shares.take_notice(request)
         return Done()
 
     def close(self) -> None:
