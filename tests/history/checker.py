@@ -9,6 +9,7 @@ from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
 SAVED_ON = 7
 NO_ID = "00" * 32
 READABLE_ON = 3
+TWIN_SPAN = 8
 
 
 def check(history):
@@ -26,7 +27,7 @@ def check(history):
         if history.complete:
             found += _quorums(made, holdings[file], SAVED_ON - history.liars)
     for held in holdings.values():
-        found += _servers_only_advance(held)
+        found += _servers_only_advance(held, history.siblings)
         if history.complete:
             states = [holding for holding in held if holding.whole]
             found += _nothing_dropped_early(states)
@@ -93,8 +94,11 @@ def _quorums(calls, holdings, needed):
         checked.add(holding.floor)
 
 
-def _servers_only_advance(holdings):
-    """On one disk a server never goes back: while it runs, from what it held; after a restart, from what it told."""
+def _servers_only_advance(holdings, siblings):
+    """On one disk a server never goes back: while it runs, from what it held; after a restart, from what it told.
+
+    Where devices have been copied, it may add a twin beneath one that it goes on knowing.
+    """
     in_run, on_disk, before = {}, {}, {}
     for holding in holdings:
         disk, run = (holding.server, holding.disk), (holding.server, holding.disk, holding.run)
@@ -108,7 +112,10 @@ def _servers_only_advance(holdings):
             if high and max(holding.known, holding.floor) < high:
                 yield Violation(check, f"{where} knows only {short(holding.known)}, after {short(high)}")
                 return
-        if run in before and (added := held - before[run]) and max(added) < in_run[run]:
+        added = held - before.get(run, held)
+        if siblings and added and in_run[run] in (*held, *holding.lost):
+            added = {version for version in added if version[0] <= in_run[run][0] - TWIN_SPAN}
+        if added and max(added) < in_run[run]:
             yield Violation("sequence lowered", f"{where} took {short(max(added))} after {short(in_run[run])}")
             return
         before[run] = held

@@ -3,7 +3,8 @@
 Every statement passed in has been verified, and every share proved by `format/validate.py`. Each function returns
 the next state and leaves the old one alone. Whether the owner has room is for `server/limits/quota.py` to say.
 
-1. A share is kept only if it is newer than any ever held, or is the same again.
+1. A share is kept only if it is newer than any ever held, or is the same again. A twin that has won counts as newer
+   than those that it has beaten.
 2. An older version is dropped only once its writer has signed that a newer one is saved, and this server's copy of
    that one has every chunk that the older copy has.
 3. A claim is granted only above every number already promised. A claim or version n promises the next few too.
@@ -21,10 +22,10 @@ from msgspec.structs import replace
 
 from tenfold.format import tree
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.format.statements import NO_ID, Claim, Header, Notice, Statement, Version
+from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Statement, Version
 from tenfold.format.tree import Span
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.twins import has_twin
+from tenfold.protocol.file.twins import Votes, are_twins, has_twin
 from tenfold.protocol.membership.view import Standing
 
 PROMISED = 16
@@ -36,7 +37,49 @@ MAX_GAPS = 2048
 
 
 def is_stale(state: FileState, header: Header) -> bool:
-    return header.version < state.high
+    return header.version < state.high and not _outranks(state, header)
+
+
+def _outranks(state: FileState, header: Header) -> bool:
+    """Whether all that this server has held above a version are twins that have lost to it."""
+    above = [other for other in state.headers() if header.version < other.version <= state.high]
+    floor, lost = state.floor(), state.twin_votes().lost
+    return (
+        header.version >= floor
+        and header.version not in lost
+        and any(other.version == state.high for other in above)
+        and all(are_twins(header, other) and (header.version == floor or other.version in lost) for other in above)
+    )
+
+
+def has_lost(state: FileState, header: Header) -> bool:
+    """Whether this server knows that a twin has won over a version, by a notice or by the holders' votes."""
+    floor = state.floor()
+    return header.version in state.twin_votes().lost or _is_twin_of_saved(state, header, floor)
+
+
+def _is_twin_of_saved(state: FileState, header: Header, floor: Version) -> bool:
+    return has_twin(header, (other for other in state.headers() if other.version == floor), floor)
+
+
+def with_votes(before: FileState, after: FileState) -> FileState:
+    """Vote against each version that is new in `after`, if a twin of it was known `before`."""
+    known, floor = list(before.headers()), before.floor()
+    if not any(has_twin(header, after.headers(), floor) for header in after.headers()):
+        return after
+    votes = before.twin_votes()
+    late = [header.version for header in after.headers() if header not in known and has_twin(header, known, floor)]
+    return replace(after, votes=Votes((*votes.against, *late), votes.lost))
+
+
+def without_votes(state: FileState) -> FileState:
+    """For a server whose slot may have acknowledged other twins than this disk has."""
+    return replace(state, votes=Votes((), state.votes.lost)) if state.votes and state.votes.against else state
+
+
+def with_losers(state: FileState, lost: tuple[Version, ...]) -> FileState:
+    votes = Votes(state.twin_votes().against, lost).since(state.floor())
+    return state if votes == state.votes else replace(state, votes=votes)
 
 
 def check_newer(state: FileState, header: Header) -> None:
@@ -46,8 +89,7 @@ def check_newer(state: FileState, header: Header) -> None:
 
 def is_superseded(state: FileState, header: Header) -> bool:
     """For a writer's version. The twin of a saved one can never be read, even if it is the higher."""
-    floor = state.floor()
-    return is_stale(state, header) or has_twin(header, (h for h in state.headers() if h.version == floor), floor)
+    return is_stale(state, header) or _is_twin_of_saved(state, header, state.floor())
 
 
 def check_room(state: FileState, header: Header) -> None:
@@ -80,7 +122,13 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
         return state
     check_newer(state, header)
     doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.id != header.id)
-    kept = pruned(FileState((*state.copies, copy), doubts, state.claim, state.notice, header.version, state.receipt))
+    copies, high = (*state.copies, copy), max(state.high, header.version)
+    if header.version < high:
+        copies = tuple(sorted(copies, key=lambda copy: copy.header.version))
+    kept = replace(state, copies=copies, doubts=doubts, high=high)
+    if has_twin(header, state.headers(), state.floor()):
+        kept = with_votes(state, kept)
+    kept = pruned(kept)
     if len(kept.copies) > 2 and not _fits(kept):
         raise Refusal(Reason.TOO_LARGE, "this file's unconfirmed versions no longer fit in a message")
     return kept
@@ -146,7 +194,7 @@ def without_doubt(state: FileState, header: Header) -> FileState:
 def without_share(state: FileState, share: int, version_id: bytes | None = None) -> FileState:
     """Give up or lose a share, of one version or of all. Having lost a version is not denying it."""
     gone = [copy for copy in state.copies if copy.share == share and version_id in (None, copy.header.id)]
-    state = replace(state, copies=tuple(copy for copy in state.copies if copy not in gone))
+    state = replace(state, copies=tuple(copy for copy in state.copies if copy not in gone), votes=state.twin_votes())
     for copy in reversed(gone):
         state = with_doubt(state, copy.header)
     return state
@@ -181,7 +229,11 @@ def pruned(state: FileState) -> FileState:
     notice = state.notice if state.notice and state.notice.saved == floor else None
     # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.
     claim = state.claim if state.claim and state.claim.sequence > floor.sequence else None
-    return FileState(copies, doubts, claim, notice, state.high, state.receipt if claim else None)
+    # Once no twin is left, the order of the copies says all.
+    votes = state.votes and state.votes.since(floor)
+    if votes == Votes() and not any(has_twin(c.header, (c.header for c in copies), NO_VERSION) for c in copies):
+        votes = None
+    return FileState(copies, doubts, claim, notice, state.high, state.receipt if claim else None, votes)
 
 
 def highest(state: FileState, besides: Header | None = None) -> Statement | None:

@@ -9,6 +9,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Version, parse_statement
 from tenfold.format.tree import Span
+from tenfold.protocol.file.twins import Votes, votes_by_order
 
 FILE_OVERHEAD_BYTES = 2048
 """Charged for every file and version besides its records, so that empty ones are not free."""
@@ -41,6 +42,7 @@ class _Stored(msgspec.Struct, array_like=True):
     receipt: Receipt | None = None
     missing: list[tuple[Span, ...]] = []
     """For each copy. Empty if all are complete."""
+    votes: Votes | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -59,6 +61,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     """The newest version that this server has ever held a share of."""
     receipt: Receipt | None = None
     """What this server acknowledged until it granted a claim, which may never be used."""
+    votes: Votes | None = None
+    """None unless it has met twins."""
 
     @property
     def head(self) -> Header | None:
@@ -83,6 +87,9 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
             if header.saved > floor:
                 floor = header.saved
         return floor
+
+    def twin_votes(self) -> Votes:
+        return self.votes or votes_by_order([copy.header for copy in self.copies])
 
     def copy(self, version_id: bytes, share: int) -> Copy | None:
         for copy in reversed(self.copies):
@@ -129,7 +136,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
             missing.append(copy.missing)
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
-        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, missing if any(missing) else []))
+        gaps = missing if any(missing) else []
+        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes))
 
     @classmethod
     def decode(cls, raw: bytes) -> "FileState":
@@ -161,4 +169,5 @@ def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None])
         None if isinstance(notice, Claim) else notice,
         stored.high,
         stored.receipt,
+        stored.votes,
     )

@@ -5,7 +5,9 @@ import struct
 from typing import NamedTuple, Self
 
 from tenfold.format.statements import NO_VERSION
+from tenfold.protocol.file.accept import has_lost
 from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.twins import twinned
 
 DIGEST_BYTES = 16
 _ID_BYTES = 4
@@ -30,7 +32,7 @@ class Summary(NamedTuple):
         return cls(*_PACKED.unpack(packed or bytes(SUMMARY_BYTES)))
 
 
-_EXISTS, _CURRENT, _WANTING = 1, 2, 4
+_EXISTS, _CURRENT, _WANTING, _VOTED, _JUDGED = 1, 2, 4, 8, 16
 
 
 def summarize(state: FileState) -> bytes:
@@ -42,10 +44,16 @@ def summarize(state: FileState) -> bytes:
     digest = hashlib.sha256(b"".join([floor.id, state.claim.id if state.claim else bytes(32), *known])).digest()
     complete = [copy.header.version for copy in state.copies if not copy.missing]
     held = max(complete, default=NO_VERSION)
+    flags = 0
+    if state.votes:
+        beaten = {header.version for header in state.headers() if has_lost(state, header)}
+        held = max((version for version in complete if version not in beaten), default=NO_VERSION)
+        unjudged = bool(twinned(list(state.headers()), floor))
+        flags = _VOTED | (_JUDGED if state.votes.lost else _WANTING * unjudged)
     exists = newest is not None and not newest.deleted
     current = bool(complete) and held >= floor
     wanting = held < floor or bool(state.doubts) or len(complete) < len(state.copies)
-    flags = _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
+    flags |= _EXISTS * exists | _CURRENT * (exists and current) | _WANTING * wanting
     return _PACKED.pack(digest, floor.sequence, held.sequence, held.id, flags)
 
 
@@ -60,8 +68,12 @@ def is_current(summary: bytes) -> bool:
 
 
 def is_wanting(summary: bytes) -> bool:
-    """Whether the server knows of a version of which it has no complete share."""
+    """Whether the server knows of a version of which it has no complete share, or of twins that it has yet to judge."""
     return bool(summary and summary[-1] & _WANTING)
+
+
+def has_votes(summary: bytes) -> bool:
+    return bool(summary and summary[-1] & _VOTED)
 
 
 def is_ahead(one: bytes, other: bytes) -> bool:
@@ -70,13 +82,14 @@ def is_ahead(one: bytes, other: bytes) -> bool:
         return False
     first, second = Summary.unpack(one), Summary.unpack(other)
     differs = (first.sequence, first.id_start) != (second.sequence, second.id_start)
+    differs |= bool(first.flags & ~second.flags & _JUDGED)
     return first.floor > second.floor or (differs and first.sequence >= max(second.floor, 1))
 
 
 def is_news(theirs: Summary, state: FileState, share: int) -> bool:
     """Whether another server has a version that this one may need, or knows a later one to be saved."""
     floor = state.floor().sequence
-    if theirs.floor > floor:
+    if theirs.floor > floor or (theirs.flags & _JUDGED and theirs.floor == floor and not state.twin_votes().lost):
         return True
     held = (copy.header.id for copy in state.copies if copy.share == share and not copy.missing)
     return theirs.sequence >= max(floor, 1) and not any(version.startswith(theirs.id_start) for version in held)

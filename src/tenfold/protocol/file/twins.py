@@ -1,28 +1,60 @@
 """Two versions that were signed under one claim, by two copies of a device: a fork, a snapshot, a container's image.
 
 Such versions are *twins*: they have the same number, or the higher follows a version that has the lower one's number.
-Neither contains the other, so at most one may be confirmed, and then it must be the one that every later version
-descends from, even if it is the lower.
+Neither contains the other, so at most one may be confirmed, and then every later version should descend from that one,
+even if it is the lower.
 
-1. A holder acknowledges no twin of a version that it knows. Any two sets of seven share an honest holder, so only one
-   twin is ever confirmed.
-2. A holder never takes a version below one that it has. So each that has the lower twin did not acknowledge the
-   higher, and each that lacks the lower has not acknowledged that.
-3. A higher twin is passed over if the lower is known to be saved, or seven hold it. It stands if seven deny the lower.
-4. Otherwise four witnesses decide in the same way, and four denials also pass over a twin that has too few shares.
-   Three of the four could be liars, so this waits until the confirmed twin's notice is overdue. A writer does not wait
-   to give up its own attempt, which it knows to be unconfirmed.
+A holder acknowledges only the twin that it knew first. Any two sets of seven share an honest holder, so only one twin
+is ever confirmed. It *denies* a twin that it does not know, and one that came second, which it records in its `Votes`.
+What repair brings later changes no vote. A holder that adopts both at once, as after a lost disk, denies neither.
 
-No rule can do without 4, since among liars the same answers fit a save of either twin. `accept.py` has 1 and 2,
-`reading.py` has 3 and 4, and `model/twins.py` checks them.
+`_beats` chooses between two twins, by the first of these that applies:
+
+1. A notice decides.
+2. Seven denials rule a twin out.
+3. Four holders have recorded the outcome of these rules, which repair does once they cannot change any more.
+4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four hold.
+5. Until the notice is overdue, wait.
+6. The higher wins if four deny the lower. A saved one has those four even among three liars, so no read goes back.
+7. If all ten have answered without that, the higher was not saved. The lower wins if four deny the higher.
+8. Otherwise wait for more holders.
+
+Under 6, one liar and three holders that missed a confirmed lower twin can displace it. No rule avoids that, since the
+same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
+`model/twins.py` searches these rules.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from typing import Protocol
 
-from tenfold.format.statements import NO_ID, Header, Version
+import msgspec
+
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.statements import NO_ID, NO_VERSION, Header, Version
+from tenfold.protocol.file.quorums import READ_QUORUM, WRITE_QUORUM
 
 SPAN = 8
 """Unconfirmed versions under one claim are fewer numbers apart than this. Those under different claims are more."""
+
+
+class Votes(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a holder keeps on disk about twins, until a later version is saved."""
+
+    against: tuple[Version, ...] = ()
+    """It knew a twin of each of these first, so it has not acknowledged them and never will."""
+    lost: tuple[Version, ...] = ()
+    """It has found that these lose to a twin."""
+
+    def since(self, floor: Version) -> "Votes":
+        return Votes(tuple(v for v in self.against if v >= floor), tuple(v for v in self.lost if v > floor))
+
+
+class Witness(Protocol):
+    """One holder's answer."""
+
+    copies: list[tuple[Header, int]]
+    known: dict[Version, Header]
+    votes: Votes
 
 
 def tag_of(header: Header) -> bytes | None:
@@ -46,3 +78,127 @@ def has_twin(header: Header, known: Iterable[Header], floor: Version) -> bool:
     if floor.sequence == header.sequence and floor.id not in (header.id, NO_ID):
         return True
     return any(other.version >= floor and are_twins(header, other) for other in known)
+
+
+def twinned(known: Collection[Header], floor: Version) -> list[Header]:
+    """Those that have a twin, where no notice has decided between the two. Highest first."""
+    open_ = [header for header in known if header.version > floor]
+    return sorted((h for h in open_ if any(are_twins(h, other) for other in open_)), key=_version, reverse=True)
+
+
+def _version(header: Header) -> Version:
+    return header.version
+
+
+_NO_VOTES = Votes()
+
+
+def votes_by_order(held: Sequence[Header]) -> Votes:
+    """For a holder that has recorded none. Release 0.3.0 did not, but it took versions only in ascending order."""
+    against = [h.version for at, h in enumerate(held) if at and any(are_twins(h, first) for first in held[:at])]
+    return Votes(tuple(against)) if against else _NO_VOTES
+
+
+def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
+    return sum(version not in witness.known or version in witness.votes.against for witness in witnesses)
+
+
+def _holders(version: Version, witnesses: Sequence[Witness]) -> int:
+    return sum(any(header.id == version.id for header, _ in witness.copies) for witness in witnesses)
+
+
+def _verdicts(winner: Version, loser: Version, witnesses: Sequence[Witness]) -> int:
+    return sum(loser in witness.votes.lost and winner not in witness.votes.lost for witness in witnesses)
+
+
+def _beats(
+    higher: Version, lower: Version, witnesses: Sequence[Witness], overdue: bool, own: Container[bytes]
+) -> bool | None:
+    """Rules 2 to 8. None means wait."""
+    against_higher, against_lower = _denials(higher, witnesses), _denials(lower, witnesses)
+    if against_lower >= WRITE_QUORUM:
+        return True
+    if against_higher >= WRITE_QUORUM or _verdicts(lower, higher, witnesses) >= READ_QUORUM:
+        return False
+    if _verdicts(higher, lower, witnesses) >= READ_QUORUM:
+        return True
+    if higher.id in own and _holders(lower, witnesses) >= READ_QUORUM:
+        return False
+    if not (overdue or lower.id in own):
+        return None
+    if against_lower >= READ_QUORUM:
+        return True
+    return against_higher < READ_QUORUM if len(witnesses) >= TOTAL_SHARES else None
+
+
+def stands(
+    version: Version,
+    *,
+    known: Mapping[Version, Header],
+    witnesses: Sequence[Witness],
+    saved: Collection[Version],
+    overdue: bool,
+    own: Container[bytes] = (),
+) -> bool | None:
+    """False if a twin puts this version out of the running. None if the answers do not show that yet.
+
+    `own` has the ids of a writer's attempts that it knows to be unconfirmed.
+    """
+    if any(has_twin(known[version], (), floor) for floor in saved):
+        return False
+    twins = [other for other, header in known.items() if are_twins(header, known[version])]
+    if any(twin in saved for twin in twins):
+        return False
+    if not twins or version in saved:
+        return True
+    # Copies that race while holders are away may each reach one or two, and would block each other until those return.
+    lacking = sum(version not in witness.known for witness in witnesses)
+    if lacking >= READ_QUORUM and _holders(version, witnesses) < NEEDED_SHARES and any(t.id in own for t in twins):
+        return False if overdue else None
+    noticed = [known[floor] for floor in saved if floor in known]
+    rivals = (twin for twin in twins if twin < version and not has_twin(known[twin], noticed, NO_VERSION))
+    outcomes = {_beats(version, twin, witnesses, overdue, own) for twin in rivals}
+    return False if False in outcomes else None if None in outcomes else True
+
+
+def losers(twins: Sequence[Header], witnesses: Sequence[Witness]) -> tuple[Version, ...] | None:
+    """What a holder records about the `twinned` versions once their notice is overdue. None if that may yet change.
+
+    A holder that knows none of them could still acknowledge any, so its denials do not count here.
+    """
+    known = {header.version: header for header in twins}
+    witnesses = [witness for witness in witnesses if not known.keys().isdisjoint(witness.known)]
+    for header in twins if len(witnesses) >= WRITE_QUORUM else ():
+        version = header.version
+        standing = stands(version, known=known, witnesses=witnesses, saved=(), overdue=True)
+        if standing and _holders(version, witnesses) >= NEEDED_SHARES:
+            return tuple(other.version for other in twins if are_twins(header, other))
+        if standing is not False and sum(version not in witness.known for witness in witnesses) < WRITE_QUORUM:
+            break
+    return None
+
+
+def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
+    """Whether four holders that know it have recorded that a twin loses to it. Every later choice then agrees."""
+    recorded = (witness.votes.lost for witness in witnesses if header.version in witness.known)
+    near = (lost for lost in recorded if any(abs(version.sequence - header.sequence) < SPAN for version in lost))
+    return sum(header.version not in lost for lost in near) >= READ_QUORUM
+
+
+def displaced(base: Header, witnesses: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
+    """The twins that a save on `base` would drop although they may have been saved, and that have three shares.
+
+    One that was saved has four on honest holders. Where a twin follows another, it has that one's edits too.
+    """
+    known = {version: header for witness in witnesses for version, header in witness.known.items()}
+    dropped = [
+        header
+        for version, header in known.items()
+        if floor < version < base.version
+        and are_twins(header, base)
+        and version.id not in own
+        and _denials(version, witnesses) < WRITE_QUORUM
+        and _holders(version, witnesses) >= NEEDED_SHARES
+    ]
+    last = (one for one in dropped if all(are_twins(one, other) for other in dropped if other.version > one.version))
+    return sorted(last, key=_version)

@@ -47,7 +47,7 @@ def adopt(own: FileState, index: bytes, sources: Sequence[FileState], *, all_ver
     for claim in (source.claim for source in sources if source.claim):
         if (claiming := accept.with_claim(state, claim)) is not state and genuine(claim):
             state = claiming
-    return state
+    return own if state is own else accept.with_votes(own, state)
 
 
 def _may_be_saved(header: Header, sources: Sequence[FileState]) -> bool:

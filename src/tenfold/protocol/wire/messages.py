@@ -10,6 +10,7 @@ import msgspec
 
 from tenfold.format.chunks import MAX_CHUNKS, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import Slot
 from tenfold.protocol.membership.view import Standing as Standing
@@ -202,6 +203,8 @@ class Report(Message):
     """The version that it would have acknowledged when it last granted a claim, and its stamp then."""
     incomplete: bool = False
     """The last of `copies` lacks some chunks, so other servers are likelier to have what is needed."""
+    votes: Votes | None = None
+    """If it has met twins."""
 
 
 class Refused(Message):

@@ -5,14 +5,16 @@ from collections.abc import Collection
 
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
+from tenfold.protocol.file.accept import without_votes
 from tenfold.protocol.file.state import FileState
-from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, summarize
+from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, has_votes, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States, unpack_state
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import JOINING_RANGES, Setback
 from tenfold.server.membership.seat import Seat
+from tenfold.server.sync import table
 from tenfold.server.sync.comparison import Comparison, Difference
 from tenfold.server.sync.sources import Sources
 
@@ -47,6 +49,12 @@ class Adoption:
             seat.adopting = False
         self._check_sources()
         return [index for index, keys in self._lost_on.items() if self._can_spare(keys)]
+
+    async def abstain(self) -> None:
+        """Give up all votes on twins. Call it after `run`, unless this disk has all that the slot has acknowledged."""
+        async for index, summary in table.scan(self._local.store, self._seat.group):
+            if has_votes(summary):
+                await self._local.files.learn(index, without_votes)
 
     def _suffice(self, sources: Collection[bytes]) -> bool:
         return self._are_enough({*sources, self._local.key})

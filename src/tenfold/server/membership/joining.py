@@ -114,7 +114,10 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         seat.awaited = [key for key in seat.holders if key not in told]
         raise Setback("too few holders answered")
     since = seat.view.era if afresh else seat.vouched_since(told)
-    await Adoption(seat, _reaching_back(seat, told, since), afresh=afresh).run()
+    adoption = Adoption(seat, _reaching_back(seat, told, since), afresh=afresh)
+    await adoption.run()
+    if not (held and seat.kept == slot):
+        await adoption.abstain()
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)

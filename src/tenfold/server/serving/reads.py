@@ -59,6 +59,7 @@ class Reads:
             granted,
             receipt=state.receipt,
             incomplete=bool(state.copies and state.copies[-1].missing),
+            votes=state.votes,
         )
         wanted = request.count and (granted or isinstance(request, Look))
         if wanted and state.copies and state.copies[-1].header.id != request.have:

@@ -1,0 +1,8 @@
+"""How many of a file's ten holders make a save, may lie, and make a read."""
+
+from tenfold.format.chunks import TOTAL_SHARES
+
+WRITE_QUORUM = 7
+LIARS = TOTAL_SHARES - WRITE_QUORUM
+"""How many of a file's holders may lie, refuse or be away without harm. One more can block a save."""
+READ_QUORUM = LIARS + 1
