@@ -10,11 +10,18 @@ from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from functools import partial
 from typing import NamedTuple
 
-from tenfold.client.directory import moving
+from tenfold.client.directory import moving, nesting
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import DEFAULT_MODES, MODE_BITS, Entry, Kind, State, check_time
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
+from tenfold.client.directory.errors import (
+    EntryExistsError,
+    IntoItselfError,
+    NoSuchEntryError,
+    NotEmptyError,
+    finishing,
+    preparing,
+)
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
@@ -156,8 +163,9 @@ class Directory(Upkeep):
         if entry is None:
             raise NoSuchEntryError(f"{source_name!r} does not exist")
         cap = entry.cap if entry.counted else None
-        if isinstance(cap, WriteCap) and not (cap.directory and await moving.contains(self.session, cap, self.cap)):
-            return await moving.link(source, source_name, self, name)
+        if isinstance(cap, WriteCap) and not await nesting.lies_in(self.session, [self._as_entry()], entry):
+            with suppress(IntoItselfError):  # Someone may have moved this directory there meanwhile.
+                return await moving.link(source, source_name, self, name)
         cap = await lasting_cap(self.session, entry) or entry.cap
         entry = entry.without_caps().but(name=name, cap=cap, owned=False, mover=0, register=0)
         entry = entry.but(token=0 if cap else new_token(self.session), given=False, borrowed_key=b"", digest=b"")
@@ -206,7 +214,7 @@ class Directory(Upkeep):
         """As POSIX `rename`. Returns the entry that lost the new name, whose caps then lead to the moved file.
 
         A session that serves several programs says which one this is for. See `asides.py`.
-        `trail` reads the entries from a root down to `target`. It keeps a directory from being moved into itself.
+        `trail` reads the entries from a root down to `target`. A directory's move keeps that path whole.
         """
         target.cap.write_cap()
         freeing: list[Chore] = []
@@ -230,6 +238,13 @@ class Directory(Upkeep):
             displaced = await target.get(new_name) if replace else None
             if not (displaced and displaced.kind is Kind.DIRECTORY):
                 raise
+            moved = await self.get(name)
+            if not moved:
+                raise NoSuchEntryError(f"{name!r} does not exist") from None
+            if moved.names_same(displaced) and not moved.counted:
+                raise IntoItselfError(name) from None  # A link must not take the place of what it leads to.
+            if target.cap != self.cap and await nesting.lies_in(self.session, [target._as_entry()], moved):
+                raise IntoItselfError(name) from None
             await target.remove(new_name, seen=displaced)
             with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
                 await move()
@@ -273,7 +288,6 @@ class Directory(Upkeep):
 
         self.cap.write_cap()
         freeing: list[Chore] = []
-        removal = Removal(self.session)
         try:
             if seen and seen.kind is Kind.DIRECTORY:
                 raise _FoundDirectory(seen)
@@ -282,9 +296,8 @@ class Directory(Upkeep):
                 await moving.await_pointers(self, heir)
         except _FoundDirectory as found:
             seen = removed = found.entry
-            with finishing(f"only some of {name!r} may be removed", lambda: removal.begun):
-                if not await self._remove_directory(seen, removal, recursive=recursive):
-                    await self.edit(partial(unlink, any_kind=True), freeing=freeing)
+            if not await self._remove_directory(seen, recursive=recursive):
+                await self.edit(partial(unlink, any_kind=True), freeing=freeing)
         self._release(removed, in_use)
         with finishing(f"{name!r} is removed, and its space will be freed later"):
             for error in filter(None, await _ended(freeing, wait)):
@@ -312,7 +325,7 @@ class Directory(Upkeep):
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
         return await has_other_names(self.session, entry)
 
-    async def _remove_directory(self, entry: Entry, removal: Removal, *, recursive: bool) -> bool:
+    async def _remove_directory(self, entry: Entry, *, recursive: bool) -> bool:
         """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
         assert entry.cap
         label, above = f"the directory {entry.name!r}", frozenset([self.cap])
@@ -323,11 +336,13 @@ class Directory(Upkeep):
                 return False
             await self._take_holds(entry.cap)
             await self._chores.finished(entry.cap)
+            if recursive:
+                return False
             for _ in range(PASSES):
                 with preparing():
-                    version = await removal.empty(entry.cap, label, above, recursive=recursive)
-                if recursive or await self._close(entry, version):
-                    return not recursive
+                    version = await Removal(self.session).empty(entry.cap, label, above, recursive=False)
+                if await self._close(entry, version):
+                    return True
             raise NotEmptyError(f"{label} is not empty")
         return False
 
@@ -383,6 +398,9 @@ class Directory(Upkeep):
         """The file may have been closed while its name was being removed."""
         if entry and entry.cap and in_use is not _unused:
             self._chores.release(entry.cap, in_use)
+
+    def _as_entry(self) -> Entry:
+        return Entry.for_cap("", self.cap)
 
     def _now_ns(self) -> int:
         return self.session.peers.host.wall_us() * 1000

@@ -31,6 +31,11 @@ class NotEmptyError(PathError):
     errno = codes.ENOTEMPTY
 
 
+class IntoItselfError(PathError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name!r} cannot be moved into itself")
+
+
 class NameTooLongError(PathError):
     errno = codes.ENAMETOOLONG
 

@@ -8,28 +8,29 @@ No save spans two files, so a move is five:
 4. Turn the hidden row into the new name.
 5. Remove the source, but only if it still has the stamp. If not, someone else got in first: undo step 4.
 
-The file has a name at every moment. If the move is cut off after step 4 it has two, and both are counted. A move of a
-directory also clears the stamps above its destination, so two that are moved into each other cannot both be lost.
+The file has a name at every moment. If the move is cut off after step 4 it has two, and both are counted.
+
+A directory must not end up under itself, which is ruled out before step 3 (see `nesting.py`). Its move also clears the
+stamps on the path to its destination, so that path still leads there afterwards, even if it goes through links.
 """
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
+from tenfold.client.directory import nesting
 from tenfold.client.directory.chores import Chore
-from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
+from tenfold.client.directory.errors import IntoItselfError, NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.pointers import hand_over
 from tenfold.client.directory.register import FIRST, Register
 from tenfold.client.directory.rows import Arrival, Rows
-from tenfold.client.directory.session import Session, new_token
+from tenfold.client.directory.session import new_token
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError
-from tenfold.format.caps import Cap
+from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, TenfoldError
 
 ATTEMPTS = 3
 
@@ -73,8 +74,8 @@ async def await_pointers(directory: Upkeep, entry: Entry) -> None:
 async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
     """Also returns what the same edit must discard."""
     old = await rows.check(entry, replace=terms.replace)
-    repeated = old and old.mover and old.mover == old.token  # A move that was cut off has left both names.
-    if old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry) and not repeated:
+    linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
+    if old and linked and not old.mover:  # With a stamp, it is an end of an unfinished move, and cannot be relied on.
         raise SameFile
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
         old = await rows.put(entry, replace=terms.replace)
@@ -89,8 +90,7 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
-        if arrival:
-            await rows.receive(arrival)
+        await _receive(rows, arrival)
         await rows.put(entry, replace=False)
 
     async def confirm(rows: Rows) -> None:
@@ -100,7 +100,7 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
             raise NoSuchEntryError(f"{name!r} does not exist")
         await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
 
-    async with _counted(stamped, destination, entry, replace=False) as arrival:
+    async with _unstamping(source, stamped), _counted(stamped, destination, entry, replace=False) as arrival:
         with preparing():
             await source.edit(confirm)
         await destination.edit(add)
@@ -116,13 +116,9 @@ class Move:
         source, destination = self._source, self._destination
         stamped, token = await _stamp(source, self._name)
         entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
-        if entry.kind is Kind.DIRECTORY and trail:
-            with preparing():
-                await _clear_the_way(trail, destination, stamped)
 
         async def add(rows: Rows) -> tuple[Moved, Entry | None]:
-            if arrival:
-                await rows.receive(arrival)
+            await _receive(rows, arrival)
             moved, rest = await _take_name(rows, entry, terms)
             if not (rest and rest.counted):
                 return moved, None
@@ -130,12 +126,21 @@ class Move:
             return moved, await rows.hide(rest, State.HELD if terms.in_use(rest) else State.EXPECTED)
 
         async def leave(rows: Rows) -> bool:
-            if (old := await rows.get(self._name)) and old.mover == token:
-                await rows.remove(old.without_caps())
-            return bool(old and old.mover == token)
+            old = await rows.get(self._name)
+            if not (old and old.mover == token):
+                return False
+            await rows.set(old.name, None)
+            if old.counted:  # A directory's row keeps the stamp, which says that it has a name outside itself.
+                row = old.without_caps().hide(f"{token:016x}"[-8:], State.DISCARDED, 0)
+                await rows.renew(row.but(mover=token) if row.kind is Kind.DIRECTORY else row)
+            return True
 
-        async with _counted(stamped, destination, entry, replace=terms.replace) as arrival:
-            moved, held = await destination.edit(add)
+        async with _unstamping(source, stamped):
+            if entry.kind is Kind.DIRECTORY and trail:
+                with preparing():
+                    await _clear_the_way(trail, destination, stamped)
+            async with _counted(stamped, destination, entry, replace=terms.replace) as arrival:
+                moved, held = await destination.edit(add)
         leaving: list[Chore] = []
         try:
             with finishing(f"{self._name!r} has its new name, but may still have the old one too"):
@@ -175,23 +180,6 @@ class Move:
         await self._destination.edit(finish)
 
 
-async def contains(session: Session, top: Cap, directory: Cap) -> bool:
-    """Whether a directory is `top`, or lives somewhere under it."""
-
-    async def below(cap: Cap) -> list[Entry]:
-        try:
-            return await Upkeep(session, cap).entries()
-        except NotFoundError:
-            return []
-
-    level, seen = [top], {top}
-    while level and directory not in seen:
-        found = (entry for entries in await each(level, below) for entry in entries if entry.counted)
-        level = [entry.cap for entry in found if entry.cap and entry.cap.directory and entry.cap not in seen]
-        seen.update(level)
-    return directory in seen
-
-
 async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
     token = new_token(source.session)
 
@@ -212,6 +200,21 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
 
 
 @asynccontextmanager
+async def _unstamping(source: Upkeep, stamped: Entry) -> AsyncIterator[None]:
+    """A refusal takes the stamp off again, so that the entry is not taken for one that is on its way."""
+
+    def unstamped(now: Entry | None) -> Entry | None:
+        return now.but(mover=0) if now and now.mover == stamped.mover else now
+
+    try:
+        yield
+    except (SameFile, OSError, RefusedError):
+        with suppress(TenfoldError):
+            await source.edit(lambda rows: rows.swap(stamped.name, unstamped))
+        raise
+
+
+@asynccontextmanager
 async def _counted(
     stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool
 ) -> AsyncIterator[Arrival | None]:
@@ -221,8 +224,33 @@ async def _counted(
         return
     async with destination.expecting(entry, replace=replace) as arrival:
         with preparing():
+            if stamped.kind is Kind.DIRECTORY:
+                await _rule_out_a_ring(stamped, destination)
             await Register(destination.session, stamped).add(entry.token, new_key=stamped.register == entry.token)
         yield arrival
+
+
+async def _receive(rows: Rows, arrival: Arrival | None) -> None:
+    if arrival:
+        row = await rows.row(arrival.row.name)
+        if not (row and row.state is State.EXPECTED):
+            raise ConflictError(f"someone else got in the way of {arrival.entry.name!r}, or took it for abandoned")
+        await rows.receive(arrival)
+
+
+async def _rule_out_a_ring(directory: Entry, destination: Upkeep) -> None:
+    """Calls off any move that would put the destination under the directory. That may have finished meanwhile."""
+    session = destination.session
+    for _ in range(ATTEMPTS):
+        way = await nesting.way_down(session, directory.write_cap, destination.cap, arriving=True)
+        if way is None:
+            return
+        rivals = [edge for edge in way if edge.entry.state is State.EXPECTED]
+        if not rivals:
+            raise IntoItselfError(directory.name)
+        if error := await asyncio.shield(Upkeep(session, rivals[0].holder).give_up(rivals[0].entry)):
+            raise error
+    raise ConflictError("someone else is moving the destination")
 
 
 async def _undo(rows: Rows, moved: Moved, held: Entry | None) -> bool:
@@ -245,12 +273,8 @@ async def _clear_the_way(trail: Trail, destination: Upkeep, directory: Entry) ->
     """
     for _ in range(ATTEMPTS):
         entries = await trail()
-        # A directory with several names may also lie under the one that is being moved, by a path other than this.
-        linked = any(above.register for above in entries) and directory.counted
-        if any(above.cap == directory.cap for above in entries) or (
-            linked and await contains(destination.session, directory.write_cap, destination.cap)
-        ):
-            raise PathError(f"{directory.name!r} cannot be moved into itself")
+        if nesting.is_on(entries, directory):
+            raise IntoItselfError(directory.name)
         stamped = [(holder.cap, above.name) for holder, above in pairwise(entries) if above.mover and holder.cap]
         if not stamped and entries[-1].cap == destination.cap:
             return

@@ -9,7 +9,6 @@ from typing import IO, Protocol
 
 from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
-from tenfold.client.directory import moving
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry, Kind, State
@@ -283,12 +282,6 @@ class GridPath:
         """
         source = await self.holder()
         destination = source if target.names and target.parent == self.parent else await target.holder()
-        if self.root != target.root and source.cap != destination.cap:
-            # The target's path may start under the source, and then says nothing of what lies above it.
-            moved = await source.get(self.name)
-            top = moved.cap if moved and moved.counted and moved.kind is Kind.DIRECTORY else None
-            if top and await moving.contains(self.grid, top, destination.cap):
-                raise PathError(f"{self.name!r} cannot be moved into itself")
         return await source.rename(
             self.name,
             destination,

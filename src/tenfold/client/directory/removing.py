@@ -2,6 +2,9 @@
 
 A file is deleted only while a discarded row says so, and the row goes only after that. So at no moment is there a
 file that nothing leads to, or a name that leads to a file that was freed.
+
+A tree goes from the top down. A directory is emptied only once it has lost its last name, so it cannot be moved or
+linked meanwhile.
 """
 
 from contextlib import suppress
@@ -9,9 +12,10 @@ from functools import partial
 
 from tenfold.base.waiting import together
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
-from tenfold.client.directory.register import Register, has_other_names
+from tenfold.client.directory.nesting import ring_of
+from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
@@ -20,7 +24,6 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
 BATCH_ENTRIES = 256
-DIRECTORIES_AT_ONCE = 16
 PASSES = 4
 """How often a directory is emptied while someone keeps adding to it."""
 
@@ -54,7 +57,7 @@ class Removal:
         if await is_superseded(self._session, row):
             await self.free(row.superseded(), above)
         register = Register(self._session, row) if row.register else None
-        if not register or await register.remove():
+        if not register or await register.remove() or await self._leaves_a_ring(row):
             if row.next_cap:  # It has no entries of its own, only copies of those that are about to be freed.
                 await self._delete(row.next_cap, missing_ok=True)
             if row.next_cap and register:
@@ -91,7 +94,7 @@ class Removal:
         raise NotEmptyError(f"{name} is not empty")
 
     async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> str:
-        """Frees all that a directory holds, from the bottom up. Returns a version of it with nothing left to free."""
+        """Frees all that a directory holds. Returns a version of it with nothing left to free."""
         table, above = Table(self._session, cap), above | {cap}
         for _ in range(PASSES):
             async with self._session.chores.freeing:
@@ -103,8 +106,6 @@ class Removal:
             if not entries and all(row.state is State.DISCARDED for row in hidden):
                 await self._free_each(hidden, above)
                 return version
-            below = [entry for entry in entries if entry.kind is Kind.DIRECTORY and entry.cap not in above]
-            await each(below, partial(self._enter, above=above), DIRECTORIES_AT_ONCE)
             rows = [*entries, *hidden]
             freed: list[Entry] = []
             for start in range(0, len(rows), BATCH_ENTRIES):
@@ -113,10 +114,10 @@ class Removal:
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
 
-    async def _enter(self, entry: Entry, above: frozenset[Cap]) -> None:
-        if not await has_other_names(self._session, entry):
-            with suppress(NotFoundError):
-                await self.empty(entry.write_cap, f"the directory {entry.name!r}", above, recursive=True)
+    async def _leaves_a_ring(self, row: Entry) -> bool:
+        """Stops counting a directory's other names if they all lie under it. One that has moved has a better name."""
+        names = await ring_of(self._session, row) if row.write_cap.directory and not row.mover else []
+        return any([await Register(self._session, name).remove() for name in names])
 
     async def _free_each(self, rows: list[Entry], above: frozenset[Cap]) -> None:
         await each(rows, partial(self.free, above=above), 64)

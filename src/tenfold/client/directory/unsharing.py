@@ -24,7 +24,7 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.mending import copy_content
-from tenfold.client.directory.moving import contains
+from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Rows, is_superseded
 from tenfold.client.directory.session import Session
@@ -55,7 +55,7 @@ async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Nam
     entries = await aliases.entries()
     for other in entries:
         tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
-        if tree != cap and await contains(session, tree, cap):
+        if tree != cap and await way_down(session, tree, cap):
             raise PathError(f"{alias}: lives under {other.name}:, so unshare it by its path there")
     return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 

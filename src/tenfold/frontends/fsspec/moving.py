@@ -8,7 +8,8 @@ from fsspec.asyn import AsyncFileSystem
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Kind
-from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.errors import IntoItselfError
+from tenfold.client.directory.nesting import lies_in
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError
 from tenfold.frontends.fsspec import patterns
@@ -39,8 +40,8 @@ async def rename(source: GridPath, target: GridPath) -> None:
     if not (old and entry.sole_name and old.kind is entry.kind is Kind.DIRECTORY and old.cap != entry.cap):
         await source.rename(target)
         return
-    if entry.cap in [above.cap for above in await target.trail()]:
-        raise PathError(f"{source} cannot be moved into itself")
+    if await lies_in(source.grid, await target.trail(), entry):
+        raise IntoItselfError(source.name)
     await each(await source.entries(), lambda child: rename(source / child.name, target / child.name))
     await source.remove()
 

@@ -3,7 +3,9 @@
 from http import HTTPStatus
 
 from tenfold.client.api.blocking import GridPath
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import IntoItselfError
+from tenfold.client.directory.nesting import is_on, lies_in
 from tenfold.format.caps import Cap
 from tenfold.frontends.links import leads_through_a_link
 from tenfold.frontends.webdav.copying import copy
@@ -27,12 +29,15 @@ class Arrangeable(Resource):
     @translated()
     def handle_move(self, destination: str) -> bool:
         self.check_writable()
-        old, target = self._destination(destination)
+        old, target = self._destination(destination, moving=True)
         if old and Kind.DIRECTORY in (old.entry.kind, self.entry.kind):
             old._delete()
         replace = self.environ["HTTP_OVERWRITE"] == "T"
-        if self.entry.kind is Kind.DIRECTORY:  # Only whole paths show whether it would end up inside itself.
-            (self.provider.root / self.path).rename(self.provider.root / reveal(destination), replace=replace)
+        if self.entry.kind is Kind.DIRECTORY:  # Its move needs the whole path.
+            try:
+                (self.provider.root / self.path).rename(self.provider.root / reveal(destination), replace=replace)
+            except IntoItselfError as error:
+                raise failure(HTTPStatus.FORBIDDEN, str(error)) from None
         else:
             self.place.rename(target, replace=replace)
         if old and not self.provider.history.was_made_here(old.cap):
@@ -51,25 +56,36 @@ class Arrangeable(Resource):
             if not old:
                 self.provider.history.note_made(made)
 
-        old, target = self._destination(destination)
+        old, target = self._destination(destination, moving=False)
         replace = self.environ["HTTP_OVERWRITE"] == "T"
         self.provider.grid.thread.run(
             lambda: copy(self.trail, target.twin, deep=depth_infinity, replace=replace, on_copied=on_copied)
         )
         return True
 
-    def _destination(self, destination: str) -> tuple["Arrangeable | None", GridPath]:
-        """What is there now, and the place. Links can make two different paths overlap, so caps are compared."""
+    def _destination(self, destination: str, *, moving: bool) -> tuple["Arrangeable | None", GridPath]:
+        """What is there now, and the place. Links can make two different paths overlap."""
         path = reveal(destination).rstrip("/")
         old = self.provider.get_resource_inst(destination, self.environ)
         holder = self.provider.get_resource_inst(destination.rstrip("/").rpartition("/")[0], self.environ)
-        if self.cap in [above.cap for above in holder.trail]:
+        # A rename finds this out by itself, but only after `old` has been deleted.
+        if (old or not moving) and self._lies_in(holder.trail, self.entry):
             raise failure(HTTPStatus.FORBIDDEN, "the destination lies inside the source")
-        if old and old.entry.cap in [above.cap for above in self.trail]:
+        if old and self._goes_with(old.entry):
             raise failure(HTTPStatus.FORBIDDEN, "the destination is the source, or contains it")
         self.environ[CREATED] = not old
         self.provider.locked.forget(path)
         return old, self.provider.grid.path(holder.cap) / path.rpartition("/")[2]
+
+    def _goes_with(self, other: Entry) -> bool:
+        """Whether deleting another entry would take this name, or what it is a link to."""
+        if is_on(self.trail, other) or self._lies_in(self.trail[:-1] or self.trail, other):
+            return True
+        return not self.entry.counted and self._lies_in(self.trail, other)
+
+    def _lies_in(self, trail: list[Entry], top: Entry) -> bool:
+        grid = self.provider.grid
+        return grid.thread.run(lambda: lies_in(grid.twin, trail, top))
 
     def _delete(self) -> None:
         if len(self.trail) == 1:

@@ -1,0 +1,123 @@
+"""Whether one directory lies inside another. Nothing else decides that.
+
+A directory does not know what is above it, and a path does not say: it may start at an alias, or lead through a link.
+So the answer comes from reading down from the outer one, through the names that keep a directory alive.
+
+Those names must never form a ring, which would keep itself alive outside every tree. Whoever gives a directory a name
+first adds an expected row for it, and then reads down from the directory, through such rows too. Of the rows that would
+make up a ring, one is added last, and whoever added it sees all the others.
+"""
+
+from collections import defaultdict
+from collections.abc import AsyncGenerator, Iterable, Sequence
+from contextlib import aclosing
+from typing import NamedTuple
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind, State
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import Cap
+
+
+class Edge(NamedTuple):
+    """A row that keeps a file or directory alive, and the directory that has it."""
+
+    holder: Cap
+    entry: Entry
+
+
+def is_on(trail: Sequence[Entry], entry: Entry) -> bool:
+    """Whether a path leads through the entry's file, under this name or another."""
+    return any(above.cap and entry.cap and above.cap.index == entry.cap.index for above in trail)
+
+
+async def lies_in(session: Session, trail: Sequence[Entry], top: Entry) -> bool:
+    """Whether the end of a path is `top`, lives under it, or is reached through it."""
+    if is_on(trail, top):
+        return True
+    end = trail[-1].cap
+    return bool(top.counted and top.cap and end and await way_down(session, top.cap, end) is not None)
+
+
+async def way_down(session: Session, top: Cap, end: Cap, *, arriving: bool = False) -> list[Edge] | None:
+    """The rows that lead from `top` to `end`, last first, if any do. With `arriving`, expected rows count too."""
+    came_by: dict[bytes, Edge | None] = {top.index: None}
+    async with aclosing(_edges_under(session, top, arriving=arriving)) as edges:
+        while end.index not in came_by:
+            if not (edge := await anext(edges, None)):
+                return None
+            for cap in filter(None, (*edge.entry.caps, edge.entry.next_cap)):
+                if cap.directory or cap.index == end.index:
+                    came_by.setdefault(cap.index, edge)
+    way, at = [], end
+    while edge := came_by[at.index]:
+        way.append(edge)
+        at = edge.holder
+    return way
+
+
+async def ring_of(session: Session, directory: Entry) -> list[Entry]:
+    """A directory's names, if they are kept alive by nothing but itself. Release 0.3.0 could leave such a ring."""
+    top = directory.write_cap
+
+    async def read() -> list[Edge]:
+        edges = _edges_under(session, top, arriving=False)
+        return [edge async for edge in edges if edge.entry.kind is Kind.DIRECTORY]
+
+    edges = await read()
+    inner = [edge.entry for edge in edges if edge.entry.cap == top]
+    if not inner or top in reachable(edges, await held_from_outside(session, edges)):
+        return []
+    return inner if edges == await read() else []  # Directories that move while they are read can look like a ring.
+
+
+async def held_from_outside(session: Session, edges: Iterable[Edge]) -> list[Cap]:
+    """The directories that have other names than these."""
+    names: defaultdict[Cap, list[Entry]] = defaultdict(list)
+    for _, entry in edges:
+        if entry.register:
+            names[entry.write_cap].append(entry)
+    counted = await each(names.values(), lambda seen: Register(session, seen[0]).tokens())
+    return [cap for cap, tokens in zip(names, counted, strict=True) if {*tokens} - {one.token for one in names[cap]}]
+
+
+def reachable(edges: Iterable[Edge], tops: Iterable[Cap]) -> set[Cap]:
+    below: defaultdict[Cap, list[Cap]] = defaultdict(list)
+    for holder, entry in edges:
+        below[holder].append(entry.write_cap)
+    found, waiting = set[Cap](), list(tops)
+    while waiting:
+        if (cap := waiting.pop()) not in found:
+            found.add(cap)
+            waiting += below[cap]
+    return found
+
+
+async def _edges_under(session: Session, top: Cap, *, arriving: bool) -> AsyncGenerator[Edge]:
+    """A level at a time. Each directory is entered once."""
+    ignored = (State.DISCARDED,) if arriving else (State.DISCARDED, State.EXPECTED)
+
+    async def edges_of(cap: Cap) -> list[Edge] | None:
+        try:
+            _, entries, hidden = await Table(session, cap).listing()
+        except NotFoundError:
+            return None
+        return [Edge(cap, row) for row in (*entries, *hidden) if row.counted and row.state not in ignored]
+
+    holders = {top: top}
+    level = [top] if top.directory else []
+    while level:
+        listings = dict(zip(level, await each(level, edges_of), strict=True))
+        # One that is gone may have been unshared since its entry was read, and that then leads to its copy.
+        again = dict.fromkeys(holders[cap] for cap, edges in listings.items() if edges is None)
+        level = []
+        for edges in (*listings.values(), *await each(again, edges_of)):
+            for edge in edges or ():
+                yield edge
+                for cap in (edge.entry.cap, edge.entry.next_cap):
+                    if cap and cap.directory and cap not in holders:
+                        holders[cap] = edge.holder
+                        level.append(cap)
