@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 
+import msgspec
+
 from tests.history.chunks import check_chunks
 from tests.history.lineage import check_lineage
 from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
@@ -15,7 +17,7 @@ TWIN_SPAN = 8
 def check(history):
     """Every violation found, or an empty list."""
     calls, holdings = defaultdict(list), defaultdict(list)
-    for call in history.calls:
+    for call in _without_kept(history.calls, history.conflicts) if history.liars else history.calls:
         calls[call.file].append(call)
     for holding in sorted(history.holdings, key=lambda holding: holding.at_s):
         holdings[holding.file].append(holding)
@@ -48,6 +50,17 @@ def needless_failures(history, unwell):
             able = {holding.server for holding in held if call.version in dict(holding.shares)} - unwell
             if not (call.version and call.error.startswith("FetchError")) or len(able) >= READABLE_ON:
                 yield Violation("failed although seven servers were well", str(call))
+
+
+def _without_kept(calls, conflicts):
+    """A liar can have a confirmed twin displaced. Its edit then counts as unconfirmed, if a conflict has its bytes."""
+    for call in calls:
+        kept_version, content = conflicts.get(call.version, (None, b""))
+        is_kept = kept_version and call.data in content and (kept_version != call.version or call.size == len(content))
+        if not is_kept:
+            yield call
+        elif call.kind in EDITS:
+            yield msgspec.structs.replace(call, outcome=Outcome.UNKNOWN, version=None)
 
 
 def _outcomes(calls):

@@ -107,6 +107,8 @@ class History(msgspec.Struct):
     liars: int = 0
     siblings: bool = False
     """Somebody signed two versions under one number on purpose."""
+    conflicts: dict[Version, tuple[Version, bytes]] = {}
+    """For each version that was displaced by a twin: the version that was kept for it, and what was read there."""
     sizes: dict[str, set[int]] = {}
     """Of each file's stored versions. They only guide the search, and cannot change its verdict."""
     changes: dict[str, Change] = {}
