@@ -19,11 +19,14 @@ NAMES = {"1": V1, "2": V2, "3": V3}
 
 
 def answer(server, text):
-    """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness."""
+    """Digits are the versions held. d: 2 is a doubt. s: 2 is known saved. c: a higher claim. x: not a witness.
+
+    l: it heard of 2 only after it had granted that claim.
+    """
     copies = [(NAMES[name].raw, server) for name in text if name in NAMES]
     doubts, claimed = [V2.raw] * ("d" in text), claim(9).raw * ("c" in text)
     report = Report(Standing(server, True, 0), copies, doubts, claimed, notice(V2).raw if "s" in text else b"", 0)
-    return Answer.of(bytes([server]), "x" not in text, report, parse_statement)
+    return replace(Answer.of(bytes([server]), "x" not in text, report, parse_statement), late=[V2.id] * ("l" in text))
 
 
 def answers(text):
@@ -62,6 +65,7 @@ def test_a_version_is_passed_over_on_seven_denials_and_never_on_fewer():
 def test_a_writer_gives_up_its_own_unconfirmed_version_if_that_cannot_be_had():
     assert chosen("1 1 1 1 1 12 12", writing=True, unconfirmed={V2.id}) == V1
     assert chosen("1 1 1 1 12 12 12", writing=True, unconfirmed={V2.id}) == V2
+    assert chosen("1 1 1 1 1 12 12", more=True, writing=True, unconfirmed={V2.id}) == Verdict.ASK_AGAIN
 
 
 def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():
@@ -71,7 +75,7 @@ def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():
 
 
 def test_shares_count_from_any_server_but_only_if_they_are_distinct():
-    assert chosen("1 1 1 12 2x 2x") == V2
+    assert chosen("1 1 1 12 2x 2x", overdue=True) == V2
     same_share = [*answers("1 1 1 12"), answer(3, "2x"), answer(3, "2x")]
     assert choose(same_share, more=False, overdue=True).verdict is Verdict.SHORT
 
@@ -81,7 +85,26 @@ def test_with_seven_witnesses_a_reader_takes_only_a_version_that_stays():
     assert chosen("1 1 1 12 12 12 12") == chosen("12c 12c 12c 12c 12c 12c 12c") == Verdict.ASK_AGAIN
     assert chosen("1 1 1 12 12 12 12", later="12 12 12") == chosen("1 1 1 12 12 12 12", later="2s") == V2
     assert chosen("1 1 1 12 12 12 12", overdue=True) == V2
-    assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNAVAILABLE
+    assert chosen("1 1 1 1 12 12 12", overdue=True) == Verdict.UNDECIDED
+
+
+def test_four_that_knew_a_version_in_time_decide_at_once_where_seven_cannot_be_had():
+    assert chosen("12 12 12 12 1c 1c 1c 1c", more=True) == chosen("12 12 12 12 1 1") == V2
+    assert chosen("12 12 12 12 1c 1c 1c", more=True) == chosen("12 12 12 12c 1c 1c 1c") == Verdict.ASK_AGAIN
+
+
+def test_a_reader_counts_a_late_copy_as_a_denial_and_a_writer_does_not():
+    assert chosen("12 12 12 12cl 12cl 12cl 12cl 1 1 1") == V1
+    assert chosen("12 12 12 12c 12c 12c 12c 1 1 1", later="12 12 12 12cl 12cl 12cl 12cl") == V1
+    assert chosen("12 12 12 12cl 12cl 12cl 12cl 1 1 1", writing=True) == V2
+    assert chosen("12 12 12 12cl 12cl 12cl 12cl 12cl 12cl 12clx", overdue=True) == Verdict.UNDECIDED
+    assert chosen("12 12 12 12cl 12cl 12cl 12cl 12cl 12cl", returned=V2.version) == Verdict.ASK_AGAIN
+
+
+def test_fewer_than_seven_give_an_undecided_version_only_when_overdue_and_if_a_save_would_look_the_same():
+    assert chosen("12 12 12 1 1 1") == Verdict.ASK_AGAIN
+    assert chosen("12 12 12 1 1 1", overdue=True) == V2
+    assert chosen("12 12 12cl 1 1 1", overdue=True) == Verdict.UNDECIDED
 
 
 def test_a_version_that_arrives_after_the_first_answers_does_not_hold_a_reader_up():

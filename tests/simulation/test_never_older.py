@@ -73,32 +73,52 @@ async def test_a_read_does_not_return_a_version_that_a_later_save_may_drop(world
     assert await reader.read() == b"_B"
 
 
-@pytest.mark.parametrize(
-    ("sign", "late_s"), [("a slow claim", 4), ("slow holders", 4), ("an overloaded holder", 4), ("slow holders", 60)]
-)
-@simulated(converges=False)
-async def test_a_read_waits_for_a_rival_that_is_only_slow(world, sign, late_s):
-    """Four holders have an edit. A rival who has not seen it saves over it, but takes longer than a read's 3 s."""
+@pytest.mark.parametrize("sign", ["none", "slow holders", "an overloaded holder"])
+@simulated()
+async def test_a_version_that_four_had_before_a_rivals_claim_is_read_at_once_and_stays(world, sign):
     file, holders = await unrepaired_file(world)
-    loser, rival, reader = Hand(world, file), Hand(world, file), await world.device().open(file.cap)
-    base = (await loser.look(holders[0])).head
-    lost, won = loser.sign(base, b"lost"), rival.sign(base, b"won", base.sequence + PROMISED + 2)
+    writer, rival, reader = Hand(world, file), Hand(world, file), await world.device().open(file.cap.read_cap())
+    base = (await writer.look(holders[0])).head
+    unfinished = writer.sign(base, b"unfinished")
     for server in holders[:4]:
-        await loser.send(lost, server)
-    for server in holders[4:9]:
-        assert await rival.claim(server, won.header.sequence)
+        await writer.send(unfinished, server)
+    for server in holders:
+        assert await rival.claim(server, base.sequence + PROMISED + 2)
     if sign == "an overloaded holder":
         always(holders[9], Look, Refused(Reason.OVERLOADED))
     for server in holders if sign == "slow holders" else ():
         server.latency_s = 0.3
-    reading = asyncio.ensure_future(outcome(reader.read()))
-    await asyncio.sleep(1)
-    if sign == "a slow claim":
-        assert await rival.claim(holders[9], won.header.sequence)
-    await asyncio.sleep(late_s)
-    await asyncio.gather(*(rival.send(won, server) for server in holders))
-    found = await reading
-    assert found == b"won" if late_s < 10 else isinstance(found, UnavailableError)
+    began_s = world.clock()
+    assert await reader.read() == b"unfinished"
+    assert sign == "slow holders" or world.clock() < began_s + 1
+    other = await world.device().open(file.cap)
+    world.network.heal()
+    world.network.partition([other.device], holders[:1])
+    await other.append(b"!")
+    assert await reader.read() == b"unfinished!"
+
+
+@simulated()
+async def test_one_failed_dial_does_not_make_a_read_settle_for_six(world):
+    """The six are three liars and three that missed the save."""
+    file, holders = await unrepaired_file(world)
+    for server in holders[:3]:
+        Liar(server, world.random, ["pretend"])
+    world.hold(Announce)
+    world.hold(Write, targets=holders[3:6])
+    await file.append(b"A")
+    reader = await world.device().open(file.cap)
+    first = world.hold(Look, targets=holders[6:])
+    reading = reader.read()
+    await asyncio.sleep(0.2)
+    first.lift()
+
+    async def fail_dials():
+        for server in holders[6:]:
+            reader.device.grid.peers.link(server.key).reset()
+
+    await reader.device.run(fail_dials())
+    assert await reading == b"_A"
 
 
 @pytest.mark.parametrize("sign", ["slow holders", "an overloaded holder"])

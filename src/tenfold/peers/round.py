@@ -58,11 +58,10 @@ class Round:
         self.pending: dict[bytes, int] = {}
         """How many replies each server owes. One that has bid for a second slot is asked for both."""
         self.replies: dict[bytes, Message] = {}
-        self.shed = 0
-        """How many servers refused because they are overloaded."""
         self.signal = Signal()
         self.started_at = peers.host.now()
         self._witnesses = Witnesses(peers.groups.view(index))
+        self._shed: set[bytes] = set()
 
     def expect(self, key: bytes) -> Link:
         self.pending[key] = self.pending.get(key, 0) + 1
@@ -80,7 +79,7 @@ class Round:
         if reply:
             self.replies[key] = reply
             if is_shed(reply):
-                self.shed += 1
+                self._shed.add(key)
                 self.peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
             if isinstance(reply, Stored):
                 self.peers.crowding.note(key, overloaded=reply.overloaded)
@@ -95,6 +94,11 @@ class Round:
     def agrees(self, key: bytes, reply: Message) -> bool:
         """Take a reply in, and say whether it is the yes that this round asks for."""
         return False
+
+    @property
+    def shed(self) -> int:
+        """How many servers refused because they are overloaded."""
+        return len(self._shed)
 
     @property
     def counted(self) -> dict[bytes, Standing]:

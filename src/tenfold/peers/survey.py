@@ -12,7 +12,7 @@ from tenfold.peers.gathering import EDITED_CHUNKS
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
 from tenfold.peers.suppliers import Suppliers
-from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
+from tenfold.peers.timing import LATE_S, MOMENT_S, RETRY_S
 from tenfold.peers.viewless import VIEW_BYTES, Viewless
 from tenfold.protocol.file import reading
 from tenfold.protocol.file.reading import Answer, Choice, Source, Verdict
@@ -115,7 +115,7 @@ class Survey(Round):
     ) -> Header | None:
         """The version to use, or None; `choice` then says why. The arguments are those of `reading.choose`."""
         choose = partial(reading.choose, floor=floor, writing=self.writing, unconfirmed=unconfirmed, returned=returned)
-        overdue = searched = False
+        overdue = searched = retried = False
         pause_s = 0.0
 
         def verdict() -> Verdict:
@@ -139,10 +139,16 @@ class Survey(Round):
                         lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
                     )
                 case Verdict.ASK_AGAIN:
-                    self._ask_again(self.answers)
+                    self._ask_missing()
+                    self._ask_again([key for key in self.answers if key not in self.pending])
                     pause_s = min(2 * pause_s or self.elapsed_s() + MOMENT_S, LATE_S / 8)
                     await self.signal.until(lambda: verdict() is not Verdict.ASK_AGAIN, min(pause_s, left_s))
                     overdue = left_s <= pause_s
+                case _ if not (self.complete or retried or overdue) and self._missing():
+                    retried = True
+                    await asyncio.sleep(RETRY_S)
+                    self._ask_missing()
+                    self.choice = Choice(Verdict.WAIT)
                 case Verdict.SHORT if self.choice.header and not searched:
                     searched = True
                     await self._search(self.choice.header)
@@ -192,22 +198,8 @@ class Survey(Round):
         ]
 
     def is_settled(self, header: Header) -> bool:
-        """Whether every later version will descend from this one."""
+        """Whether every later version will descend from this one, even if three holders lie."""
         return header.version == self.choice.floor or reading.is_acknowledged(self._heard(), header)
-
-    def may_yet_settle(self, header: Header) -> bool:
-        """Whether it is undecided only because writers or holders are slow, and not because they are gone."""
-        if self.is_settled(header):
-            return False
-        first, servers = self.answers, self.holders.servers
-        overloaded = self.peers.crowding.among(servers)
-        if len(self.counted) + self.shed < reading.WRITE_QUORUM:
-            return len(overloaded) >= TOO_MANY_SHED  # Otherwise the others are away, and asking again shows no more.
-        return (
-            any(later.highest() > first[later.server].highest() for later in self._later if later.server in first)
-            or bool(self.shed or overloaded)
-            or quorum_round_trip_s(map(self.peers.link, servers)) > LATE_S / 6
-        )
 
     def highest(self) -> int:
         return max((answer.highest() for answer in self.answers.values()), default=0)
@@ -235,6 +227,17 @@ class Survey(Round):
         for key, answer in self.answers.items():
             answer.counts = key in self.counted and eras.reaches_back(self.counted[key], least)
         return [*self.answers.values(), *self._later]
+
+    def _missing(self) -> list[bytes]:
+        """The holders that could not be reached, were overloaded or were catching up. That may have passed."""
+        if self.writing or self.shed >= TOO_MANY_SHED:
+            return []
+        replies = {key: self.replies.get(key) for key in self.holders.servers if key not in self.pending}
+        return [key for key, reply in replies.items() if not (isinstance(reply, Report) and reply.standing.witness)]
+
+    def _ask_missing(self) -> None:
+        for key in self._missing():
+            self.send(key, Look(self.holders.stamp, self.index, *self._hints.get(key, NO_HINT)))
 
     def _ask_again(self, servers: Iterable[bytes]) -> None:
         def take(key: bytes, reply: Message | None) -> None:

@@ -9,8 +9,10 @@ from tenfold.net.link import Link
 from tenfold.protocol.file.reading import WRITE_QUORUM
 
 LATE_S = 3.0
-"""Only after this long does a read settle for fewer than seven witnesses, or a save start again. It is fixed and long,
-because liars could be the quickest."""
+"""Only after this long does a read do without silent holders, or a save start again. It is fixed and long, because
+liars could be the quickest."""
+RETRY_S = 0.05
+"""Before a read that lacks seven witnesses asks the others once more. A link that failed once dials again by then."""
 MOMENT_S = 0.005
 """Added to waits that follow from a round trip, which on loopback is less than a timer's error."""
 BACK_TO_BACK_S = 0.002

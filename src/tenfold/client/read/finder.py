@@ -123,13 +123,8 @@ class Finder:
             snapshot.contents.clear()
             self.cache.floors.forget(self.index)
 
-    async def find(
-        self, hint: Hint = NO_HINT, patience: Patience | None = None, *, undecided: bool = False
-    ) -> tuple[Snapshot, Survey]:
-        """The saved version or a newer one, even if it marks the file deleted.
-
-        With `undecided`, the caller itself checks whether that version stays.
-        """
+    async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
+        """The saved version or a newer one, even if it marks the file deleted."""
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
             if self.peers.crowding:
@@ -139,8 +134,7 @@ class Finder:
             survey.look(chunks, have)
             last = self.latest
             beside = last.fetch_beside(hint, chunks) if last and hint[1] and not last.header.plain else None
-            header = await survey.decide(floor, returned=self._returned)
-            if header and (undecided or header.version == self._returned or not survey.may_yet_settle(header)):
+            if header := await survey.decide(floor, returned=self._returned):
                 self._returned = header.version
                 snapshot = await self.snapshot_of(survey, header, offered=header.id != have)
                 if beside and last and last.header.id == header.id:
@@ -170,7 +164,7 @@ class Finder:
         last = NO_VERSION
         while True:
             try:
-                snapshot, survey = await self.find(hint, undecided=True)
+                snapshot, survey = await self.find(hint)
             except NotFoundError:
                 raise
             except UnavailableError:
@@ -218,6 +212,8 @@ def unavailable(survey: Survey) -> UnavailableError:
         return UnavailableError(f"the file is unavailable: only {len(survey.counted)} of its servers could answer")
     if survey.unconfirmed:
         return UnavailableError("the file is unavailable: too few servers answered to show that it is current")
-    if survey.choice.verdict is Verdict.FOUND:
-        return UnavailableError("the file is unavailable: a save is unfinished, and its servers or writers are slow")
+    if survey.choice.verdict is Verdict.UNDECIDED:
+        return UnavailableError(
+            "the file is unavailable: a save is unfinished, and too few servers answer to decide it"
+        )
     return FetchError(TOO_FEW_SHARES)

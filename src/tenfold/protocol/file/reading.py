@@ -8,18 +8,21 @@ was not saved. `choose` does three things with the answers.
    will do. However long the other holders stay silent, fewer denials never pass a version over.
 2. It checks that three distinct shares are offered. Unless the version is shown to be saved, they must be on three
    servers: one liar can offer any share of an edit that needs no data, even if every server refused it.
-3. For a reader, it checks that the version *stays*: that every later one will descend from it. A version stays if its
-   writer has signed that it is saved, or if seven witnesses acknowledge it. A writer needs no such check, because
-   it saves its base along with its edit.
+3. For a reader, it checks that the version *stays*: that every later one will descend from it. A writer needs no such
+   check, because it saves its base along with its edit.
+
+A version stays if its writer has signed that it is saved, or if seven witnesses acknowledge it. Its writer may die
+before either, and a rival that has claimed a higher number may sleep for any time and then save without it. What
+decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
+
+- If four knew it in time, no rival has had seven denials or will get them. So it stays, unless some of the four lie.
+- A holder that got it late has never acknowledged it. So a reader counts that as a denial in step 1.
+
+Of ten holders, either four knew it in time or seven did not. `tests/protocol/test_staying_model.py` checks all this.
 
 Most often a version fails 2 or 3 only because it is still on its way to the holders, and so they are asked again.
-Later answers can show that a version stays or who has it. Only first answers give denials, since what matters is what
-was saved when the read began. That is why a read ends even while the file changes all the time.
-
-Check 3 cannot always be made. With fewer than seven witnesses in reach it is left out. If it is still open when the
-answers are overdue, four witnesses that know the version are enough: no writer who claims later can pass it over. A
-reader that has waited that long for a version does not wait for it again. While others are only slow, a reader
-takes neither way out: see `Survey.may_yet_settle`.
+Later answers can show that a version stays or who has it. Only first answers can lack a version, since what matters is
+what was saved when the read began. That is why a read ends even while the file changes all the time.
 
 A version is also passed over if a lower one under the same claim may have been saved in its place: see `twins.py`.
 Two things can still overrule the choice. A version from before the witnesses' era is never the one, because later ones
@@ -68,6 +71,8 @@ class Answer(msgspec.Struct, gc=False):
     slot: int = NO_SLOT
     again: bool = False
     """The server had answered before. This answer may be from after later saves."""
+    late: Collection[bytes] = ()
+    """The ids of the versions that it heard of only after it had granted a higher claim."""
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -90,6 +95,10 @@ class Answer(msgspec.Struct, gc=False):
         """Spare copies may repeat another holder's share, so they never count toward seven."""
         return [header for header, share in self.copies if share == self.slot]
 
+    def shows_in_time(self, version: Version) -> bool:
+        """Whether the answer proves that the slot had granted no higher claim before it knew this version."""
+        return self.claimed <= version.sequence or self.receipt == (version.id, self.stamp)
+
     def highest(self) -> int:
         return max(self.claimed, self.floor.sequence, *(version.sequence for version in self.known))
 
@@ -102,6 +111,8 @@ class Verdict(enum.Enum):
     """The version in the way may still be reaching its holders."""
     SHORT = enum.auto()
     """The holders offer fewer than three shares of the version in the way. Other servers may have more."""
+    UNDECIDED = enum.auto()
+    """The version in the way may have been saved, and may yet be dropped. The missing holders would show which."""
     ABSENT = enum.auto()
     BYGONE = enum.auto()
     """The version is of an earlier era, so newer ones may have been lost without trace. See `eras.py`."""
@@ -143,7 +154,8 @@ def choose(
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
     `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved". `returned` is
-    what this reader's last read gave. The witnesses' era begins at `least_sequence`.
+    what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
+    `least_sequence`.
     """
     choice = _choose(answers, more, overdue, floor, writing, unconfirmed, returned)
     if choice.header and choice.header.sequence < least_sequence:
@@ -175,7 +187,15 @@ def _choose(
     stands = partial(
         stands_against_twins, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed
     )
-    least = _least_acceptable(first, witnesses, floor, unconfirmed, stands)
+
+    def late(version: Version) -> set[bytes]:
+        """Nothing is left below a floor that was forced, so the version with its number has to do."""
+        if writing or version.sequence == floor.sequence:
+            return set()
+        return {answer.server for answer in answers if answer.counts and version.id in answer.late}
+
+    # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
+    least = _least_acceptable(first, witnesses, floor, () if more else unconfirmed, late, stands)
     if least == NO_VERSION:
         return Choice(Verdict.ABSENT)
     for version in sorted(known, reverse=True):
@@ -186,10 +206,10 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        widely_known = sum(least in witness.known for witness in witnesses) >= READ_QUORUM
-        if writing or len(witnesses) < WRITE_QUORUM or (widely_known and (overdue or least == returned)):
+        waited = overdue or least == returned
+        if writing or _stays(answers, least, late(least), len(witnesses), more, waited):
             return Choice(Verdict.FOUND, header, floor)
-        return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
+        return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
     if more or not (overdue or len(first) < len(answers)):
         return Choice(Verdict.ASK_AGAIN, header, floor)
     return Choice(Verdict.SHORT if header else Verdict.UNAVAILABLE, header, floor)
@@ -200,18 +220,35 @@ def _least_acceptable(
     witnesses: Sequence[Answer],
     floor: Version,
     unconfirmed: Container[bytes],
+    late: Callable[[Version], set[bytes]],
     stands: Callable[[Version], bool | None],
 ) -> Version:
     """The newest version that may have been saved."""
     for version in sorted({version for answer in answers for version in answer.known}, reverse=True):
         if version <= floor:
             break
-        denials = sum(version not in witness.known for witness in witnesses)
+        denials = len(late(version).union(witness.server for witness in witnesses if version not in witness.known))
         # Otherwise a write that two servers took and five refused would block its own writer while three are away.
         given_up = version.id in unconfirmed and denials >= READ_QUORUM and not is_spread(sources(answers, version))
         if denials < WRITE_QUORUM and not given_up and stands(version) is not False:
             return version
     return floor
+
+
+def _stays(answers: Sequence[Answer], version: Version, late: set[bytes], heard: int, more: bool, waited: bool) -> bool:
+    """For a version that seven do not acknowledge. `heard` witnesses have answered.
+
+    Seven are better evidence than four, since they outvote liars. So four decide at once only if seven cannot be had.
+    """
+    counted = [answer for answer in answers if answer.counts and answer.floor < version]
+    knowing = [answer for answer in counted if version in answer.known and answer.server not in late]
+    if waited:
+        # A holder that has just taken over a slot cannot say when its slot first knew the version, and is taken to have
+        # been in time. With fewer than seven heard, three that were not are all that even a saved version can show.
+        return len({answer.server for answer in knowing}) >= min(READ_QUORUM, heard - LIARS)
+    in_time = {answer.server for answer in knowing if answer.shows_in_time(version)}
+    overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
+    return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
 
 
 def stands_against_twins(
