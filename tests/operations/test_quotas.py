@@ -289,6 +289,7 @@ async def test_an_edit_that_is_refused_does_not_cost_the_holders_their_notice_of
     await asyncio.sleep(20)
     stat = await file.write(0, b"saved")
     await asyncio.sleep(1)
-    assert isinstance(await outcome(file.append(bytes([2]) * FILE_BYTES)), RefusedError)
+    world.hold(Write, where=lambda write: not write.runs)  # The version that would settle it names the last save too.
+    assert isinstance((await outcome(file.append(bytes([2]) * FILE_BYTES))).__cause__, RefusedError)
     hand = Hand(world, file)
     assert [(await hand.look(server)).floor().id.hex() for server in hand.holders] == [stat.version] * 10

@@ -2,9 +2,13 @@
 
 import asyncio
 import contextlib
+from unittest import mock
+
+from msgspec.structs import replace
 
 from tenfold.errors import TenfoldError
 from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES, TOTAL_SHARES
+from tenfold.format.refusal import Reason
 from tenfold.protocol.membership.quorum import ROLLBACKS
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.protocol.wire.messages import (
@@ -22,7 +26,7 @@ from tenfold.protocol.wire.messages import (
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
-from tests.simulation.liars import flip
+from tests.simulation.liars import Hoarders, flip
 from tests.simulation.taps import kind_of
 
 _OF_DEVICES = {"kill_device": 3, "pause_device": 1, "step_clock": 0.5, "probe": 2}
@@ -48,6 +52,7 @@ _OF_THE_GRID = {
     "miss_a_save": 1.5,
     "replace_holders": 2,
     "miss_edits_in_turn": 1.5,
+    "run_out_of_room": 1,
 }
 _MILD = ("kill", "kill_while_writing", "pause", "hang_disk", "fill_disk", "partition", "old_disk", "empty_disk", "rot")
 _KINDS = (
@@ -84,7 +89,7 @@ class Faults:
         """How long a long wait is: enough for stand-ins to take over, where there are any."""
         self._liars = liars
         # Leaving some kinds out of each schedule makes runs of the others likelier.
-        kinds = _OF_DEVICES | ({"outvote": 2} if liars else _OF_THE_GRID)
+        kinds = _OF_DEVICES | ({"outvote": 2, "run_out_of_room": 2} if liars else _OF_THE_GRID)
         if mild:
             kinds = {kind: kinds[kind] for kind in (*_MILD, "kill_device", "step_clock") if kind in kinds}
         self._mild = mild
@@ -356,6 +361,26 @@ class Faults:
         for rule in rules:
             rule.release()
 
+    async def run_out_of_room(self):
+        """Full disks or a full quota refuse an append, which the liars keep. Then a writer misses an honest holder."""
+        world, rng = self.world, self.random
+        honest = [server for server in self.holders if server not in self._liars]
+        reason = rng.choice((Reason.DISK_FULL, Reason.OVER_QUOTA))
+        full = self._pick(f"{reason} on", honest, (4, 5, 7, 8, 10))
+        with contextlib.ExitStack() as stack:
+            for server in filter(lambda server: server.server, full):
+                if reason is Reason.DISK_FULL:
+                    server.drive.fill()
+                    stack.callback(server.drive.make_room)
+                else:
+                    roster = replace(world.roster, quotas={self.devices[0].identity.signer.key: 0})
+                    stack.enter_context(mock.patch.object(server.server.quota, "_roster", return_value=roster))
+            stack.callback(Hoarders(world, self._liars, reason).stop)
+            await self._append(world.device(timeout_s=1), 2 * CHUNK_BYTES)
+        slow = world.hold(Report, sources=rng.sample(full, rng.randint(1, 3)))
+        await self._append(world.device(timeout_s=1))
+        slow.release()
+
     async def _save_without(self, servers, timeout_s=1):
         self.world.isolate(*servers)
         if self.random.random() < 0.3:
@@ -363,7 +388,7 @@ class Faults:
                 server.pause(suspend=True)
         await self._append(self.world.device(timeout_s=timeout_s))
 
-    async def _append(self, device):
+    async def _append(self, device, length=8):
         with contextlib.suppress(TenfoldError):
-            await (await device.open(self.files[0].cap)).append(self.random.randbytes(8))
+            await (await device.open(self.files[0].cap)).append(self.random.randbytes(length))
         device.kill()

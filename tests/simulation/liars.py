@@ -86,6 +86,21 @@ class Liar:
         return reply
 
 
+class Hoarders:
+    """Servers that store what they are sent, and say that they had no room for it."""
+
+    def __init__(self, world, servers, reason):
+        self._servers, self._refusal = servers, messages.encode(Refused(reason))
+        self._taps = world.network.taps
+        self._taps.append(self)
+
+    def stop(self):
+        self._taps.remove(self)
+
+    def __call__(self, end, number, body):
+        return self._refusal if end.local in self._servers and kind_of(body) == "Stored" else body
+
+
 def flip(rng, data):
     changed = bytearray(data)
     if changed:

@@ -77,6 +77,9 @@ BUGS = {
     "acknowledge-when-overtaken": swap("protocol.file.accept.acknowledges", lambda *_: True),
     "retry-applies-again": swap("protocol.file.saving.Attempts.results_in", nothing),
     "unknown-called-failed": swap("client.write.line.OutcomeUnknownError", UnavailableError),
+    "refusals-are-final": edit(
+        "client.write.saver.Saver._setback", "save.refusal = refusal", "attempts.open.clear(); raise refusal"
+    ),
     "ignore-if-version": swap("client.api.file._only_on", lambda version, apply: apply),
     "store-unchecked": together(
         swap("format.validate.Change.check", nothing), swap("store.files.Version.check_root", nothing)

@@ -38,7 +38,7 @@ class Schedule:
         (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
         (world.group_bits,) = rng.choices((0, 1, 2, 16), (800, 180, 19, 1))
         world.one_ring = bool(only) or world.group_bits < 2
-        self.lying = only == "outvote" if only else rng.random() < 0.12
+        self.lying = only in ("outvote", "run_out_of_room") if only else rng.random() < 0.12
         if only == "replace_holders":
             self.server_count = 16
         self.mild = not only and rng.random() < MILD

@@ -20,6 +20,7 @@ CAUGHT_BY = {
     "acknowledge-when-overtaken": ("edit not applied exactly once", None),
     "retry-applies-again": ("edit not applied exactly once", None),
     "unknown-called-failed": ("wrong data", None),
+    "refusals-are-final": ("edit not applied exactly once", "run_out_of_room"),
     "ignore-if-version": ("edit not applied exactly once", None),
     "store-unchecked": ("invalid share stored", "corrupt_writes"),
     "serve-unchecked": ("invalid share served", "rot"),

@@ -1,13 +1,14 @@
-"""One liar keeps an edit that needs no data and that every server refused. It must never take effect."""
+"""An edit that is reported as refused never takes effect, whoever has kept it."""
 
 import asyncio
 
 import pytest
 from msgspec.structs import replace
 
-from tenfold.errors import RefusedError
+from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Reason
+from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Look, Pin, Pinned, Refused, Write
 from tests.operations.test_quotas import set_quota
 from tests.simulation.machines import outcome
@@ -16,10 +17,13 @@ from tests.simulation.world import simulated
 
 
 async def keep_a_refused_truncation(world, file, liar):
+    """Its writer gets no further version through, which would settle it."""
     await set_quota(world, 100 * CHUNK_BYTES)
     liar.server.writes.admit = lambda *_: None
     answer(liar, Write, lambda *_: Refused(Reason.OVER_QUOTA))
-    assert isinstance(await outcome(file.truncate(1 << 30)), RefusedError)
+    settling = world.hold(Write, where=lambda write: not Header.parse(write.header).size)
+    assert isinstance((await outcome(file.truncate(1 << 30))).__cause__, RefusedError)
+    settling.lift()
     await asyncio.sleep(1)
     refused = (await liar.state(file.cap.index)).head
     assert refused.size == 1 << 30
@@ -49,3 +53,83 @@ async def test_it_is_not_spread_while_three_holders_are_away(world, restarts, me
         server.start()
     await asyncio.sleep(40)
     assert (await (await world.device().open(file.cap)).stat()).size <= 1
+
+
+def keep_and_refuse(liar, reason):
+    """It stores whatever it is sent, and says that it had no room for a version that brings data."""
+    liar.server.writes.admit = lambda *_: None
+    answer(liar, Write, lambda write, reply: Refused(reason) if write.runs else reply)
+
+
+async def repeat_without(world, file, away, line):
+    """The member has made room. Nobody who hears the liars and those who kept the edit may build on it."""
+    for server in away:
+        server.pause()
+    other = await world.device().open(file.cap)
+    await other.append(line)
+    assert (await other.read()).count(line) == 1
+
+
+@simulated(seeds=range(5))
+async def test_eight_full_disks_and_a_liar(world):
+    file = await world.device().create(bytes(CHUNK_BYTES))
+    await file.write(0, b"ledger\n")
+    liar, *others = world.holders(file)
+    for server in others[:7]:
+        server.drive.fill()
+    answer(liar, Write, lambda *_: Refused(Reason.DISK_FULL))
+    await asyncio.sleep(5)
+    assert (await outcome(file.append(b"payment\n"))).reason == Reason.DISK_FULL
+    for server in others:
+        server.drive.make_room()
+    await repeat_without(world, file, others[:1], b"payment\n")
+
+
+@simulated(seeds=range(5))
+async def test_a_full_quota_and_three_liars(world):
+    file = await world.device().create(bytes(CHUNK_BYTES))
+    await set_quota(world, 0)
+    await file.write(0, b"ledger\n")
+    holders = world.holders(file)
+    for liar in holders[:3]:
+        keep_and_refuse(liar, Reason.OVER_QUOTA)
+    assert (await outcome(file.append(b"payment\n"))).reason == Reason.OVER_QUOTA
+    for server in holders:
+        server.server.writes.admit = lambda *_: None
+    await repeat_without(world, file, holders[3:4], b"payment\n")
+
+
+@simulated(converges=False)
+async def test_a_refusal_that_cannot_be_settled_is_an_unknown_outcome_that_names_its_cause(world):
+    file = await world.device().create(bytes(CHUNK_BYTES))
+    await set_quota(world, 0)
+    await file.write(0, b"ledger\n")
+    world.hold(Write, where=lambda write: not write.runs)
+    error = await outcome(file.append(b"payment\n"))
+    assert isinstance(error, OutcomeUnknownError) and "over quota" in str(error)
+
+
+@simulated(converges=False)
+async def test_a_refused_edit_leaves_the_version_and_the_time(world):
+    """A synced folder or a conditional edit would otherwise find a conflict with nobody."""
+    file = await world.device().create(bytes(CHUNK_BYTES))
+    await set_quota(world, 0)
+    before = await file.write(0, b"ledger\n")
+    read = await file.snapshot()
+    for _ in range(20):
+        error = await outcome(file.append(b"x", read))
+        assert error.reason == Reason.OVER_QUOTA
+    other = await world.device().open(file.cap)
+    after = await other.stat()
+    assert (after.version, after.modified_ns, after.size) == (before.version, before.modified_ns, before.size)
+    assert (await other.write(0, b"L", await other.snapshot())).version != before.version
+
+
+@simulated()
+async def test_a_conflict_with_a_saved_version_saves_nothing(world):
+    """The first try went out under a standing claim. The rival's save has settled that."""
+    file = await world.device().create(b"old")
+    read = await file.snapshot()
+    theirs = await (await world.device().open(file.cap)).append(b" theirs")
+    assert isinstance(await outcome(file.append(b" mine", read)), ConflictError)
+    assert await file.stat() == theirs

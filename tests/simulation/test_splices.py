@@ -10,8 +10,9 @@ from tenfold.client.api.salvage import salvaged
 from tenfold.client.write.placing import MAX_SPACE
 from tenfold.format.chunks import CHUNK_BYTES, MAX_FILE_BYTES, chunk_count
 from tenfold.format.sections import Tag
+from tenfold.protocol.file.accounting import file_bytes
 from tenfold.protocol.wire.messages import Fetch, Stored
-from tests.operations.test_quotas import set_quota
+from tests.operations.test_quotas import MEMBER, set_quota
 from tests.simulation.splicing import created, metered, opened, random_file, scatter, splice
 from tests.simulation.test_rotten_files import rot
 from tests.simulation.world import simulated
@@ -73,13 +74,15 @@ async def change_somehow(random, file, content):
         before, seed = bytes(content), random.random()
 
         async def apply(draft):
-            own, content[:] = type(random)(seed), before
+            own, content[:], matches = type(random)(seed), before, []
             for _ in range(20):
                 await change_in_place(own, draft, content)
                 offset, length = some_offset(own, len(content)), some_length(own)
-                assert await draft.read(offset, length) == content[offset : offset + length]
+                matches.append(await draft.read(offset, length) == content[offset : offset + length])
+            return matches
 
-        await file.edit(apply)
+        # It may run first on a base that is out of date. Only the run that was saved counts.
+        assert await file.edit(apply) == [True] * 20
     else:
         await change_in_place(random, file, content)
 
@@ -113,6 +116,21 @@ async def test_random_changes_from_two_devices(world, chunks):
     assert tables > 10
     assert await (await opened(world, first.cap.read_cap())).read() == content
     assert (await (await opened(world, first.cap.verify_cap())).stat()).size == len(content)
+
+
+@simulated()
+async def test_at_a_full_quota_bytes_can_still_be_removed(world):
+    """The table of extents outgrows the header, and takes chunks."""
+    file, content = await random_file(world, 1000)
+    await asyncio.sleep(1)
+    await set_quota(world, file_bytes(world.servers[0].server.store.usage(MEMBER)))
+    with pytest.raises(tenfold.RefusedError, match="quota"):
+        await file.append(b"x")
+    for _ in range(100):
+        offset = world.random.randrange(len(content) - 9)
+        await file.splice(offset, 9)
+        splice(content, offset, 9, b"")
+    assert file.depth == 1 and await file.read() == content
 
 
 @simulated()

@@ -110,7 +110,7 @@ def first_cached(contents, known, number, chunk=Contents.chunk):
     "bug",
     [
         swap("client.write.line.Line.needless_tags", lambda line, batch, tags: tags),
-        swap("protocol.file.saving.Attempts.exposed", []),
+        swap("client.write.line.Batch.failure", lambda batch, error: error),
         swap("client.cache.contents.Contents.chunk", first_cached),
     ],
 )

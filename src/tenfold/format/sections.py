@@ -24,6 +24,7 @@ class Tag(IntEnum):
     CHANGE_LOG = 128
     OVERDRAFT = 129
     REVIVAL = 130
+    UNCHANGED = 131
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -129,6 +129,13 @@ class Header(Statement, frozen=True, gc=False):
         return unpack(self.raw[_SECTIONS_AT:-SIGNATURE_BYTES]).get(tag, b"") if self.tags else b""
 
     @property
+    def shown_id(self) -> bytes:
+        """The id that members see. A version that was saved only to settle a failed edit has that of its base."""
+        section = self.section(Tag.UNCHANGED)
+        # The number tells the section from a copy of it, which release 0.3.0 puts into its next version.
+        return section[8:] if len(section) == 8 + len(NO_ID) and int.from_bytes(section[:8]) == self.sequence else self.id
+
+    @property
     def editors(self) -> dict[bytes, int]:
         """Other sessions that recently wrote this version's ancestors, each with the last number that it used."""
         listed = self.section(Tag.EDITORS) if self.tags else self.raw[_EDITORS_AT:-SIGNATURE_BYTES]

@@ -8,12 +8,10 @@ deleted after its file, or once its last name has become a sole name again, so a
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 """
 
-from collections.abc import Awaitable
-
 import msgspec
 
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
+from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
 from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
@@ -44,9 +42,10 @@ class Register:
                 raise NotFoundError
             return msgspec.msgpack.encode([*tokens, token])
 
-        def create(sections: Sections) -> Awaitable[bool]:
+        async def create(sections: Sections) -> bool:
             both, first_try = msgspec.msgpack.encode([FIRST, token]), not any(sections.values())
-            return self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
+            with preparing():
+                return await self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
 
         try:
             if not (self._entry.token == FIRST and await overdrawing(create)):
@@ -81,8 +80,9 @@ class Register:
                 if token == FIRST:
                     return True
             try:
-                if await self.file.create(msgspec.msgpack.encode([FIRST, -token]), None, new_key=False):
-                    return False
+                with preparing():
+                    if await self.file.create(msgspec.msgpack.encode([FIRST, -token]), None, new_key=False):
+                        return False
             except (NotFoundError, RefusedError):  # Then the token cannot be added either.
                 return False
 

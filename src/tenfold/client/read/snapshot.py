@@ -32,7 +32,7 @@ class Stat:
 
     @classmethod
     def of(cls, header: Header) -> "Stat":
-        return cls(header.size, header.sequence, header.id.hex(), 1000 * header.modified_us, header.raw)
+        return cls(header.size, header.sequence, header.shown_id.hex(), 1000 * header.modified_us, header.raw)
 
 
 def check_place(offset: int, length: int | None = None) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
@@ -40,6 +40,8 @@ class Proposal(Survey):
     have: bytes | None
     is_fallback = False
     """It went along with a write, and is answered only by the servers at which that was overtaken."""
+    thorough = False
+    """It follows a refused attempt. If three holders kept that, only all seven others' denials can pass it over."""
 
     def expects_more(self) -> bool:
         return bool(self.pending)
@@ -50,6 +52,9 @@ class Proposal(Survey):
         self.pending = dict.fromkeys(self.holders.servers, 1)
         self._hints = dict.fromkeys(self.holders.servers, self.hint)
         return self.request(self.holders.stamp, *self.hint)
+
+    def shows_any(self, ids: Container[bytes]) -> bool:
+        return any(version.id in ids for answer in self.answers.values() for version in answer.known)
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
@@ -164,6 +169,8 @@ class Claims:
         limit_s = timing.claim_s(finder.links())
         if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
             await proposal.linger()
+        if proposal.complete and proposal.thorough and proposal.shows_any(self.unconfirmed):
+            await proposal.signal.until(lambda: not proposal.pending, timing.LATE_S / 3)
         self.note(proposal.highest())
         if not proposal.complete:
             raise self._setback(proposal)

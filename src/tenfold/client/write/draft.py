@@ -47,10 +47,16 @@ class Draft(ChunkDraft):
         """Those to sign, which begin as the base's. Without one of extents, the file is plain."""
         if header and header.tags:
             check_understood(header)
-            self.sections = {tag: header.section(tag) for tag in header.tags}
+            self.sections = {tag: header.section(tag) for tag in header.tags if tag != Tag.UNCHANGED}
         self.kept_chunks, self.emptied, self.whole, self.patches, self.slots = self.chunks, [], {}, {}, array("I")
         self.checking: Awaitable[object] | None = None
         """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
+
+    def stand_for_base(self, sequence: int) -> None:
+        """For a draft without changes: members will see the base's id and time in the version with this number."""
+        if self.snapshot and not (base := self.snapshot.header).deleted:
+            self.modified_us = base.modified_us
+            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + base.shown_id
 
     def mark(self) -> Mark:
         changing = {"sections": self.sections.copy(), "whole": self.whole.copy(), "patches": self.patches.copy()}

@@ -18,7 +18,7 @@ from msgspec import Struct, field
 from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.client.write.edits import Edit, Results
 from tenfold.errors import OutcomeUnknownError
-from tenfold.protocol.file.saving import Attempts, Sent
+from tenfold.protocol.file.saving import Attempts
 
 MAX_IN_FLIGHT = 4
 """Unconfirmed versions of one session. It must stay below `twins.SPAN`."""
@@ -36,8 +36,6 @@ class Batch(Struct, eq=False):
     edits: list[Edit]
     state: State = State.PREPARING
     attempts: Attempts[Results] = field(default_factory=Attempts)
-    chain: tuple[Sent, ...] = ()
-    """Its last attempt, after those in the line that it follows."""
 
     @property
     def is_wanted(self) -> bool:
@@ -45,7 +43,7 @@ class Batch(Struct, eq=False):
 
     def failure(self, error: Exception) -> Exception:
         """What its callers are told if it is given up now."""
-        if isinstance(error, OutcomeUnknownError) or not self.attempts.exposed:
+        if isinstance(error, OutcomeUnknownError) or not self.attempts.open:
             return error
         unknown = OutcomeUnknownError(f"the edit was sent but not confirmed, and may yet take effect: {error}")
         unknown.__cause__ = error
@@ -95,10 +93,9 @@ class Line:
         others = [other.attempts.results for other in self.batches if other is not batch]
         return [tag for tag in tags if not any(tag in needed for needed in others)] if others else tags
 
-    def note_sent(self, batch: Batch, tag: bytes, mark: int, sent: Sent, results: Results) -> None:
-        ahead = self.batches[: self.batches.index(batch)]
-        batch.state, batch.chain = State.SENT, (*[other.chain[-1] for other in ahead if other.chain], sent)
-        batch.attempts.note(tag, mark, results, batch.chain)
+    def note_sent(self, batch: Batch, tag: bytes, sequence: int, mark: int, results: Results) -> None:
+        batch.state = State.SENT
+        batch.attempts.note(tag, sequence, mark, results)
 
     def lead(self, batch: Batch) -> None:
         """Let others follow a version that is still on its way."""

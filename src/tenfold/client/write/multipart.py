@@ -5,8 +5,6 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
-from msgspec.structs import replace
-
 from tenfold.base.waiting import abandon
 from tenfold.client.cache.contents import Contents
 from tenfold.client.local.source import Progress
@@ -109,8 +107,7 @@ class MultipartUpload(Upload):
         if isinstance(reply, Done):
             self._peers.link(key).send(commit, partial(delivery.receive, key), about=delivery.index)
         else:
-            # No commit has been sent, so nothing can have been stored.
-            delivery.receive(key, replace(reply, doubtful=False) if isinstance(reply, Refused) else None)
+            delivery.receive(key, reply if isinstance(reply, Refused) else None)
 
     async def _send_part(
         self, index: bytes, key: bytes, commit: Commit, first: int, slot: int, count: int

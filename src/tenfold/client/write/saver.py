@@ -83,7 +83,7 @@ class _Save(Struct, eq=False):
     work_s: float = 0.0
     error: UnavailableError = field(default_factory=UnavailableError)
     refusal: RefusedError | None = None
-    """Too many servers refused an attempt that others took. One more version settles whether it took effect."""
+    """Too many servers refused an attempt. One more version settles whether it took effect."""
 
 
 class Saver:
@@ -187,7 +187,7 @@ class Saver:
         step = Step.BEGIN
         while step is not Step.SAVED:
             if step is Step.FAILED:
-                raise save.error
+                raise save.refusal or save.error
             log.debug(step.name)
             try:
                 event = await _STEPS[step](self, save)
@@ -238,6 +238,7 @@ class Saver:
     async def _claim(self, save: _Save) -> Event:
         edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
         proposal = proposal or self._claims.prepare(self._name, edit.hint, save.losses, save.work_s)
+        proposal.thorough = bool(save.refusal)
         base = await self._claims.claim(proposal, edit)
         save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
         if base:
@@ -253,11 +254,13 @@ class Saver:
         if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
             await self._enter_line(save, wire_bytes(chunk_count(new_bytes)))
         try:
-            earlier = batch.attempts.results_in(attempt.base_header)
+            earlier = batch.attempts.results_in(attempt.base_header, self._finder.floor)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
             attempt.results = earlier or refused or await apply_all(batch.edits, draft)
-            if all(failure for _, failure in attempt.results) and self._may_end_unsaved(save):
-                return Event.NO_CHANGE
+            if all(failure for _, failure in attempt.results):
+                if self._may_end_unsaved(save):
+                    return Event.NO_CHANGE
+                draft.stand_for_base(attempt.sequence)
             if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:
                 await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
                 save.patience.excuse(self._host.now() - attempt.started_at)
@@ -286,10 +289,10 @@ class Saver:
         base = save.attempt.base
         if save.attempt.standing and base:
             raise Overtaken  # The failure may only be due to a base that is out of date.
-        if save.batch.attempts.exposed:
+        if save.batch.attempts.open:
             return False  # It is certain not to take effect only once a version without it is saved above it.
-        if base and base.header.deleted and base.header.version > self._finder.floor:
-            return False  # A deletion gets no next save, so this is the only chance to have it known as saved.
+        if base and base.header.version > self._finder.floor:
+            return False  # The failure may be due to a base that does not stay. Saving on it makes it stay.
         if base and base.header.version == self._finder.floor:
             # The unused claim keeps readers from seeing for themselves that the base stays.
             self._announcer.saved(self._author.signer, base.header)
@@ -327,7 +330,7 @@ class Saver:
         save.session.note_tag(tag)
         self._announcer.stop(save.delivery)
         delivery = save.delivery = Delivery(self._peers, header)
-        self._line.note_sent(batch, tag, mark, delivery, attempt.results)
+        self._line.note_sent(batch, tag, header.sequence, mark, attempt.results)
         self._claims.numbers.used(header.sequence)
         # After a pause, a standing claim may have been overtaken. A claim that goes along then saves a round trip.
         paused = self._host.now() > save.session.saved_at + _PAUSE_S
@@ -370,10 +373,10 @@ class Saver:
             save.session.claim = StandingClaim(None, max(attempt.sequence, delivery.least_sequence) + 1, 0)
         if delivery.highest:
             self._claims.note(delivery.highest)
-        elif delivery.may_be_stored:
+        else:
             self._highest_failed = attempt.sequence
         if refusal := delivery.lasting_refusal():
-            if save.refusal or not (attempt.base and attempts.exposed):
+            if save.refusal or not attempt.base:
                 raise refusal
             save.refusal = refusal
         if refusal or delivery.highest:

@@ -11,7 +11,7 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
 from tenfold.format import chunks, tree
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
-from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
@@ -69,12 +69,6 @@ class Delivery(Round):
             if not (isinstance(rival, Header) and own and tag_of(self.header) in rival.editors):
                 self.highest = max(self.highest, rival.sequence)
         return False
-
-    @property
-    def may_be_stored(self) -> int:
-        """How many servers have the version or may yet get it."""
-        refused = (reply for reply in self.replies.values() if isinstance(reply, Refused))
-        return TOTAL_SHARES - sum(not reply.doubtful and reply.reason != Reason.FAILED for reply in refused)
 
     async def outcome(self) -> bool:
         """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""

@@ -13,18 +13,21 @@ that edits a file alone saves in one round trip, however long it pauses.
 
 An attempt that was overtaken may still have become the base of the rival's version. `Attempts` finds that out from the
 next base's header, and the edit is applied again only if it is not in there.
+
+Refusals prove nothing. Three liars can keep a version that all ten refused, and offer it to a writer who hears only
+four others. So an attempt that was sent stays *open* until a version without it is saved above it. Only while none is
+open may a caller hear that the edit was not applied. A writer whose edit is refused saves such a version itself.
 """
 
 import enum
 import math
-from typing import Generic, Protocol, Self, TypeVar
+from typing import Generic, Self, TypeVar
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tenfold.errors import OutcomeUnknownError
-from tenfold.format.chunks import NEEDED_SHARES
-from tenfold.format.statements import Header, Version
+from tenfold.format.statements import NO_ID, Header, Version
 from tenfold.protocol.file import editors, twins
 
 R = TypeVar("R")
@@ -52,7 +55,7 @@ class Event(enum.Enum):
     DONE = enum.auto()
     NO_CLAIM = enum.auto()
     NO_CHANGE = enum.auto()
-    """Every edit raised an error of its own, on a base that is known to be current."""
+    """Every edit raised an error of its own, on a base that is known to be saved."""
     OVERTAKEN = enum.auto()
     UNANSWERED = enum.auto()
 
@@ -115,41 +118,30 @@ class Session(Struct):
         return now_s - self.saved_at + 2 * round_trip_s > _LEAST_RISK * (now_s - self.rival_at)
 
 
-class Sent(Protocol):
-    """A version on its way."""
-
-    @property
-    def may_be_stored(self) -> int:
-        """How many servers have it or may yet get it. Late refusals go on lowering this."""
-
-
 class Attempts(Generic[R]):
     """The versions that have been sent with one batch of edits in them, and what the edits returned in each."""
 
     def __init__(self) -> None:
         self.results: dict[bytes, R] = {}
-        """By tag. Servers that lie may have kept a version that they refused, so none is left out."""
-        self._chains: list[tuple[int, tuple[Sent, ...]]] = []
-        """Each attempt's mark, and the attempt after the unconfirmed versions that it follows."""
+        """By tag."""
+        self.open: list[tuple[int, int]] = []
+        """The number and the mark of each that has taken effect, or may yet."""
 
     def __len__(self) -> int:
         return len(self.results)
 
-    def note(self, tag: bytes, mark: int, results: R, chain: tuple[Sent, ...]) -> None:
+    def note(self, tag: bytes, sequence: int, mark: int, results: R) -> None:
         self.results[tag] = results
-        self._chains.append((mark, chain))
+        self.open.append((sequence, mark))
 
-    @property
-    def exposed(self) -> list[int]:
-        """The marks of the attempts that may take effect: three servers may hold them, and all that they follow."""
-        return [mark for mark, chain in self._chains if all(sent.may_be_stored >= NEEDED_SHARES for sent in chain)]
-
-    def results_in(self, base: Header | None) -> R | None:
-        """What the edits returned, if the base already contains them."""
-        if not (base and self.results):
+    def results_in(self, base: Header | None, floor: Version) -> R | None:
+        """What the edits returned, if the base already contains them. If not, this closes those below the `floor`."""
+        if not (base and self.open):
             return None
         if listed := [tag for tag in self.results if tag in base.editors]:
             return self.results[listed[-1]]
-        if any(base.forgotten >= mark for mark in self.exposed):
+        if any(base.forgotten >= mark for _, mark in self.open):
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
+        if floor.id != NO_ID and floor <= base.version:  # Then the base descends from that saved version.
+            self.open = [(sequence, mark) for sequence, mark in self.open if sequence >= floor.sequence]
         return None

@@ -2,7 +2,8 @@
 
 1. A version is charged to the member in its deed, who must not be revoked.
 2. Deleting and cutting short always pass. So do other edits that make the file no larger, unless unconfirmed
-   versions have piled up on it.
+   versions have piled up on it. A few that change nothing pass even then: they settle edits that were refused.
+   An edit that removes bytes may need a chunk for its table of extents, so it gets the overdraft.
 3. Growth leaves a fifth of the disk free, for repair and for versions that are being replaced.
 4. A server holds one share of a file, so it allows a member one share of their whole quota.
 5. On more than ten servers that alone would let a member spend the quota many times. A member who has more than
@@ -60,7 +61,7 @@ class Quota:
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
         limit = share_bytes(roster.quotas.get(owner.key, owner.quota_bytes))
-        if header.section(Tag.OVERDRAFT):
+        if header.section(Tag.OVERDRAFT) or (head and header.size < head.size):
             limit += share_bytes(OVERDRAFT_BYTES)
         if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
             raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
@@ -73,7 +74,7 @@ class Quota:
         if head and header.chunks < head.chunks and added_chunks <= 1:
             return  # Cutting a file short rewrites at most its last chunk.
         if head and owner_of(head.deed).key == owner.key:
-            if header.chunks <= head.chunks and not _piled_up(state, head):
+            if (header.chunks <= head.chunks and not _piled_up(state, head)) or _settles(state, header, added_chunks):
                 return
             growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         else:
@@ -110,6 +111,12 @@ class Quota:
     def _check_deletions(self, member: bytes) -> None:
         if self._deleting_until.get(member, 0.0) - self._now() > self.deletions_at_once / self.deletions_per_s:
             raise Refusal(Reason.BUSY, "the owner has been making and deleting files too fast")
+
+
+def _settles(state: FileState, header: Header, added_chunks: int) -> bool:
+    """Whether it only repeats a version that is held here, and few of the others do."""
+    repeats = any((copy.header.root, copy.header.chunks) == (header.root, header.chunks) for copy in state.copies)
+    return repeats and not added_chunks and sum(not copy.added_chunks for copy in state.copies) < SPARE_VERSIONS
 
 
 def _piled_up(state: FileState, head: Header) -> bool:
