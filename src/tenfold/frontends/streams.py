@@ -55,12 +55,17 @@ class Reader(Positioned):
 
 
 class Editor(Positioned):
-    """Reads and writes the current version in place. Each write is saved before it returns."""
+    """Reads and writes the current version in place. Each write is saved before it returns.
+
+    After a write has failed, so does every later one. A buffer on top keeps the bytes and offers them again, at the
+    latest on closing. That would apply them twice, or after the program had been told that they were not applied.
+    """
 
     def __init__(self, file: File, *, appending: bool = False) -> None:
         file.cap.write_cap()
         self._file = file
         self._appending = appending
+        self._failure: BaseException | None = None
         size = self.size
         self._position = size if appending else 0
 
@@ -73,11 +78,17 @@ class Editor(Positioned):
 
     def write(self, data: Any) -> int:
         data = bytes(data)
-        if self._appending:
-            self._position = self._file.append(data).size
-        else:
-            self._file.write(self._position, data)
-            self._position += len(data)
+        if self._failure:
+            raise self._failure
+        try:
+            if self._appending:
+                self._position = self._file.append(data).size
+            else:
+                self._file.write(self._position, data)
+                self._position += len(data)
+        except BaseException as failure:
+            self._failure = failure
+            raise
         return len(data)
 
     def truncate(self, size: int | None = None) -> int:
