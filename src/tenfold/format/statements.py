@@ -133,7 +133,9 @@ class Header(Statement, frozen=True, gc=False):
         """The id that members see. A version that was saved only to settle a failed edit has that of its base."""
         section = self.section(Tag.UNCHANGED)
         # The number tells the section from a copy of it, which release 0.3.0 puts into its next version.
-        return section[8:] if len(section) == 8 + len(NO_ID) and int.from_bytes(section[:8]) == self.sequence else self.id
+        return (
+            section[8:] if len(section) == 8 + len(NO_ID) and int.from_bytes(section[:8]) == self.sequence else self.id
+        )
 
     @property
     def editors(self) -> dict[bytes, int]:
