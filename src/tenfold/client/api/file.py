@@ -9,6 +9,7 @@ from typing import Self, TypeVar, cast
 
 from msgspec import structs
 
+from tenfold.client.directory.entry import check_time
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.local.source import Data, Progress, Source, check_size
 from tenfold.client.read.finder import Finder
@@ -100,12 +101,29 @@ class File(Reader):
         await self._in_turn()
         return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version)
 
-    async def replace(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
-        """Make `data` the whole content, as one version. What the file has already, at any offset, is not sent."""
+    async def replace(
+        self,
+        data: Data,
+        *,
+        if_version: str | None = None,
+        progress: Progress | None = None,
+        mtime_ns: int | None = None,
+    ) -> Stat:
+        """Make `data` the whole content, as one version. What the file has already, at any offset, is not sent.
+
+        The version has the time of its save, or else `mtime_ns`, to the microsecond and from 1970 on.
+        """
+
+        async def apply(draft: Draft) -> None:
+            await replace(draft, source, progress)
+            if mtime_ns is not None:
+                draft.modified_us = max(0, mtime_ns // 1000)
+
+        check_time(mtime_ns or 0)
         self.cap.write_cap()
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size(source.size)
-            edit = Edit(lambda draft: replace(draft, source, progress), progress=progress)
+            edit = Edit(apply, progress=progress)
             edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
             return await self._change(edit, if_version)
 

@@ -1,25 +1,99 @@
-"""SQLite databases, whose content is spread over several files while a program is writing to them."""
+"""SQLite databases, which are whole only while no program is at work on them.
+
+SQLite says that by its locks, and after a crash by what its side files hold. Those belong to the programs of one
+device: beside another device's copy, they would be played into it. See https://sqlite.org/fileformat.html.
+"""
 
 import os
 from contextlib import suppress
 
-COMPANIONS = "-wal", "-shm", "-journal"
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.directory import Directory
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.removing import lease_cap
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import WriteCap
+from tenfold.frontends.sync.system import is_locked
+
+IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
+ABANDONED_S = 60
+"""A mount renews its lease on a locked file every few seconds. This leaves room for wrong clocks."""
+
 _MAGIC = b"SQLite format 3\0"
+_LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.fromhex("d9d505f920a163d7"),)}
+"""How each starts while the database needs it. SQLite empties or zeroes a finished one."""
+_SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
+_LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
 
 
-def is_companion(path: str) -> bool:
-    """Whether SQLite keeps this file for a database beside it. A database is empty until its first commit."""
-    return path.endswith(COMPANIONS) and _start_of(path.rpartition("-")[0]) in (_MAGIC, b"")
+def database_of(name: str) -> str:
+    """The database for which SQLite would give a side file this name or path, if there could be one."""
+    database = name.rpartition("-")[0] if name.endswith(tuple(_SIDE_FILES)) else ""
+    return database if os.path.basename(database) else ""
 
 
-def is_unfinished(path: str) -> bool:
-    """Whether this is a database that is incomplete without its log. SQLite empties or zeroes a finished one."""
-    logs = (path + ending for ending in ("-wal", "-journal"))
-    return any(any(_start_of(log) or b"") and is_companion(log) for log in logs)
+def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
+    """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
+    if database_start == _MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
+        return True
+    return _is_blank(database_start) and _is_blank(start)
 
 
-def _start_of(path: str) -> bytes | None:
-    if os.path.isfile(path):
-        with suppress(OSError), open(path, "rb") as file:
+def may_be_database(start: bytes | None) -> bool:
+    return start == _MAGIC or _is_blank(start)
+
+
+def _is_blank(start: bytes | None) -> bool:
+    """As both files are during a database's first transaction."""
+    return start is not None and not any(start[:8])
+
+
+# ---- In the folder ----
+
+
+def start_of(place: str) -> bytes | None:
+    if os.path.isfile(place):
+        with suppress(OSError), open(place, "rb") as file:
             return file.read(len(_MAGIC))
     return None
+
+
+def is_database(place: str) -> bool:
+    return start_of(place) == _MAGIC
+
+
+def is_companion(place: str) -> bool:
+    return bool(database := database_of(place)) and is_side_file(place, start_of(place), start_of(database))
+
+
+def is_unfinished(place: str) -> bool:
+    """Whether this is a database that lacks a commit, or holds what is not committed."""
+    if is_locked(place, _LOCK_BYTES, by_readers=False):
+        return True
+    return any((start_of(place + ending) or b"").startswith(starts) for ending, starts in _LOGS.items())
+
+
+def is_in_use(place: str) -> bool:
+    """A reader would go on with the old file, and in WAL mode would share its side files with the new one."""
+    return is_locked(place, _LOCK_BYTES, by_readers=True) or is_unfinished(place)
+
+
+# ---- On the grid, where a program may be using it through a mount ----
+
+
+async def start_on_grid(grid: Grid, entry: Entry | None) -> bytes | None:
+    if entry and entry.cap and entry.kind is Kind.FILE:
+        with suppress(NotFoundError):
+            return await grid.file(entry.cap).read(0, len(_MAGIC))
+    return None
+
+
+async def is_in_use_on_grid(grid: Grid, holder: Directory, entry: Entry) -> bool:
+    if isinstance(entry.cap, WriteCap):
+        with suppress(NotFoundError):
+            lease = await grid.file(lease_cap(entry.cap)).stat()
+            if lease.size and grid.peers.host.wall_us() / 1e6 - lease.modified_ns / 1e9 < ABANDONED_S:
+                return True
+    logs = await holder.get_each([entry.name + ending for ending in _LOGS])
+    starts = [await start_on_grid(grid, log) or b"" for log in logs]
+    return any(map(bytes.startswith, starts, _LOGS.values()))

@@ -11,6 +11,7 @@ from contextlib import suppress
 from tenfold.base import system, waiting
 from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.sync.folder import LINGER_S, Folder
@@ -41,10 +42,10 @@ _NOTES = Do.RECORD, Do.FORGET
 
 
 class Engine:
-    def __init__(self, grid: Grid, trail: list[Cap], folder: Folder) -> None:
+    def __init__(self, grid: Grid, place: GridPath, trail: list[Cap], folder: Folder) -> None:
         self._folder, self._record = folder, folder.record
-        self.local = LocalTree(folder.top, self._record.synced, grid.folder)
-        self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts)
+        self.local = LocalTree(folder.top, self._record.synced, grid.folder, folder.is_being_written)
+        self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts, place)
         self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended)
         self._dirty = {TOP}
         self._woken = asyncio.Event()
@@ -65,7 +66,7 @@ class Engine:
         return self._status, code if self._status.problems or self._status.waiting else 0
 
     async def forever(self) -> None:
-        """Raises `MissingError` if the folder goes, and `DeletedError` if the directory does."""
+        """Raises `MissingError` if the folder goes, `DeletedError` if the directory does, or `ElsewhereError`."""
         await self.remote.logs.start()
         await until_one_ends(
             self._pass_for_ever(),

@@ -100,13 +100,13 @@ class Folder:
     def is_being_written(self, place: str) -> bool:
         return self._tells_writers and is_open_for_writing(place)
 
-    def check_complete(self, place: str) -> None:
-        if databases.is_unfinished(place):
-            raise ChangedError("it is an SQLite database in use, and waits until the program has closed it")
+    def check_no_database_in_use(self, place: str) -> None:
+        if databases.is_in_use(place):
+            raise ChangedError(databases.IN_USE)
 
     def check_free(self, place: str, seen: Local) -> None:
         """Raises unless the file is as it was seen, and no program is at work on it."""
-        self.check_complete(place)
+        self.check_no_database_in_use(place)
         if self.is_being_written(place):
             raise ChangedError("a program has it open for writing, and it waits until that has closed it")
         if stamp_of(os.lstat(place)) != seen.stamp:

@@ -12,13 +12,15 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import DeletedError, TenfoldError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
 from tenfold.frontends.sync.ignoring import Rules
+from tenfold.frontends.sync.share import ElsewhereError, Name, Share, names_on
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Remote, Synced, above, child_of, name_of, parent_of
 
 FILES_AT_ONCE = 256
@@ -39,13 +41,23 @@ def node_of(entry: Entry, version: str = "", revival: bytes = b"") -> Remote:
 
 
 class RemoteTree:
-    """`trail` is the directories on the path to the one that is synced, which is the last.
+    """`trail` is the directories on the path to the one that is synced, which is the last. `place` is that path.
 
     `attempted` is the paths that this device may have changed since they were synced.
     """
 
-    def __init__(self, grid: Grid, trail: list[Cap], synced: Mapping[str, Synced], attempted: Collection[str]) -> None:
+    def __init__(
+        self,
+        grid: Grid,
+        trail: list[Cap],
+        synced: Mapping[str, Synced],
+        attempted: Collection[str],
+        place: GridPath | None = None,
+    ) -> None:
         self.grid, self.top = grid, trail[-1]
+        self._share, self._way_in = Share(grid), names_on(place, trail) if place else []
+        self._above = {identity_of(name.holder): name.holder for name in self._way_in}
+        self._side_files: set[tuple[str, Cap | None]] = set()
         self.logs = ChangeLogs(grid, self.top)
         self._trail = [grid.file(cap) for cap in trail]
         self._paths: dict[str, str] = {}
@@ -55,7 +67,7 @@ class RemoteTree:
         self.entries: dict[str, Entry] = {}
         self.caps: dict[str, Cap] = {}
         """By identity, as are the next two."""
-        self.stats: dict[str, Stat] = {}
+        self.stats = dict.fromkeys(self._above, Stat(0, 0, ""))
         self.failures: dict[str, TenfoldError] = {}
         self._synced, self._attempted = synced, attempted
         self._listings: dict[str, list[Entry]] = {}
@@ -111,6 +123,21 @@ class RemoteTree:
             raise ChangedError
         return entry
 
+    async def check_shared(self, path: str, entry: Entry) -> None:
+        """Raises unless the member's path, and then this one, lead to the entry at this moment."""
+        if not (path in self.entries and self.entries[path].names_same(entry)):
+            raise ChangedError
+        names = [Name(self.holder(at).cap, self.entries[at]) for at in (path, *above(path)) if at]
+        if lost := await self._share.lost([*names, *self._way_in]):
+            for name in lost:
+                self.suspect(identity_of(name.holder), unannounced=True)
+            raise ChangedError("it has been moved or removed on the grid")
+
+    def leave_out(self, path: str, entry: Entry) -> None:
+        """It has turned out to be an SQLite side file."""
+        self._side_files.add((path, entry.cap))
+        self._outdated = True
+
     def holder(self, path: str) -> Directory:
         """The directory that has, or is to have, this path's name."""
         entry = self.entries.get(parent_of(path))
@@ -147,11 +174,23 @@ class RemoteTree:
             self._hints = set()
         due = self._stale | set(itertools.islice(self._unchecked, FILES_AT_ONCE))
         self._stale, self._unchecked = set(), self._unchecked - due
-        await each([self.caps[identity] for identity in due if identity in self.caps], self._look)
+        await each([self._above[identity] for identity in due & self._above.keys()], self._look_above)
+        await each([self.caps[identity] for identity in due & self._paths.keys() if identity], self._look)
         if rules is not self._rules or self._outdated:
             self._rules = rules
             while unlisted := self._build(rules):
                 await each(unlisted, self._look)
+
+    async def _look_above(self, cap: Cap) -> None:
+        """The sweep also visits the directories that lead here, and comes again to one that could not be read."""
+        lost, stat = [], self.stats[identity_of(cap)]
+        with suppress(TenfoldError):
+            with suppress(NotFoundError):
+                stat = await self.grid.file(cap).stat()
+            lost = await self._share.lost(self._way_in)
+            self.stats[identity_of(cap)] = stat
+        if lost:
+            raise ElsewhereError
 
     async def _look(self, cap: Cap) -> None:
         identity, file = identity_of(cap), self.grid.file(cap)
@@ -202,7 +241,7 @@ class RemoteTree:
     def _build(self, rules: Rules) -> list[Cap]:
         """Returns the directories and files that have to be looked at first, if there are any."""
         nodes: dict[str, Remote] = {}
-        entries, caps, unlisted = {}, {}, []
+        entries, caps, unlisted = {}, dict(self._above), []
         entered: Counter[str] = Counter()
         known = {was.remote.identity: was.remote for was in self._synced.values()}
         attempted = {self._synced[path].remote.identity for path in self._attempted if path in self._synced}
@@ -211,7 +250,7 @@ class RemoteTree:
             identity = identity_of(entry.cap) if entry.cap else ""
             if identity in self._deleted and path != TOP:
                 self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
-            if skip := _reason_to_skip(path, entry, rules):
+            if skip := LEFT_OUT if (path, entry.cap) in self._side_files else _reason_to_skip(path, entry, rules):
                 nodes[path] = Remote(entry.kind, skip=skip)
                 continue
             entries[path] = entry

@@ -9,12 +9,14 @@ from pathlib import Path
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath
+from tenfold.client.directory.rows import Presence, presence
 from tenfold.errors import BadInputError, DeletedError, NotFoundError, UnavailableError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, VerifyCap
 from tenfold.frontends.sync.engine import RETRY_S, Engine
 from tenfold.frontends.sync.folder import Folder, MissingError, mark_of
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.share import ElsewhereError
 from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
 from tenfold.frontends.sync.trees import TOP
 
@@ -28,8 +30,8 @@ async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int
     """Returns what is left, and the exit code that goes with it."""
     trail = await _locate(place)
     with closing(Folder(top, grid.folder)) as folder:
-        _bind(folder, place, trail[-1])
-        return await Engine(grid, trail, folder).once()
+        await _bind(folder, place, trail[-1])
+        return await Engine(grid, place, trail, folder).once()
 
 
 async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], None]) -> None:
@@ -42,12 +44,15 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
                 with suppress(OSError):  # The last run's status no longer holds.
                     write_status(top, Status(waiting={TOP: CHECKING}))
                 trail = trail or await _locate_patiently(place, folder, grid.folder)
-                _bind(folder, place, trail[-1])
+                await _bind(folder, place, trail[-1])
                 on_ready()
-                await Engine(grid, trail, folder).forever()
+                await Engine(grid, place, trail, folder).forever()
         except DeletedError:
             if not trail or trail[-1] == (trail := await _locate(place))[-1]:
                 raise
+        except ElsewhereError as error:
+            log.warning("%s", error)
+            trail = None
         except MissingError as error:
             log.warning("%s", error)
         await asyncio.sleep(LOOK_S)
@@ -55,15 +60,17 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
             await asyncio.sleep(LOOK_S)
 
 
-def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
+async def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
     """A slip in the command must not pour a private folder into a shared directory.
 
-    The same path may come to lead to a new cap, as after `tenfold unshare`. The two sides are then compared afresh.
+    Nor must another directory that takes the path. Only if the old one is no more, as after `tenfold unshare`, are the
+    two sides compared afresh.
     """
     record = folder.record
     path = "/".join([place.root.index.hex() if isinstance(place.root, Cap) else place.root, *place.names]).encode()
-    if record.synced and record.notes.get("directory") != cap.index:
-        if record.notes.get("path") != path:
+    if record.synced and (index := record.notes.get("directory")) != cap.index:
+        old = place.grid.file(VerifyCap(index, directory=True)) if index and record.notes.get("path") == path else None
+        if not old or await presence(old) is Presence.EXISTS:
             raise BadInputError(
                 f"{folder.top} is synced with another directory. To merge it with this one, delete {folder.own} first"
             )

@@ -3,7 +3,7 @@
 import os
 import stat
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import digest_of, stamp_of
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules
-from tenfold.frontends.sync.system import identity_of
+from tenfold.frontends.sync.system import identity_of, is_open_for_writing
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
     TOP,
@@ -22,6 +22,7 @@ from tenfold.frontends.sync.trees import (
     Synced,
     above,
     child_of,
+    footing_of,
     is_within,
     name_of,
     parent_of,
@@ -37,8 +38,14 @@ _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: K
 class LocalTree:
     """`private` is the device's own folder, whose keys must never be synced."""
 
-    def __init__(self, top: Path, synced: Mapping[str, Synced], private: Path | None = None) -> None:
-        self.top = top
+    def __init__(
+        self,
+        top: Path,
+        synced: Mapping[str, Synced],
+        private: Path | None = None,
+        is_being_written: Callable[[str], bool] = is_open_for_writing,
+    ) -> None:
+        self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
         self.rules = Rules()
         self.files_read = 0
@@ -56,8 +63,22 @@ class LocalTree:
         """What has exactly this name, also on a disk that ignores case."""
         with suppress(FileNotFoundError, NotADirectoryError):
             found = os.lstat(place := self.on_disk(path))
-            if name_of(path) in map(fold, os.listdir(os.path.dirname(place))):
+            behind_symlink = any(os.path.islink(self.on_disk(at)) for at in above(path) if at)
+            if not behind_symlink and name_of(path) in map(fold, os.listdir(os.path.dirname(place))):
                 return _KINDS.get(stat.S_IFMT(found.st_mode))
+        return None
+
+    def replaced_above(self, path: str) -> str | None:
+        """The highest directory on the way that is not the one that was scanned, as after an unmount or `ln -s`."""
+        for at in reversed([*above(path)][:-1]):
+            if not ((node := self.nodes.get(at)) and node.kind is Kind.DIRECTORY):
+                break
+            with suppress(OSError):
+                found = os.lstat(place := self.on_disk(at))
+                same = footing_of(identity_of(place, found)) == footing_of(node.identity)
+                if same and stat.S_ISDIR(found.st_mode):
+                    continue
+            return at
         return None
 
     def check_movable(self, place: str) -> None:
@@ -87,7 +108,8 @@ class LocalTree:
                 self._enter(parent, names)
 
     def _first_unknown(self, path: str) -> str:
-        return next((at for at in (path, *above(path)) if parent_of(at) in self._names), TOP)
+        path = next((at for at in (path, *above(path)) if parent_of(at) in self._names), TOP)
+        return self.replaced_above(path) or path
 
     def _enter(self, top: str, only: set[str] | None) -> None:
         """Names always come from a listing. Asking for one by name would find `Notes` under `notes` on some disks."""
@@ -157,6 +179,7 @@ class LocalTree:
         check_size(found.st_size)
         self.files_read += 1
         settled = all(abs(time.time_ns() - at) > SETTLED_NS for at in (found.st_mtime_ns, found.st_ctime_ns))
+        settled = settled and not self._is_being_written(place)  # Writes to a memory map may leave the stamp alone.
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
         return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
 

@@ -2,7 +2,7 @@
 
 Each step changes one side, and only then records the new agreement. If it is cut off between the two, the next plan
 finds the same change on both sides, or finds the attempt that was noted before the change. Each checks at the last
-moment that it destroys only what the plan saw.
+moment that it destroys only what the plan saw, and that the path still leads there, on the disk and on the grid.
 """
 
 import asyncio
@@ -11,24 +11,29 @@ import os
 import stat
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import IO, cast
 
 from msgspec.structs import replace
 
 from tenfold.base import system
+from tenfold.base.waiting import together
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
+from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
+from tenfold.frontends.sync import attributes, databases
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
-from tenfold.frontends.sync.trees import Attempt, Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.trees import UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.workers import paths_of
 
 log = logging.getLogger(__name__)
 
@@ -63,45 +68,84 @@ class Steps:
         self._folder.check_present()
         await self._methods[step.do](step)
 
+    # ---- Checking ----
+
+    def _check_place(self, step: Step) -> None:
+        """Nothing is read or written through a symlink that has taken a directory's place, or after an unmount."""
+        self._folder.check_present()
+        for path in paths_of(step):
+            parent = self._local.nodes.get(parent_of(path))
+            is_reached = parent and parent.kind is Kind.DIRECTORY
+            if self._local.replaced_above(path) or not (is_reached or step.do is Do.REMOVE_REMOTE):
+                raise ChangedError
+
+    async def _check_around(self, step: Step, path: str) -> None:
+        """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
+        if (at := next((at for at in (path, *above(path)) if at in self._remote.entries), None)) is None:
+            raise ChangedError
+        await self._remote.check_shared(at, self._remote.entries[at])
+        self._check_place(step)
+
+    async def _check_idle_on_grid(self, path: str, entry: Entry) -> None:
+        if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
+            raise ChangedError(f"{databases.IN_USE}, on another device")
+
+    async def _left_out(self, path: str, entry: Entry) -> bool:
+        """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
+        if not (database := databases.database_of(path)):
+            return False
+        await self._remote.check_shared(path, entry)
+        start = await databases.start_on_grid(self._grid, entry)
+        here = databases.start_of(self._local.on_disk(database))
+        there = await databases.start_on_grid(self._grid, self._remote.entries.get(database))
+        if found := any(databases.is_side_file(path, start, database_start) for database_start in (here, there)):
+            self._remote.leave_out(path, entry)
+        return found
+
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
         assert step.local and step.remote
         entry = self._remote.entry(step.path, step.remote)
         with ExitStack() as stack:
-            data = await self._open(step.path, step.local, stack)
-            self._begin_sending(step.path, step.local)
-            with self._remote.doubting(step.remote.identity):
-                saved = await self._grid.file(entry.write_cap).replace(data, if_version=step.remote.content.decode())
+            data, mtime_ns = await self._open(step, stack)
+            if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
+                await self._check_idle_on_grid(step.path, entry)
+            await self._remote.check_shared(step.path, entry)
+            with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
+                file, version = self._grid.file(entry.write_cap), step.remote.content.decode()
+                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.version, step.remote.revival))
 
     async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
         self._remote.announce(saved.identity)
-        holder = self._remote.holder(step.path)
-        # A file that has lost its name can be saved to until it is freed. Unrecorded, the edit beats that deletion.
-        if not ((now := await holder.get(entry.name)) and now.names_same(entry)):
-            self._remote.suspect(identity_of(holder.cap), unannounced=True)
-            raise ChangedError
+        # It may have left the share during the save. Unrecorded, the edit beats that deletion.
+        await self._remote.check_shared(step.path, entry)
         self._agree(step, sent, saved)
 
     async def _add_remote(self, step: Step) -> None:
         assert step.local
         holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
         name, found, version = os.path.basename(place), os.lstat(place), ""
-        with self._remote.changing(holder), ExitStack() as stack:
-            data = await self._open(step.path, step.local, stack) if step.local.kind is Kind.FILE else b""
+        check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
+        with ExitStack() as stack:
+            data, mtime_ns = await self._open(step, stack) if step.local.kind is Kind.FILE else (b"", 0)
+            await check_holder()
+            self._check_place(step)
+            stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             if step.local.kind is Kind.SYMLINK:
                 entry = await holder.symlink(name, os.fsdecode(step.local.content))
             elif step.local.kind is Kind.DIRECTORY:
                 entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
             else:
-                entry = await holder.create(name, data, mode=system.mode_of(found), mtime_ns=found.st_mtime_ns)
+                entry = await holder.create(name, data, mode=system.mode_of(found), mtime_ns=mtime_ns)
                 file = self._grid.file(entry.write_cap)
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
                     version = saved.version
+        await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
 
     async def _remove_remote(self, step: Step) -> None:
@@ -110,12 +154,13 @@ class Steps:
         for directory in [self._remote.entries[at] for at in above(step.path)]:
             if await holder.has_other_names(directory):
                 raise PathError(f"the directory {directory.name!r} has another name, under which this would go too")
+        await self._remote.check_shared(step.path, entry)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
             now = await holder.get(entry.name)
             last = now and now.kind is Kind.FILE and not await holder.has_other_names(now)
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
-            self._folder.check_present()
+            self._check_place(step)
             if last:
                 # Removing the name would free the file whatever its version. This is refused if it has a newer one.
                 await self._grid.file(entry.write_cap).delete(if_version=step.remote.content.decode())
@@ -128,6 +173,8 @@ class Steps:
         entry, name = self._remote.entry(step.path, step.remote), os.path.basename(self._local.on_disk(step.to))
         source, target = self._remote.holder(step.path), self._remote.holder(step.to)
         trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
+        ends = {step.path: entry, parent_of(step.to): self._remote.entries[parent_of(step.to)]}
+        await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
             if not (old and old.names_same(entry)):
@@ -142,6 +189,7 @@ class Steps:
     async def _mode_remote(self, step: Step) -> None:
         assert step.local and step.remote
         entry, holder = self._remote.entry(step.path, step.remote), self._remote.holder(step.path)
+        await self._remote.check_shared(step.path, entry)
         self._record.begin(step.path, Attempt(executable=step.local.executable))
         with self._remote.changing(holder):
             await holder.set_attributes(
@@ -152,40 +200,79 @@ class Steps:
     def _begin_sending(self, path: str, local: Local) -> None:
         self._record.begin(path, Attempt(sent=replace(local, stamp="", settled=False)))
 
-    async def _open(self, path: str, seen: Local, stack: ExitStack) -> IO[bytes]:
-        """The content that the plan saw, or else `ChangedError`, now or while it is read."""
-        place, deadline = self._local.on_disk(path), system.now() + WRITER_S
-        while (still_open := self._folder.is_being_written(place)) and system.now() < deadline:
+    @contextmanager
+    def _sending(self, path: str, local: Local) -> Iterator[None]:
+        """Around a save. One that is known not to have arrived leaves no doubt about what the edit was made on."""
+        is_first = path not in self._record.attempts
+        self._begin_sending(path, local)
+        try:
+            yield
+        except (UnavailableError, RefusedError, ChangedError):
+            if is_first:
+                self._record.forget_attempts(path)
+            raise
+
+    async def _open(self, step: Step, stack: ExitStack) -> tuple[IO[bytes], int]:
+        """The content that the plan saw, or else `ChangedError`, now or while it is read. And its time.
+
+        A database that is unlocked now, and has not changed since it was scanned, was scanned between transactions.
+        """
+        assert step.local
+        seen, place, deadline = step.local, self._local.on_disk(step.path), system.now() + WRITER_S
+        is_database = databases.is_database(place)
+        while (still_open := not is_database and self._folder.is_being_written(place)) and system.now() < deadline:
             await asyncio.sleep(WRITER_S / 40)
-        self._folder.check_complete(place)
+        self._check_place(step)
+        if not os.path.isfile(place):
+            raise ChangedError
+        if databases.is_unfinished(place):
+            raise ChangedError(databases.IN_USE)
         file = stack.enter_context(open(place, "rb", buffering=0))  # noqa: SIM115
-        if not still_open and stamp_of(os.lstat(place)) != seen.stamp:
+        if stamp_of(found := os.lstat(place)) != seen.stamp and not still_open:
             raise ChangedError
         with suppress(OSError):  # After a power cut, an older file would be taken for an edit. Windows refuses this.
             await asyncio.to_thread(os.fsync, file.fileno())
-        return cast(IO[bytes], Checked(file, seen.size, seen.content))
+        return cast(IO[bytes], Checked(file, seen.size, seen.content)), found.st_mtime_ns
 
     # ---- Changing the folder ----
 
     async def _fetch(self, step: Step) -> None:
         assert step.remote
         entry, mine = self._remote.entry(step.path, step.remote), step.local
+        assert entry.cap
         place = self._local.on_disk(step.path) if mine else self._new_place(step.path)
+        self._check_place(step)
+        if await self._left_out(step.path, entry):
+            return
         if mine:
             self._folder.check_free(place, mine)
         elif os.path.lexists(place):
             raise _taken(self._local.kind_now(step.path))
-        async with self._fetched(entry, place if mine else None) as (incoming, theirs, remote):
+        async with self._fetched(step.path, entry, place if mine else None) as (incoming, theirs, remote):
+            if theirs.size and databases.may_be_database(databases.start_of(incoming)):
+                # It was fetched between transactions if none is under way now, and it has not changed since.
+                await self._check_idle_on_grid(step.path, entry)
+                with self._remote.doubting(remote.identity):
+                    if (await self._grid.file(entry.cap).stat()).version != remote.content.decode():
+                        raise ChangedError
+            self._check_place(step)
+            if mine:
+                attributes.take_over(incoming, place)
+            else:
+                attributes.inherit(incoming, os.path.dirname(place), entry.mode & 0o777 | 0o600)
+            theirs = replace(theirs, executable=bool(os.lstat(incoming).st_mode & stat.S_IXUSR))
             await self._install(step, place, incoming, theirs, remote)
 
     @asynccontextmanager
-    async def _fetched(self, entry: Entry, like: str | None) -> AsyncIterator[tuple[str, Local, Remote]]:
-        """The grid's file as a temporary one. It takes its mode, and any shared parts, from the file `like`."""
+    async def _fetched(self, path: str, entry: Entry, like: str | None) -> AsyncIterator[tuple[str, Local, Remote]]:
+        """The grid's file as a temporary one. It takes any shared parts from the file `like`."""
         assert entry.cap
-        mode = stat.S_IMODE(os.stat(like).st_mode) if like else None
         incoming, identity = self._folder.new_incoming(), identity_of(entry.cap)
 
         async def download(snapshot: Snapshot) -> tuple[Local, Remote]:
+            await self._remote.check_shared(
+                path, entry
+            )  # Only now, so that this version was saved while it was shared.
             with suppress(FileNotFoundError):
                 os.unlink(incoming)
             with ExitStack() as stack:
@@ -194,7 +281,7 @@ class Steps:
                 async with aclosing(parts):
                     async for part in parts:
                         await asyncio.to_thread(out.write, part)
-                node = await asyncio.to_thread(_finish, out, entry.modified_ns(snapshot.stat), mode)
+                node = await asyncio.to_thread(_finish, out, entry.modified_ns(snapshot.stat))
             remote = node_of(entry, snapshot.stat.version, snapshot.header.section(Tag.REVIVAL))
             self._remote.note(identity, snapshot.stat, remote.revival)
             return node, remote
@@ -231,6 +318,9 @@ class Steps:
     async def _add_local(self, step: Step) -> None:
         assert step.remote
         entry, place = self._remote.entry(step.path, step.remote), self._new_place(step.path)
+        if await self._left_out(step.path, entry):
+            return
+        await self._check_around(step, step.path)
         try:
             if entry.kind is Kind.SYMLINK:
                 os.symlink(entry.target, place)
@@ -244,6 +334,7 @@ class Steps:
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
+        await self._check_around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.replace(place, step.local)
@@ -256,9 +347,12 @@ class Steps:
         self._record.put({step.path: None})
 
     async def _move_local(self, step: Step) -> None:
+        if (entry := self._remote.entries.get(step.to)) and await self._left_out(step.to, entry):
+            return
+        await self._check_around(step, step.to)
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
         if step.local and step.local.kind is Kind.FILE:
-            self._folder.check_complete(source)
+            self._folder.check_no_database_in_use(source)
         self._local.check_movable(source)
         try:
             self._folder.add(source, target)
@@ -269,6 +363,7 @@ class Steps:
 
     async def _mode_local(self, step: Step) -> None:
         assert step.local and step.remote
+        self._check_place(step)
         place = self._local.on_disk(step.path)
         if stamp_of(found := os.lstat(place)) != step.local.stamp:
             raise ChangedError
@@ -279,6 +374,7 @@ class Steps:
 
     async def _set_aside(self, step: Step) -> None:
         assert step.local
+        self._check_place(step)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
@@ -297,11 +393,14 @@ class Steps:
         sent = {one.sent.content: one.sent for one in attempts if one.sent and one.sent.kind is Kind.FILE}
         if not (known and known.version) or any(local.size == known.size for local in sent.values()):
             like = self._local.on_disk(step.path) if step.local and step.local.kind is Kind.FILE else None
-            async with self._fetched(entry, like) as (_, theirs, remote):
+            async with self._fetched(step.path, entry, like) as (_, theirs, remote):
                 if step.synced and is_revived(remote, step.synced.remote):
                     raise ChangedError
             if theirs.content in sent:
                 return await self._agree_on_save(step, entry, sent[theirs.content], remote)
+        if (was := step.synced) and step.local and has_changed(step.local, was.local):
+            # The save may have arrived, and been undone. So even the last agreed content is now a colleague's edit.
+            self._record.put({step.path: Synced(replace(was.local, content=UNKNOWN, settled=False), was.remote)})
         self._record.forget_attempts(step.path)
 
     async def _move_record(self, step: Step) -> None:
@@ -356,16 +455,14 @@ def _creating(mode: int) -> Callable[[str, int], int]:
     return lambda path, flags: os.open(path, flags, mode)
 
 
-def _finish(out: IO[bytes], mtime_ns: int, mode: int | None) -> Local:
+def _finish(out: IO[bytes], mtime_ns: int) -> Local:
     """Puts a fetched file on disk. Otherwise a power cut could empty it, which would then be sent as an edit."""
     out.flush()
     os.fsync(out.fileno())
     out.close()
     digest = digest_of(out.name, size := os.path.getsize(out.name))
-    with suppress(OSError, OverflowError):  # Not every disk holds every time and mode.
+    with suppress(OSError, OverflowError):  # Not every disk holds every time.
         os.utime(out.name, ns=(mtime_ns, mtime_ns))
-        if mode is not None:
-            os.chmod(out.name, mode)
     found = os.lstat(out.name)
     return Local(Kind.FILE, digest, local_identity_of(out.name, found), bool(found.st_mode & stat.S_IXUSR), size)
 

@@ -1,4 +1,4 @@
-"""Three things that a synced folder asks of a file system, and for which Python has no call."""
+"""What a synced folder asks of a file system, and for which Python has no call."""
 
 import ctypes
 import errno
@@ -8,11 +8,15 @@ import struct
 import sys
 from contextlib import suppress
 
+from tenfold.frontends.sync.trees import MOUNTED
+
 _LIBC = None if sys.platform == "win32" else ctypes.CDLL(None, use_errno=True)
-_HERE, _NO_FOLLOW, _BIRTH = -100, 0x100, 0x800
+_HERE, _NO_FOLLOW, _BIRTH, _MOUNT_ROOT = -100, 0x100, 0x800, 0x2000
 _NO_REPLACE, _EXCHANGE = 1, 2
-_STATX = struct.Struct("=I76xqI164x")
-"""Which fields are filled in, and the time of birth. See statx(2)."""
+_STATX = struct.Struct("=I4xQ64xqI164x")
+"""Which fields are filled in, the attributes, and the time of birth. See statx(2)."""
+_FLOCK = struct.Struct("hhqqi0q" if sys.platform == "linux" else "qqihh")
+"""Linux has the type first, and the BSDs have the range first. See fcntl(2)."""
 
 
 def identity_of(path: str, found: os.stat_result) -> str:
@@ -21,12 +25,34 @@ def identity_of(path: str, found: os.stat_result) -> str:
     Where no time of birth is kept, the time of the last write takes its place, so a write ends the identity.
     """
     born = found.st_ctime_ns if sys.platform == "win32" else getattr(found, "st_birthtime", found.st_mtime_ns)
+    attributes = 0
     if statx := getattr(_LIBC, "statx", None):
         answer = ctypes.create_string_buffer(_STATX.size)
         if not statx(_HERE, os.fsencode(path), _NO_FOLLOW, _BIRTH, answer):
-            filled, seconds, nanoseconds = _STATX.unpack(answer.raw)
+            filled, attributes, seconds, nanoseconds = _STATX.unpack(answer.raw)
             born = seconds * 10**9 + nanoseconds if filled & _BIRTH else born
-    return f"{found.st_ino}:{born}"
+    return f"{found.st_ino}:{born}{MOUNTED if attributes & _MOUNT_ROOT else ''}"
+
+
+def is_locked(path: str, within: range, *, by_readers: bool) -> bool:
+    """Whether a program has a write lock, or else any lock, that starts among these bytes. It takes none itself."""
+    with suppress(OSError), open(path, "rb", buffering=0) as file:
+        if sys.platform == "win32":  # Its locks refuse a read. It never lets a reader's file be renamed.
+            file.seek(within.start)
+            try:
+                file.read(len(within))
+            except PermissionError:
+                return True
+        else:
+            import fcntl
+
+            kind, linux = fcntl.F_WRLCK if by_readers else fcntl.F_RDLCK, sys.platform == "linux"
+            span = within.start, len(within), 0
+            asked = _FLOCK.pack(kind, os.SEEK_SET, *span) if linux else _FLOCK.pack(*span, kind, os.SEEK_SET)
+            found = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, asked))
+            kind, start = (found[0], found[2]) if linux else (found[3], found[0])
+            return kind != fcntl.F_UNLCK and start in within
+    return False
 
 
 def is_open_for_writing(path: str) -> bool:

@@ -14,6 +14,8 @@ LEFT_OUT = "it is left out"
 """The one reason to skip a node that is no problem."""
 UNKNOWN = b"\0"
 """A content that nothing has."""
+MOUNTED = ":mounted"
+"""How a local identity ends if something is mounted at that very place."""
 
 
 class Local(msgspec.Struct, frozen=True, gc=False):
@@ -62,6 +64,11 @@ class Attempt(msgspec.Struct, frozen=True, gc=False):
     """What its mode was set to."""
     agreed: Synced | None = None
     """A fetch was putting a file in place. This holds if the folder has that very file, unchanged."""
+
+
+def footing_of(identity: str) -> tuple[str, bool]:
+    """What of a local identity lasts through writes on every disk: the inode, and whether it is a mount."""
+    return identity.partition(":")[0], identity.endswith(MOUNTED)
 
 
 def parent_of(path: str) -> str:
