@@ -15,6 +15,7 @@ from tenfold.cli.unprinted import create_and_print, resume_and_print
 from tenfold.client.api.grid import Grid, connect
 from tenfold.client.directory.names import parse_location
 from tenfold.client.local.tickets import is_resumable
+from tenfold.client.read.snapshot import Stat
 from tenfold.errors import BadInputError
 from tenfold.format.caps import Cap
 from tenfold.frontends.local import POLL_S, STANDARD, open_input, open_output, pour
@@ -30,14 +31,16 @@ def add_put(parser: argparse.ArgumentParser) -> None:
 
 
 async def _put(grid: Grid, arguments: argparse.Namespace) -> None:
-    if arguments.cap is None and arguments.if_version is not None:
-        raise BadInputError("--if-version needs the CAP of the file to replace")
+    conditional = arguments.if_version is not None or arguments.once is not None
+    if arguments.cap is None and conditional:
+        raise BadInputError("--if-version and --once need the CAP of the file to replace")
     if arguments.cap and arguments.cap.endswith("/"):
         raise BadInputError("put needs a file's name, not a directory; cp copies into one")
     with open_input(arguments.file) as data, progress_bar() as progress:
-        if arguments.if_version is not None:
+        if conditional:
             file = await grid.path(arguments.cap).open()
-            await file.replace(data, if_version=arguments.if_version, progress=progress)
+            stat = await file.replace(data, if_version=arguments.if_version, once=arguments.once, progress=progress)
+            _tell_if_repeated(stat, arguments)
         elif arguments.cap is not None:
             await grid.path(arguments.cap).put(data, progress=progress, resumable=is_resumable(data))
         elif is_resumable(data):
@@ -103,20 +106,31 @@ def add_write(parser: argparse.ArgumentParser) -> None:
 async def _write(grid: Grid, arguments: argparse.Namespace) -> None:
     with open_input(arguments.file) as data, progress_bar() as progress:
         file = await grid.path(arguments.cap).open()
-        await file.write(arguments.offset, data, if_version=arguments.if_version, progress=progress)
+        stat = await file.write(
+            arguments.offset, data, if_version=arguments.if_version, once=arguments.once, progress=progress
+        )
+    _tell_if_repeated(stat, arguments)
 
 
 def add_append(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("cap", metavar="CAP", help=PLACE)
     parser.add_argument("file", metavar="FILE", help=INPUT)
     _add_condition(parser)
+    parser.add_argument(
+        "--json", action="store_true", help="print the offset at which the bytes landed, and the version"
+    )
     on_grid(parser, _append)
 
 
 async def _append(grid: Grid, arguments: argparse.Namespace) -> None:
     with open_input(arguments.file) as data, progress_bar() as progress:
         file = await grid.path(arguments.cap).open()
-        await file.append(data, if_version=arguments.if_version, progress=progress)
+        stat = await file.append(data, if_version=arguments.if_version, once=arguments.once, progress=progress)
+    _tell_if_repeated(stat, arguments)
+    if arguments.json:
+        import json
+
+        print(json.dumps({"offset": stat.offset, "repeated": stat.repeated} | _fields(stat)))
 
 
 def add_truncate(parser: argparse.ArgumentParser) -> None:
@@ -128,7 +142,9 @@ def add_truncate(parser: argparse.ArgumentParser) -> None:
 
 async def _truncate(grid: Grid, arguments: argparse.Namespace) -> None:
     file = await grid.path(arguments.cap).open()
-    await file.truncate(arguments.size, if_version=arguments.if_version)
+    _tell_if_repeated(
+        await file.truncate(arguments.size, if_version=arguments.if_version, once=arguments.once), arguments
+    )
 
 
 def add_stat(parser: argparse.ArgumentParser) -> None:
@@ -140,8 +156,7 @@ def add_stat(parser: argparse.ArgumentParser) -> None:
 async def _stat(grid: Grid, arguments: argparse.Namespace) -> None:
     import json
 
-    stat = await (await grid.open(arguments.cap)).stat()
-    fields = {"size": stat.size, "sequence": stat.sequence, "version": stat.version}
+    fields = _fields(await (await grid.open(arguments.cap)).stat())
     print(json.dumps(fields) if arguments.json else "\n".join(f"{name:9}{value}" for name, value in fields.items()))
 
 
@@ -162,6 +177,18 @@ async def _cap(arguments: argparse.Namespace) -> None:
 
 def _add_condition(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--if-version", metavar="VERSION", help="refuse unless the file is at this version (see stat)")
+    parser.add_argument(
+        "--once", metavar="NAME:N", help="this is NAME's Nth edit of the file, counted from 1; repeating it is safe"
+    )
+
+
+def _tell_if_repeated(stat: Stat, arguments: argparse.Namespace) -> None:
+    if stat.repeated:
+        print(f"tenfold: {arguments.once} had already been applied, so nothing was changed", file=sys.stderr)
+
+
+def _fields(stat: Stat) -> dict[str, object]:
+    return {"size": stat.size, "sequence": stat.sequence, "version": stat.version}
 
 
 def _amount(text: str) -> int:

@@ -25,6 +25,7 @@ class Tag(IntEnum):
     OVERDRAFT = 129
     REVIVAL = 130
     UNCHANGED = 131
+    ONCE = 132
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

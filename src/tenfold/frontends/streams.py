@@ -82,7 +82,7 @@ class Editor(Positioned):
             raise self._failure
         try:
             if self._appending:
-                self._position = self._file.append(data).size
+                self._position = (self._file.append(data).offset or 0) + len(data)
             else:
                 self._file.write(self._position, data)
                 self._position += len(data)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable
 from functools import cached_property
 from pathlib import Path
@@ -19,6 +20,7 @@ from tenfold.client.write.announcer import Announcer
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.client.write.nearby import Nearby
+from tenfold.client.write.once import AlreadyApplied, Landed, only_once
 from tenfold.client.write.replace import replace, write_changes
 from tenfold.client.write.saver import Saver
 from tenfold.errors import (
@@ -40,7 +42,10 @@ T = TypeVar("T")
 
 
 class File(Reader):
-    """Every change returns once it is saved. With `if_version`, it is made only to exactly that version."""
+    """Every change returns once it is saved. With `if_version`, it is made only to exactly that version.
+
+    With `once`, as in "till:17", it may be repeated: see `write/once.py`.
+    """
 
     def __init__(
         self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None, opener: Callable[[Cap], Self]
@@ -64,13 +69,22 @@ class File(Reader):
         await self._saver.drain()
 
     async def write(
-        self, offset: int, data: Data, *, if_version: str | None = None, progress: Progress | None = None
+        self,
+        offset: int,
+        data: Data,
+        *,
+        if_version: str | None = None,
+        once: str | None = None,
+        progress: Progress | None = None,
     ) -> Stat:
         check_place(offset)
-        return await self._write(offset, data, if_version, progress)
+        return await self._write(offset, data, if_version, once, progress)
 
-    async def append(self, data: Data, *, if_version: str | None = None, progress: Progress | None = None) -> Stat:
-        return await self._write(None, data, if_version, progress)
+    async def append(
+        self, data: Data, *, if_version: str | None = None, once: str | None = None, progress: Progress | None = None
+    ) -> Stat:
+        """The result's `offset` is where the bytes landed."""
+        return await self._write(None, data, if_version, once, progress)
 
     async def splice(
         self,
@@ -79,6 +93,7 @@ class File(Reader):
         data: Data = b"",
         *,
         if_version: str | None = None,
+        once: str | None = None,
         progress: Progress | None = None,
     ) -> Stat:
         """Replace `length` bytes at `offset` by `data` of any length. The bytes after them move, and are not sent."""
@@ -93,19 +108,20 @@ class File(Reader):
                 await source.write_to(draft.write, offset)
 
             hint = hint_for(offset, max(1, length))
-            return await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+            return await self._change(Edit(apply, hint, source.size, progress=progress), if_version, once)
 
-    async def truncate(self, size: int, *, if_version: str | None = None) -> Stat:
+    async def truncate(self, size: int, *, if_version: str | None = None, once: str | None = None) -> Stat:
         check_place(0, size)
         check_size(size)
         await self._in_turn()
-        return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version)
+        return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version, once)
 
     async def replace(
         self,
         data: Data,
         *,
         if_version: str | None = None,
+        once: str | None = None,
         progress: Progress | None = None,
         mtime_ns: int | None = None,
     ) -> Stat:
@@ -125,9 +141,9 @@ class File(Reader):
             check_size(source.size)
             edit = Edit(apply, progress=progress)
             edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
-            return await self._change(edit, if_version)
+            return await self._change(edit, if_version, once)
 
-    async def update(self, function: Callable[[bytes], bytes]) -> Stat:
+    async def update(self, function: Callable[[bytes], bytes], *, once: str | None = None) -> Stat:
         """Replace the content by a function of it. The function runs again whenever another device got in first."""
 
         async def apply(draft: Draft) -> None:
@@ -135,7 +151,7 @@ class File(Reader):
             await write_changes(draft, old, bytes(memoryview(function(old))))
 
         await self._in_turn()
-        return await self._change(Edit(apply, hint_for(0, None)), None)
+        return await self._change(Edit(apply, hint_for(0, None)), None, once)
 
     async def delete(self, *, if_version: str | None = None, missing_ok: bool = False, itself: bool = False) -> Stat:
         """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was.
@@ -173,10 +189,16 @@ class File(Reader):
         result, _ = await self._apply(Edit(function, self._first_need()))
         return cast(T, result)
 
-    async def commit(self, function: Callable[[Draft], Awaitable[object]], near: tuple[int, int] | None = None) -> Stat:
+    async def commit(
+        self,
+        function: Callable[[Draft], Awaitable[object]],
+        near: tuple[int, int] | None = None,
+        *,
+        once: str | None = None,
+    ) -> Stat:
         """As `edit`, but in a version of its own, which it returns. `near` is the offset and length it needs."""
         await self._in_turn()
-        return await self._change(Edit(function, hint_for(*near) if near else NO_HINT, alone=True), None)
+        return await self._change(Edit(function, hint_for(*near) if near else NO_HINT, alone=True), None, once)
 
     async def replace_in(self, draft: Draft, data: Data) -> None:
         """What `replace` does, for the function given to `commit`."""
@@ -291,33 +313,42 @@ class File(Reader):
         async with self._calls:
             return await Source.of(self._peers.host, data, self._scratch)
 
-    async def _write(self, offset: int | None, data: Data, if_version: str | None, progress: Progress | None) -> Stat:
+    async def _write(
+        self, offset: int | None, data: Data, if_version: str | None, once: str | None, progress: Progress | None
+    ) -> Stat:
         self.cap.write_cap()
         with contextlib.closing(await self._in_turn(data)) as source:
             check_size((offset or 0) + source.size if source.size else 0)
 
-            def apply(draft: Draft) -> Awaitable[None]:
-                return source.write_to(draft.write, draft.size if offset is None else offset)
+            async def apply(draft: Draft) -> Landed | None:
+                end = draft.size
+                await source.write_to(draft.write, end if offset is None else offset)
+                return Landed(end) if offset is None else None
 
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
-            stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version)
+            stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version, once)
         self._nearby.note_saved(hint)
         return stat
 
-    async def _change(self, edit: Edit, if_version: str | None) -> Stat:
+    async def _change(self, edit: Edit, if_version: str | None, once: str | None) -> Stat:
         self._refuse_directory()
-        return await self._save(edit, if_version)
+        return await self._save(edit, if_version, once)
 
     def _refuse_directory(self) -> None:
         if self.cap.directory:
             raise IsDirectoryError("this is a directory; writing bytes to it would lose its entries")
 
-    async def _save(self, edit: Edit, if_version: str | None) -> Stat:
+    async def _save(self, edit: Edit, if_version: str | None, once: str | None = None) -> Stat:
         if if_version is not None:
             edit.apply = _only_on(if_version, edit.apply)
             edit.alone = True
-        _, stat = await self._apply(edit)
-        return stat
+        if once is not None:
+            edit.apply = only_once(once, edit.apply)
+        try:
+            result, stat = await self._apply(edit)
+        except AlreadyApplied as earlier:
+            return dataclasses.replace(self.last_seen or earlier.base, offset=earlier.offset, repeated=True)
+        return dataclasses.replace(stat, offset=result.offset) if isinstance(result, Landed) else stat
 
     async def _apply(self, edit: Edit) -> tuple[object, Stat]:
         return await self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))

@@ -29,6 +29,10 @@ class Stat:
     modified_ns: int = 0
     header: bytes = field(default=b"", repr=False, compare=False)
     """As it was signed. Unlike the version's id, which the next header repeats, it is gone with the version."""
+    offset: int | None = field(default=None, compare=False)
+    """From an append: where its bytes landed."""
+    repeated: bool = field(default=False, compare=False)
+    """From an edit with `once`: an earlier call had applied it."""
 
     @classmethod
     def of(cls, header: Header) -> "Stat":

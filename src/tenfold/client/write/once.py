@@ -1,0 +1,63 @@
+"""Edits that a program may repeat, from any device and however much later, and that are applied once.
+
+The program calls itself by a name, and numbers its edits of a file from 1. Each version's header lists the last number
+of every such name, so an edit and the record of it are saved together or not at all. Numbers have no gaps, so the
+last one vouches for all before it, and a file that has lost its record gives an error. No name is ever dropped.
+"""
+
+import re
+import struct
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple
+
+from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.draft import Draft
+from tenfold.errors import BadInputError, ConflictError, RefusedError
+from tenfold.format.crypto import tagged_hash
+from tenfold.format.sections import Tag
+
+MAX_NAMES = 64
+_ENTRY = struct.Struct(">8sIq")
+"""A keyed hash of the name, its last number, and the offset at which that edit appended, or -1."""
+_ID = re.compile(r"(.+):([0-9]{1,9})")
+
+Apply = Callable[[Draft], Awaitable[object]]
+
+
+class Landed(NamedTuple):
+    """What applying an append returns."""
+
+    offset: int
+
+
+class AlreadyApplied(Exception):
+    """As an edit's own failure, it reaches the caller only from a base that is known to be saved."""
+
+    def __init__(self, base: Stat, offset: int | None) -> None:
+        self.base, self.offset = base, offset
+
+
+def only_once(edit_id: str, apply: Apply) -> Apply:
+    found = _ID.fullmatch(edit_id) if isinstance(edit_id, str) else None
+    if not found or not (number := int(found[2])):
+        raise BadInputError("once takes a name and the edit's number, counted from 1, such as till:17")
+    name = found[1]
+
+    async def checked(draft: Draft) -> object:
+        key = tagged_hash("once", draft.spool.key + name.encode(errors="surrogatepass"))[:8]
+        section = draft.sections.get(Tag.ONCE, b"")
+        whole = section[: len(section) - len(section) % _ENTRY.size]
+        names = {other: (last, offset) for other, last, offset in _ENTRY.iter_unpack(whole)}
+        last, offset = names.get(key, (0, -1))
+        if number <= last:
+            raise AlreadyApplied(draft.base, offset if number == last and offset >= 0 else None)
+        if number > last + 1:
+            raise ConflictError(f"the file has no record of {name}:{last + 1}, which must come before {edit_id}")
+        if not last and len(names) >= MAX_NAMES:
+            raise RefusedError(f"the file already keeps count for {MAX_NAMES} names; go on with one of those")
+        result = await apply(draft)
+        names[key] = number, result.offset if isinstance(result, Landed) else -1
+        draft.sections[Tag.ONCE] = b"".join(_ENTRY.pack(other, *entry) for other, entry in names.items())
+        return result
+
+    return checked

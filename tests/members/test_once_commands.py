@@ -1,0 +1,32 @@
+"""Repeating a command that may or may not have been applied, on real servers."""
+
+import json
+
+from tests.live_grid import LiveGrid
+
+
+def test_a_payment_that_is_repeated_after_an_outage_is_there_once(tmp_path):
+    with LiveGrid(tmp_path / "grid") as grid:
+        cap = grid.cli("put", "-", stdin=b"ledger\n").text
+        grid.cli("append", cap, "-", "--once", "till:1", stdin=b"pay 15\n")
+        grid.pause(*range(7))
+        assert grid.cli("append", cap, "-", "--once", "till:2", stdin=b"pay 40\n", code=None).returncode in (3, 5)
+        grid.resume(*range(7))
+        grid.forget()
+        for _ in range(2):
+            repeat = grid.cli("append", cap, "-", "--once", "till:2", "--json", stdin=b"pay 40\n")
+            assert json.loads(repeat.text)["offset"] == 14
+        assert json.loads(repeat.text)["repeated"] and b"already been applied" in repeat.stderr
+        assert grid.cli("get", cap).stdout == b"ledger\npay 15\npay 40\n"
+
+
+def test_each_editing_command_takes_once(cli, fails):
+    cap = cli("put", "-", stdin=b"old").text
+    commands = ("put", "-", cap), ("append", cap, "-"), ("write", cap, "-", "--offset", 1), ("truncate", cap, 5)
+    for _ in range(2):
+        for number, command in enumerate(commands, 1):
+            assert cli(*command, "--once", f"job:{number}", stdin=b"abc").stdout == b""
+        assert cli("get", cap).stdout == b"aabcb"
+    assert "job:5" in fails(4, "append", cap, "-", "--once", "job:6")
+    assert "till:17" in fails(2, "append", cap, "-", "--once", "job")
+    assert "CAP" in fails(2, "put", "-", "--once", "job:1")
