@@ -6,9 +6,10 @@ from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, 
 from typing import TypeVar
 
 from tenfold.client.local.source import WINDOW_BYTES, Progress
+from tenfold.client.read.appended import Appended
 from tenfold.client.read.following import Follower
 from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_under
-from tenfold.errors import OverloadedError, TenfoldError
+from tenfold.errors import OverloadedError
 from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS
 from tenfold.net import budget
 from tenfold.peers.gathering import FetchError
@@ -108,20 +109,17 @@ class Reader(Follower):
                 yield snapshot.stat
 
     async def follow(self, offset: int = 0) -> AsyncGenerator[bytes]:
-        """The file from `offset`, then whatever is appended to it, for ever."""
+        """The file from `offset`, then whatever is appended to it, until an edit changes or moves its end."""
         check_place(offset)
         self.cap.read_cap()
-        start = offset
+        appended = Appended(offset)
         while True:
             async with contextlib.aclosing(self._settled(LAST_CHUNK)) as snapshots:
                 async for snapshot in snapshots:
-                    if start < offset > snapshot.size:
-                        raise TenfoldError("the file has been cut shorter than what was already read")
                     try:
                         with self.pinned(snapshot, brief=True):
-                            async with contextlib.aclosing(snapshot.stream(offset)) as parts:
+                            async with contextlib.aclosing(appended.in_version(snapshot)) as parts:
                                 async for part in parts:
-                                    offset += len(part)
                                     yield part
                     except FetchError:
                         self._last._finder.note_failure(snapshot)
