@@ -238,6 +238,44 @@ def test_duckdb_replaces_what_it_has_written(filesystem, alias, slash):
     assert filesystem.ls(alias, detail=False) == [f"{alias}/totals.parquet"]
 
 
+@pytest.mark.parametrize("amended", [b"1,tea,5\n", b"1,a larger cake,9000\n"])
+def test_duckdb_sums_one_version_of_a_ledger_that_changes_as_it_is_opened(filesystem, top, monkeypatch, amended):
+    rows = b"".join(b"%d,cake,4500\n" % row for row in range(2, 100))
+    filesystem.pipe(path := f"{top}/ledger.csv", b"id,item,amount\n1,cake,4500\n" + rows)
+    plain_open = filesystem._open
+
+    def open_and_amend(*arguments, **options):
+        file = plain_open(*arguments, **options)
+        filesystem.pipe(path, b"id,item,amount\n" + amended + rows)
+        return file
+
+    monkeypatch.setattr(filesystem, "_open", open_and_amend)
+    with duckdb.connect() as database:
+        database.register_filesystem(filesystem)
+        [(total,)] = database.sql(f"SELECT sum(amount) FROM 'tenfold://{path}'").fetchall()
+    assert total - 98 * 4500 in (4500, int(amended.rpartition(b",")[2]))
+
+
+def test_duckdb_reads_the_version_of_an_open_file_that_it_is_given(filesystem, top):
+    def save(count):
+        with filesystem.open(f"{top}/ledger.parquet", "wb") as file:
+            pandas.DataFrame({"amount": [4500] * count}).to_parquet(file)
+
+    save(100)
+    with duckdb.connect() as database, filesystem.open(f"{top}/ledger.parquet") as file:
+        save(3)
+        assert database.read_parquet(file).sum("amount").fetchall() == [(450_000,)]
+
+
+def test_the_size_is_current_and_a_file_that_has_been_touched_keeps_its_version(filesystem, top):
+    for touch in lambda file: file.peek(1), lambda file: file.size, lambda file: file.version:
+        filesystem.pipe(path := f"{top}/file", b"old")
+        with filesystem.open(path) as file:
+            touch(file)
+            filesystem.pipe(path, b"longer")
+            assert (filesystem.size(path), file.read()) == (6, b"old")
+
+
 def test_an_alias_that_looks_like_duckdbs_address_is_still_itself(filesystem, alias):
     own = filesystem.grid.aliases.create(f"tmp_{alias}")
     filesystem.pipe(f"tmp_{alias}file", b"x")

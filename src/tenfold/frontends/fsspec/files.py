@@ -49,12 +49,46 @@ class CachedReader(AbstractBufferedFile):  # type: ignore[misc]
             super().close()
 
 
+class _Raw(Reader):
+    shown = False
+    """Whether the program has seen anything of this version."""
+
+    @property
+    def size(self) -> int:
+        self.shown = True
+        return super().size
+
+    def _read(self, length: int | None) -> bytes | memoryview:
+        self.shown = True
+        return super()._read(length)
+
+
 class VersionReader(io.BufferedReader):
     """It can be pickled, as Dask does to send it to a worker. The copy reads the same version, from the same place."""
 
+    raw: _Raw
+
     def __init__(self, system: Any, path: str, place: GridPath) -> None:
-        super().__init__(reader := Reader(place.open()), READ_BUFFER_BYTES)
-        self.fs, self.path, self.size, self.version = system, path, reader.size, reader.stat.version
+        super().__init__(_Raw(place.open()), READ_BUFFER_BYTES)
+        self.fs, self.path, self._place = system, path, place
+
+    @property
+    def size(self) -> int:
+        return self.raw.size
+
+    @property
+    def version(self) -> str:
+        self.raw.shown = True
+        return self.raw.stat.version
+
+    def renew(self) -> bool:
+        """Go over to the current version, unless anything of the first has been seen."""
+        if self.closed or self.raw.shown or self.tell():
+            return False
+        first = self.raw
+        super().__init__(_Raw(self._place.open()), READ_BUFFER_BYTES)
+        first.close()
+        return True
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
         return _reopen, (self.fs, self.path, self.version, self.tell(), {})

@@ -7,7 +7,9 @@ object store, writing a file makes the directories above it.
 import asyncio
 import functools
 import os
+import threading
 import time
+import weakref
 from collections.abc import Callable, Coroutine
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime
@@ -74,6 +76,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
         self.grid = shared_grid(home, timeout_s)
+        self._opened = threading.local()
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
 
     @classmethod
@@ -152,6 +155,15 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     def usage(self) -> Usage:
         """What the member stores on the whole grid, and may store."""
         return self.grid.thread.run(lambda: own_usage(self.grid.twin.peers))
+
+    def size(self, path: str) -> int:
+        """DuckDB opens a file and then asks its size here, by name. If the file that this thread has just opened is
+        still untouched, it moves on to the current version, so that the two agree."""
+        file = vars(self._opened).pop("file", lambda: None)()
+        with suppress(NotFoundError):
+            if file and file.path == self._strip_protocol(path) and file.renew():
+                return int(file.size)
+        return int(self.info(path)["size"])
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
@@ -324,7 +336,8 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 caching = {name: options.get(name) for name in ("block_size", "cache_type", "cache_options")}
                 return CachedReader(self, path, place, caching)
             if mode == "rb":
-                return closed_at_exit(VersionReader(self, path, place))
+                self._opened.file = weakref.ref(file := VersionReader(self, path, place))
+                return closed_at_exit(file)
             return open_stream(
                 place, mode, autocommit, lambda data, how: sync(self.loop, self._pipe_file, path, data, how)
             )
