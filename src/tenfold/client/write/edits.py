@@ -17,7 +17,7 @@ from tenfold.peers.survey import NO_HINT, Hint
 SMALL_BYTES = 72 << 10
 """A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
 
-Results = list[tuple[object, Exception | None]]
+Results = list[tuple[object, BaseException | None]]
 
 
 class Edit(Struct, eq=False):
@@ -55,9 +55,9 @@ class Edit(Struct, eq=False):
     def may_follow(self) -> bool:
         return self.size <= SMALL_BYTES and not self.creates
 
-    def settle(self, outcome: tuple[object, Stat] | Exception) -> None:
+    def settle(self, outcome: tuple[object, Stat] | BaseException) -> None:
         with contextlib.suppress(asyncio.InvalidStateError):
-            if isinstance(outcome, Exception):
+            if isinstance(outcome, BaseException):
                 self.done.set_exception(outcome)
             else:
                 self.done.set_result(outcome)
@@ -75,9 +75,9 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
                     check_not_replaced(draft.snapshot.header)
             results.append((await edit.apply(draft), None))
             edit.checking = draft.checking
-        except FetchError:
+        except (FetchError, asyncio.CancelledError, GeneratorExit, KeyboardInterrupt):
             raise
-        except Exception as failure:
+        except BaseException as failure:  # Even `sys.exit` may only be due to a base that is out of date.
             draft.undo(mark)
             results.append((None, failure))
     return results
