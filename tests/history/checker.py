@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 import msgspec
+from msgspec.structs import replace
 
 from tests.history.chunks import check_chunks
 from tests.history.lineage import check_lineage
@@ -32,6 +33,8 @@ def check(history):
         found += _servers_only_advance(held, history.siblings)
         if history.complete:
             states = [holding for holding in held if holding.whole]
+            found += _deletions_are_final(states)
+            states = list(_with_acknowledged_floors(states, SAVED_ON - history.liars))
             found += _nothing_dropped_early(states)
             found += check_chunks(states, history.changes, SAVED_ON - history.liars)
         if not history.siblings:
@@ -121,6 +124,9 @@ def _servers_only_advance(holdings, siblings):
         if not holding.whole:
             continue
         where = f"{holding.server} at {holding.at_s:.4f}"
+        if holding.ended:
+            on_disk.pop(disk, None)
+            in_run[run] = NO_VERSION
         for check, high in (("sequence lowered", in_run.get(run)), ("acknowledged but lost", on_disk.get(disk))):
             if high and max(holding.known, holding.floor) < high:
                 yield Violation(check, f"{where} knows only {short(holding.known)}, after {short(high)}")
@@ -135,6 +141,29 @@ def _servers_only_advance(holdings, siblings):
         in_run[run] = max([in_run.get(run, NO_VERSION), *held])
 
 
+def _deletions_are_final(holdings):
+    """A running server that knows a deletion to be saved never again says anything else."""
+    ended = set()
+    for holding in holdings:
+        run = holding.server, holding.disk, holding.run
+        if holding.ended:
+            ended.add(run)
+        elif run in ended:
+            yield Violation("deletion undone", f"{holding.server} at {holding.at_s:.4f} has {short(holding.known)}")
+            return
+
+
+def _with_acknowledged_floors(holdings, needed):
+    """A version is saved once enough servers have had it as their newest under no higher claim, told or not."""
+    acknowledging, saved = defaultdict(set), NO_VERSION
+    for holding in holdings:
+        if holding.claimed <= holding.known[0] and holding.known in dict(holding.shares):
+            acknowledging[holding.known].add(holding.server)
+            if len(acknowledging[holding.known]) >= needed:
+                saved = max(saved, holding.known)
+        yield replace(holding, floor=max(holding.floor, saved))
+
+
 def _nothing_dropped_early(holdings):
     """A server forgets a version that it holds only once a newer one is saved."""
     before = {}
@@ -142,7 +171,7 @@ def _nothing_dropped_early(holdings):
         run = holding.server, holding.disk, holding.run
         held = {version for version, _ in holding.shares}
         for version in before.get(run, set()) - held:
-            if version >= holding.floor and version not in holding.lost:
+            if version >= holding.floor and version not in holding.lost and not holding.ended:
                 yield Violation("pruned early", f"{holding.server} dropped {short(version)} at {holding.at_s:.4f}")
                 return
         before[run] = held

@@ -108,7 +108,7 @@ def _freeing_never_thins_a_chunk(holdings, contents, changes):
     for holding in holdings:
         earlier, latest[holding.server] = latest.get(holding.server), holding
         floor = max(floor, holding.floor)
-        if not earlier or (earlier.disk, earlier.run) != (holding.disk, holding.run):
+        if not earlier or (earlier.disk, earlier.run) != (holding.disk, holding.run) or holding.ended:
             continue
         for copy in sorted(set(earlier.shares).difference(holding.shares)):
             version, share = copy

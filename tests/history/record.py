@@ -78,6 +78,10 @@ class Holding(msgspec.Struct):
     """Versions that it knows of without holding a share."""
     missing: dict[tuple[Version, int], list[Span]] = {}
     """The chunks that each incomplete one of its `shares` lacks."""
+    claimed: int = 0
+    """The number of the claim that it holds."""
+    ended: bool = False
+    """Its `floor` is a deletion, which outranks any number."""
     slot: int | None = None
     """The share number that it has to keep, if that is known."""
     disk: int = 0

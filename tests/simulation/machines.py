@@ -169,6 +169,8 @@ class SimServer(Machine):
             holding = holding_of(
                 state, self.world.clock(), self.name, index, slot=slot, disk=self.disks, run=self.runs, told=False
             )
+            holding.claimed = state.claim.sequence if state.claim else 0
+            holding.ended = any(header.deleted and header.version == state.floor() for header in state.headers())
             self.world.history.holdings.append(holding)
 
         async def recording_load(index):

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from tenfold.errors import OverloadedError
 from tenfold.format.deed import Role
 from tenfold.format.statements import Claim, Header, Notice
@@ -10,8 +12,9 @@ from tenfold.peers.patience import Patience
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.survey import Survey
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file import recovery
+from tenfold.protocol.file import accept, deletion, reading, recovery
 from tenfold.protocol.file.reading import Answer
+from tenfold.protocol.file.state import FileState
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Look, Report
 
@@ -19,7 +22,9 @@ from tenfold.protocol.wire.messages import Look, Report
 class Inquiry(Survey):
     @property
     def heard(self) -> list[Answer]:
-        return list(self.answers.values())
+        """Without whatever a final deletion overrules."""
+        answers, end = list(self.answers.values()), self._final_deletion()
+        return [_ended_by(end, answer) for answer in answers] if end else answers
 
     async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
         """Ask those not asked yet. Once the answers are `enough`, wait only a little for the rest."""
@@ -63,15 +68,35 @@ class Inquiry(Survey):
         )
         return denials() >= needed and header.sequence >= self.least_sequence
 
-    def floor_statement(self) -> Header | Notice | None:
-        """The signed statement that shows the newest version to be saved."""
+    def is_acknowledged(self, header: Header) -> bool:
+        """Whether seven witnesses show that a version is saved."""
+        current = self.complete and header.sequence >= self.least_sequence
+        return current and reading.is_acknowledged(self._heard(), header)
+
+    def taught(self, state: FileState) -> FileState:
+        """A server's state, with the best signed proof of a save that the answers have."""
         statements: list[Header | Claim | Notice] = []
         for key, answer in self.answers.items():
             report = self.replies[key]
             statements += answer.known.values()
             if isinstance(report, Report) and report.notice:
                 statements.append(self.peers.verified(report.notice))
-        return max((s for s in statements if not isinstance(s, Claim)), key=lambda s: s.saved, default=None)
+        proofs = {statement.saved: statement for statement in statements if not isinstance(statement, Claim)}
+        if not (proofs and (state.copies or state.doubts)):
+            return state
+        if (end := self._final_deletion()) and end.version in proofs:
+            return deletion.with_final(state, end, proofs[end.version])
+        return accept.with_notice(state, proofs[max(proofs)])
 
     def fetcher(self, header: Header) -> Fetcher:
         return Fetcher(self.peers, header, self.sources(header))
+
+    def _final_deletion(self) -> Header | None:
+        answers = self.answers.values()
+        return deletion.final((h for a in answers for h in a.known.values()), {answer.floor for answer in answers})
+
+
+def _ended_by(end: Header, answer: Answer) -> Answer:
+    copies = [(header, share) for header, share in answer.copies if deletion.may_follow(end, header)]
+    known = {version: header for version, header in answer.known.items() if deletion.may_follow(end, header)}
+    return replace(answer, copies=copies, known=known, floor=min(answer.floor, end.version))

@@ -5,11 +5,12 @@ the next state and leaves the old one alone. Whether the owner has room is for `
 
 1. A share is kept only if it is newer than any ever held, or is the same again. A twin that has won counts as newer
    than those that it has beaten.
-2. An older version is dropped only once its writer has signed that a newer one is saved, and this server's copy of
-   that one has every chunk that the older copy has.
+2. An older version is dropped only once a newer one is shown to be saved, by its writer's signature or by seven
+   acknowledgements, and this server's copy of that one has every chunk that the older copy has.
 3. A claim is granted only above every number already promised. A claim or version n promises the next few too.
 4. A version is acknowledged only while nothing higher is known or promised, and no twin of it: see `twins.py`.
 5. A copy may start without chunks that it has in common with a saved version, and without no others.
+6. A saved deletion overrules all this: see `deletion.py`.
 
 Rule 5 is what lets a server acknowledge a change before it has the rest of the file. Seven acknowledgements then
 show seven shares of each chunk that has changed since the last save. Any other chunk had its seven when it was first
@@ -177,6 +178,21 @@ def with_notice(state: FileState, notice: Notice | Header) -> FileState:
     return pruned(replace(state, notice=notice)) if notice.saved > state.floor() else state
 
 
+def without_replaced(state: FileState, header: Header) -> FileState:
+    """Seven acknowledge this version, but no signature says so. That frees older ones, and raises no floor."""
+    saved = {copy.share: copy for copy in state.copies if copy.header.id == header.id}
+
+    def is_replaced(older: Header) -> bool:
+        return older.version < header.version and not are_twins(older, header)
+
+    copies = tuple(c for c in state.copies if not (is_replaced(c.header) and _replaces(saved.get(c.share), c)))
+    doubts = tuple(doubt for doubt in state.doubts if not is_replaced(doubt))
+    if (copies, doubts) == (state.copies, state.doubts) or state.final_deletion():
+        return state
+    left, proof = replace(state, copies=copies, doubts=doubts), state.floor_proof()
+    return with_notice(left, proof) if proof else left
+
+
 def with_doubt(state: FileState, header: Header) -> FileState:
     """Learn of a version without getting its share. From now on this server does not deny it."""
     if header.version < state.floor() or any(known.id == header.id for known in state.headers()):
@@ -210,7 +226,7 @@ def _fits(state: FileState, part: float = 1) -> bool:
     return sum(len(header.raw) for header in state.headers()) <= part * MAX_HEADERS_BYTES
 
 
-def _is_floor(header: Header, floor: Version) -> bool:
+def is_floor(header: Header, floor: Version) -> bool:
     """A floor that was forced to make room has only a number."""
     return header.sequence == floor.sequence and floor.id in (header.id, NO_ID)
 
@@ -223,7 +239,7 @@ def _replaces(saved: Copy | None, older: Copy) -> bool:
 def pruned(state: FileState) -> FileState:
     """Without what the floor has made needless."""
     floor = state.floor()
-    saved = {copy.share: copy for copy in state.copies if _is_floor(copy.header, floor)}
+    saved = {copy.share: copy for copy in state.copies if is_floor(copy.header, floor)}
     copies = tuple(c for c in state.copies if c.header.version >= floor or not _replaces(saved.get(c.share), c))
     doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.version >= floor)
     notice = state.notice if state.notice and state.notice.saved == floor else None

@@ -1,13 +1,15 @@
 """Which version repair restores, and how healthy it is. Data proves itself, so no rule here counts witnesses."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import partial
 
 from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.format.tree import Span
+from tenfold.protocol.file.accept import is_floor
 from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources, stands_against_twins
+from tenfold.protocol.file.twins import are_twins
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -81,9 +83,13 @@ def by_chunk(header: Header, gaps: Mapping[Source, Sequence[Span]]) -> set[froze
     return {frozenset(copy for copy, missing in gaps.items() if not tree.clip(missing, *piece)) for piece in pieces}
 
 
-def replacement(header: Header, share: int, holder: Answer) -> Header | None:
-    """What a share's holder has that makes another server's copy needless: the same, or a later one that is saved."""
+def replacement(header: Header, share: int, holder: Answer, is_acknowledged: Callable[[Header], bool]) -> Header | None:
+    """What a share's holder has that makes another server's copy needless: the same, or a later one that is saved.
+
+    One that is only newer than a saved one will not do. It may yet fail, and lack chunks that the saved one has.
+    """
     for held, number in reversed(holder.copies):
-        if number == share and (held.id == header.id or header.version < holder.floor <= held.version):
+        saved = is_floor(held, holder.floor) or (not are_twins(header, held) and is_acknowledged(held))
+        if number == share and (held.id == header.id or (header.version < held.version and saved)):
             return held
     return None

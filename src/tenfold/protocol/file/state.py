@@ -88,6 +88,21 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
                 floor = header.saved
         return floor
 
+    def floor_proof(self) -> Notice | Header | None:
+        """The statement that shows it."""
+        floor = self.floor()
+        return next((known for known in (self.notice, *self.headers()) if known and known.saved == floor), None)
+
+    def final_deletion(self) -> Header | None:
+        """A deletion that is known to be saved: see `deletion.py`."""
+        for copy in self.copies:
+            if copy.header.deleted and copy.header.version == self.floor():
+                return copy.header
+        for header in self.doubts:
+            if header.deleted and header.version == self.floor():
+                return header
+        return None
+
     def twin_votes(self) -> Votes:
         return self.votes or votes_by_order([copy.header for copy in self.copies])
 
@@ -108,12 +123,12 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     def charges(self) -> dict[bytes, int]:
         """Bytes of this server's disk, by the member who pays: the oldest copy in full, and what later ones added.
 
-        The header that marks a file deleted is free. `server/limits/quota.py` bounds how fast those can be made.
+        A deletion is free if it is the newest or saved. `server/limits/quota.py` bounds how fast those can be made.
         """
         charges: dict[bytes, int] = {}
         shares = set()
         for copy in self.copies:
-            if copy.header.deleted and copy.header.id == self.copies[-1].header.id:
+            if copy.header.deleted and copy.header in (self.head, self.final_deletion()):
                 continue
             chunks = copy.added_chunks if copy.share in shares else copy.header.chunks
             shares.add(copy.share)

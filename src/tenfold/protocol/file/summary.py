@@ -76,6 +76,11 @@ def has_votes(summary: bytes) -> bool:
     return bool(summary and summary[-1] & _VOTED)
 
 
+def _is_deleted(summary: Summary) -> bool:
+    """Whether it may stand for a final deletion, which outranks any number."""
+    return bool(summary.floor) and not summary.flags & _EXISTS
+
+
 def is_ahead(one: bytes, other: bytes) -> bool:
     """Whether the first server may have something to teach the second."""
     if one == other:
@@ -83,12 +88,16 @@ def is_ahead(one: bytes, other: bytes) -> bool:
     first, second = Summary.unpack(one), Summary.unpack(other)
     differs = (first.sequence, first.id_start) != (second.sequence, second.id_start)
     differs |= bool(first.flags & ~second.flags & _JUDGED)
+    if _is_deleted(first) and second.flags & _EXISTS:
+        return True
     return first.floor > second.floor or (differs and first.sequence >= max(second.floor, 1))
 
 
 def is_news(theirs: Summary, state: FileState, share: int) -> bool:
     """Whether another server has a version that this one may need, or knows a later one to be saved."""
-    floor = state.floor().sequence
+    floor, newest = state.floor().sequence, state.newest()
+    if _is_deleted(theirs) and newest and not newest.deleted:
+        return True
     if theirs.floor > floor or (theirs.flags & _JUDGED and theirs.floor == floor and not state.twin_votes().lost):
         return True
     held = (copy.header.id for copy in state.copies if copy.share == share and not copy.missing)

@@ -134,7 +134,7 @@ class Mender:
         Three servers may list a version whose shares have rotted, or that they will not give. That must not cost
         the versions below it a share, even if this server has it.
         """
-        await self._learn_floor(job, inquiry)
+        await self._shares.learn(job.index, inquiry.taught)
         heard, failures = inquiry.heard, []
         for header in recovery.candidates(heard):
             if not await self._is_target(inquiry, header):
@@ -226,14 +226,6 @@ class Mender:
                 return True
         return not await inquiry.is_denied(header, WRITE_QUORUM, self._membership.seat(header.index).witness)
 
-    async def _learn_floor(self, job: Job, inquiry: Inquiry) -> FileState:
-        proof = inquiry.floor_statement()
-
-        def learnt(state: FileState) -> FileState:
-            return accept.with_notice(state, proof) if proof and (state.copies or state.doubts) else state
-
-        return await self._shares.learn(job.index, learnt)
-
     def _check_current(self, job: Job, inquiry: Inquiry, state: FileState) -> None:
         """Nothing more can be had now. Raise if there is reason to look again.
 
@@ -272,13 +264,15 @@ class Mender:
             return len(able) < WRITE_QUORUM or chunks <= SEGMENT_CHUNKS
 
         saved = None if job.spare else recovery.saved_header(inquiry.heard)
+        if not (saved or job.spare) and header.saved.sequence and inquiry.is_acknowledged(header):
+            saved = header  # Its notice was lost, and the holders have freed the version before it.
         at_once = SEGMENT_CHUNKS if job.is_awaited(self._now()) else MAX_SUPPLY_CHUNKS
         job.patch = job.patch or Patch(self._shares)
         pull = self._filler.pull(job, inquiry, job.patch, is_needed)
         with condemning(self._store, header):
             await pull.begin(inquiry.fetcher(header), inquiry.fetcher(saved) if saved else None, at_once)
         job.in_vain = 0
-        state = await self._learn_floor(job, inquiry)
+        state = await self._shares.learn(job.index, inquiry.taught)
         self.rebuilt += not accept.to_fill(state, job.share)
         job.again |= header.version < state.floor()
 

@@ -16,6 +16,7 @@ from tenfold.protocol.wire.sync_messages import Changed
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Job, Jobs, queue_full
 from tenfold.server.repair.mender import MEND_S, Mender
+from tenfold.server.repair.overdue import Overdue
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patience import Patience
 from tenfold.server.repair.review import Reviews
@@ -73,6 +74,7 @@ class Repair:
         self.tallies = Tallies(shares.store, membership)
         self.surplus = Surplus(shares, membership, self.jobs, self.reviews)
         self.spares = Spares(membership, self.reviews)
+        self.overdue = Overdue(shares)
         self.scrubber = Scrubber(shares)
         membership.on_change(self._on_change)
         connections.handlers |= dict.fromkeys((*asked.RepairRequest.__args__, Changed), self._answer)
@@ -83,7 +85,7 @@ class Repair:
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
-        parts = self.feed, self.reviews, self.surplus, self.spares, self.jobs
+        parts = self.feed, self.reviews, self.surplus, self.spares, self.overdue, self.jobs
         await asyncio.gather(*self._tasks, *(part.close() for part in parts), return_exceptions=True)
         self.inward.close()
         self.outward.close()
@@ -119,6 +121,7 @@ class Repair:
         for group in self.patience.tick():
             self.reviews.repeat(group)
         self.surplus.tick()
+        self.overdue.tick()
 
     async def _work(self, job: Job) -> None:
         job.changes_only = self.patience.holds_back(job)

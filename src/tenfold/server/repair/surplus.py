@@ -187,7 +187,9 @@ class Surplus:
             holder = view.servers[copy.share]
             await inquiry.take([holder])
             answer = inquiry.answers.get(holder)
-            replacement = recovery.replacement(copy.header, copy.share, answer) if answer else None
+            if answer and any(header.version > max(answer.floor, copy.header.version) for header, _ in answer.copies):
+                await inquiry.take(view.servers)  # Its notice may have been lost.
+            replacement = answer and recovery.replacement(copy.header, copy.share, answer, inquiry.is_acknowledged)
             if not (answer and replacement) or view.servers.count(holder) > 1:
                 return False
             replacements.append((holder, copy, replacement))
@@ -220,8 +222,7 @@ class Surplus:
             unmoved = self._membership.seat(header.index).view.holders == view.holders
             if not (unmoved and mark in self._marks and self._is_surplus(mark) and copy in state.copies):
                 return state
-            statement = inquiry.floor_statement()
-            learnt = accept.with_notice(state, statement) if statement else state
+            learnt = inquiry.taught(state)
             if not accept.may_free(learnt, share, header):
                 return state
             self.freed += 1

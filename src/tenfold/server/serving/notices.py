@@ -3,7 +3,7 @@
 After a small edit, a notice only lets this server drop the chunk or two that the edit replaced. The next version's
 header says the same under a signature that is checked anyway, and it usually follows within seconds. So such a notice
 waits until somebody asks about the file, or a few seconds have passed. Until then it counts for nothing, exactly as if
-it were still on its way.
+it were still on its way. If it is lost meanwhile, `repair/overdue.py` makes up for it.
 """
 
 import asyncio
@@ -20,11 +20,11 @@ WAIT_S = 5.0
 
 
 def can_wait(state: FileState, notice: Notice) -> bool:
-    """Whether it is about the newest version held, and would free only what one small edit has replaced."""
+    """Whether it is about the newest version held, and would free only what one small edit has overwritten."""
     if len(state.copies) != 2 or state.doubts:
         return False
     base, head = state.copies
-    small = head.added_chunks <= SEGMENT_CHUNKS and head.header.chunks >= base.header.chunks
+    small = head.added_chunks <= SEGMENT_CHUNKS and head.header.size >= base.header.size
     return small and head.header.version == notice.saved and not head.header.deleted
 
 

@@ -18,7 +18,7 @@ from tenfold.format.tree import Node, Span
 from tenfold.peers.diff import Side
 from tenfold.peers.fetch import compute
 from tenfold.peers.peers import Peers
-from tenfold.protocol.file import accept
+from tenfold.protocol.file import accept, deletion
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Announce
 from tenfold.server.serving import rot
@@ -43,11 +43,6 @@ class Need(msgspec.Struct, frozen=True):
     awaited: bool = False
     """A write is waiting for it, or readers soon will be."""
     rotten_share: int | None = None
-
-
-def _is_deleted(state: FileState) -> bool:
-    """The next save makes up for a lost notice. A deletion has no next save, and its space would stay taken."""
-    return any(header.deleted for header in state.headers())
 
 
 def _wake(waiter: asyncio.Future[None]) -> None:
@@ -112,6 +107,10 @@ class Shares:
         old = await self.store.load(index)
         step = rule(old)
         new, delta = step if isinstance(step, tuple) else (step, None)
+        if (upheld := deletion.upheld(old, new)) is not new:
+            if delta and not upheld.copy(delta.version, delta.share):
+                raise Refusal(Reason.STALE, "the file has been deleted")
+            new = upheld
         if new is not old or delta:
             if delta and not (old.copies and old.copies[-1].share == delta.share):
                 self._mark(index, delta.share)
@@ -124,23 +123,22 @@ class Shares:
 
     async def take_notice(self, request: Announce) -> None:
         notice = Notice.parse(request.notice)
-        state = await self.store.load(notice.index)
-        if notice.saved <= state.floor() and notice.saved <= state.high:
-            return
-        if can_wait(state, notice) and notice.index not in self._waiters:
-            self.notices.hold(notice, self._loop)
-        else:
+        index = notice.index
+        state = await self.store.load(index)
+        if notice.saved > state.floor() or notice.saved > state.high:
+            if can_wait(state, notice) and index not in self._waiters:
+                return self.notices.hold(notice, self._loop)
             self._believe(notice)
             if state.high < notice.saved:
-                self.needs.put_nowait(Need(notice.index))
-            if _is_deleted(state):
-                await self.store.durable(notice.index)
+                self.needs.put_nowait(Need(index))
+        if self.store.head(index).final_deletion():
+            await self.store.durable(index)
 
     def _believe(self, notice: Notice) -> None:
         self.peers.verified(notice.raw)
         old = self.store.head(notice.index)
-        if (old.copies or old.doubts) and (new := accept.with_notice(old, notice)) is not old:
-            self._save(notice.index, new, None, lazy=not _is_deleted(old))
+        if old.newest() and (new := deletion.upheld(old, accept.with_notice(old, notice))) is not old:
+            self._save(notice.index, new, None, lazy=not new.final_deletion())
 
     def _save(self, index: bytes, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
         self.store.save(index, state, delta, lazy=lazy)

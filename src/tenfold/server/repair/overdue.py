@@ -1,0 +1,83 @@
+"""Making up for a notice that never came: its writer died, or it was lost in a power cut.
+
+Until it comes, a server keeps the versions that the save replaced. Their owner pays for them, and a read cap opens what
+the save removed. So the server asks the holders. One of them may have the notice. If none has, seven acknowledgements
+show the server just what they showed the writer.
+"""
+
+import asyncio
+from contextlib import suppress
+from functools import partial
+
+from tenfold.base.tasks import Tasks
+from tenfold.base.waiting import together
+from tenfold.peers.inquiry import Inquiry
+from tenfold.protocol.file import accept
+from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.summary import Summary
+from tenfold.server.serving.shares import Shares
+from tenfold.store.store import DiskFullError, StoreError
+
+OVERDUE_S = 10.0
+"""After a file's last change. It is also the shortest wait before asking again."""
+_LONGEST_WAIT_S = 3600.0
+_AT_ONCE = 4
+_PAGE = 256
+
+
+class Overdue:
+    def __init__(self, shares: Shares) -> None:
+        self._shares = shares
+        self._store = shares.store
+        self._now = shares.peers.host.now
+        self._seen_up_to = 0
+        self._waiting: dict[bytes, tuple[float, float]] = {}
+        """Files whose newest version is not known to be saved: since when, and when to ask."""
+        self._tasks: Tasks[None] = Tasks()
+
+    def tick(self) -> None:
+        if self._waiting or self._seen_up_to < self._store.change_number:
+            self._tasks.start(None, self._sweep())
+
+    async def close(self) -> None:
+        await self._tasks.close()
+
+    async def _sweep(self) -> None:
+        """The first one goes through every file."""
+        with suppress(StoreError):
+            until = self._store.change_number
+            while self._seen_up_to < until:
+                changes = self._store.changes(self._seen_up_to, _PAGE)
+                self._seen_up_to, now = changes[-1][0] if changes else until, self._now()
+                for _, index, packed in changes:
+                    self._waiting.pop(index, None)
+                    if (summary := Summary.unpack(packed)).sequence > summary.floor:
+                        self._waiting[index] = now, now + OVERDUE_S
+                await asyncio.sleep(0)
+            now = self._now()
+            due = [index for index, (_, due_at) in self._waiting.items() if due_at <= now]
+            await together(map(self._ask_about, due), _AT_ONCE)
+
+    async def _ask_about(self, index: bytes) -> None:
+        await asyncio.sleep(0)
+        since, _ = self._waiting.pop(index)
+        self._shares.notices.settle(index)
+        if _may_shrink(self._store.head(index)):
+            inquiry = Inquiry(self._shares.peers, index)
+            await inquiry.take(inquiry.holders.servers)
+            with suppress(DiskFullError):
+                await self._shares.learn(index, partial(_confirmed, inquiry))
+            now = self._now()
+            self._waiting[index] = since, now + min(max(OVERDUE_S, (now - since) / 2), _LONGEST_WAIT_S)
+
+
+def _may_shrink(state: FileState) -> bool:
+    return any(accept.without_replaced(state, copy.header) is not state for copy in state.copies)
+
+
+def _confirmed(inquiry: Inquiry, state: FileState) -> FileState:
+    state = inquiry.taught(state)
+    for copy in state.copies:
+        if inquiry.is_acknowledged(copy.header):
+            state = accept.without_replaced(state, copy.header)
+    return state
