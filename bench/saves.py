@@ -132,20 +132,20 @@ DATAGRAM_BYTES = [0, 0]
 
 
 def count_datagrams() -> None:
-    """Sent and received, since the kernel keeps no count for a UDP socket. Releases before 0.3.0 send none."""
+    """Sent and received, since the kernel keeps no count for a UDP socket. Earlier releases are not counted."""
     try:
-        from tenfold.net.udp import Datagrams
+        from tenfold.net.calls import Calls
     except ImportError:
         return
 
     def counting(way: int, method: Any) -> Any:
-        def counted(self: Datagrams, *arguments: object) -> None:
+        def counted(self: Calls, *arguments: object) -> None:
             DATAGRAM_BYTES[way] += sum(len(packet) for packet in arguments if isinstance(packet, bytes))
             method(self, *arguments)
 
         return counted
 
-    Datagrams.send, Datagrams.datagram_received = counting(0, Datagrams.send), counting(1, Datagrams.datagram_received)
+    Calls.send, Calls.on_data = counting(0, Calls.send), counting(1, Calls.on_data)
 
 
 def socket_bytes() -> tuple[int, int]:

@@ -19,13 +19,18 @@ class _Middle:
     def __getattr__(self, name):
         return getattr(self._caller if hasattr(self._caller, name) else self._channel, name)
 
-    def send(self, number, body, *options):
-        request = self._requests[number] = messages.decode_request(body)
-        return self._channel.send(number, _bytes(self._host.on_request(self._number, request), body), *options)
+    def send(self, request, *options):
+        message = self._requests[request.number] = messages.decode_request(request.body)
+        request.body = _bytes(self._host.on_request(self._number, message), request.body)
+        return self._channel.send(request, *options)
 
-    def on_frame(self, number, body, replayable):
-        reply = self._host.on_reply(self._number, self._requests.pop(number, None), messages.decode_reply(body))
-        self._caller.on_frame(number, _bytes(reply, body), replayable)
+    def tell(self, body, after):
+        return False
+
+    def on_frame(self, request, body, now):
+        asked = self._requests.pop(request.number, None)
+        reply = self._host.on_reply(self._number, asked, messages.decode_reply(body))
+        self._caller.on_frame(request, _bytes(reply, body), now)
 
 
 def _bytes(message, unchanged):

@@ -181,10 +181,10 @@ class DeafHost(Host):
     def dial(self, server, receiver):
         on_frame = receiver.on_frame
 
-        def take(number, body, replayable):
+        def take(request, body, now):
             reply = messages.decode_reply(body)
             stale = isinstance(reply, messages.Refused) and reply.reason == Reason.STALE
-            on_frame(number, messages.encode(messages.Refused(Reason.FAILED)) if stale else body, replayable)
+            on_frame(request, messages.encode(messages.Refused(Reason.FAILED)) if stale else body, now)
 
         receiver.on_frame = take
         return super().dial(server, receiver)

@@ -47,9 +47,9 @@ def sending(monkeypatch):
     def sending():
         sent, send = SimpleNamespace(bytes=0), Call.send
 
-        def counted(channel, number, body, *options):
-            sent.bytes += len(body)
-            return send(channel, number, body, *options)
+        def counted(channel, request, *options):
+            sent.bytes += len(request.body)
+            return send(channel, request, *options)
 
         with monkeypatch.context() as patch:
             patch.setattr(Call, "send", counted)

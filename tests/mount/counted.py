@@ -18,20 +18,21 @@ def datagram_bytes(pid):
 
 
 def main():
-    from tenfold.net.udp import Datagrams
+
+    from tenfold.net.calls import Calls
 
     os.dup2(os.memfd_create("counts"), _DESCRIPTOR, inheritable=False)
     os.truncate(_DESCRIPTOR, _COUNTS.size)
     counts = memoryview(mmap.mmap(_DESCRIPTOR, _COUNTS.size)).cast("Q")
 
     def counting(way, method):
-        def counted(self, data, *more):
-            counts[way] += len(data) + (0 if way else sum(map(len, more)))
-            return method(self, data, *more)
+        def counted(self, *arguments):
+            counts[way] += sum(len(data) for data in arguments if isinstance(data, bytes))
+            return method(self, *arguments)
 
         return counted
 
-    Datagrams.send, Datagrams.datagram_received = counting(0, Datagrams.send), counting(1, Datagrams.datagram_received)
+    Calls.send, Calls.on_data = counting(0, Calls.send), counting(1, Calls.on_data)
     runpy.run_module("tenfold", run_name="__main__")
 
 

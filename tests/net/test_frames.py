@@ -10,7 +10,7 @@ import pytest
 
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
-from tenfold.net.channel import Acquaintance
+from tenfold.net.channel import Acquaintance, Request
 from tenfold.net.host import Host
 from tenfold.net.packets import UNIT_BYTES
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -36,18 +36,23 @@ class Inbox(asyncio.Queue):
 
     def __init__(self, identity=MEMBER):
         super().__init__()
-        self.identity, self.known = identity, Acquaintance()
+        self.identity, self.known, self.waiting = identity, Acquaintance(), {}
+
+    def send(self, channel, number, body, after=0):
+        self.waiting[number] = Request(body, number, on_reply=None)
+        channel.send(self.waiting[number], self.waiting.get(after), Host.now())
 
     def on_open(self, round_trip_s):
         self.put_nowait("open")
 
-    def on_frame(self, number, body, replayable):
-        self.put_nowait((number, body))
+    def on_frame(self, request, body, now):
+        del self.waiting[request.number]
+        self.put_nowait((request.number, body))
 
     def on_close(self, ending):
         self.put_nowait(None)
 
-    def on_left(self, number, time_s):
+    def on_left(self, request, time_s):
         pass
 
     def on_silent(self):
@@ -98,7 +103,7 @@ async def test_messages_survive_any_cutting_and_a_full_socket(dial, longest_piec
     channel, inbox = await dial(cut)
     frames = [(number, rng.randbytes(length)) for number, length in enumerate(rng.sample(lengths, len(lengths)), 1)]
     for frame in frames:
-        channel.send(*frame)
+        inbox.send(channel, *frame)
     assert sorted([await inbox.get() for _ in frames]) == frames
 
 
@@ -115,7 +120,7 @@ async def test_a_flipped_bit_delivers_nothing_altered(dial, seed):
 
     channel, inbox = await dial(flip)
     for number in range(1, 51):
-        channel.send(number, bytes([number]) * 6000)
+        inbox.send(channel, number, bytes([number]) * 6000)
     delivered = set()
     while len(delivered) < 50 and (frame := await inbox.get()):
         assert frame[1] == bytes([frame[0]]) * 6000 and frame[0] not in delivered
@@ -125,9 +130,9 @@ async def test_a_flipped_bit_delivers_nothing_altered(dial, seed):
 
 async def test_a_small_request_overtakes_a_large_one_unless_it_must_follow_it(dial):
     channel, inbox = await dial(lambda data: [data])
-    channel.send(1, random.Random(1).randbytes(MAX_FRAME_BYTES))
-    channel.send(2, bytes(40_000), after=1)
-    channel.send(3, b"small")
+    inbox.send(channel, 1, random.Random(1).randbytes(MAX_FRAME_BYTES))
+    inbox.send(channel, 2, bytes(40_000), after=1)
+    inbox.send(channel, 3, b"small")
     assert [(await inbox.get())[0] for _ in range(3)] == [3, 1, 2]
 
 
@@ -144,7 +149,7 @@ def test_a_server_on_every_address_answers_from_the_one_that_was_called(listen, 
 async def call(listen, address):
     with contextlib.closing(await Host().listen(f"{listen}:7000", Identity(SERVER, None), Echo)):
         channel = Host().dial(ServerEntry(SERVER.key, f"{address}:7000", 0, ""), inbox := Inbox())
-        channel.send(1, b"small")
+        inbox.send(channel, 1, b"small")
         assert [await inbox.get(), await inbox.get()] == ["open", (1, b"small")]
         assert inbox.known.cookie
         channel.close()

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import inspect
 import random
+import socket
 from collections import Counter
 
 import pytest
@@ -11,13 +12,12 @@ import pytest
 from tenfold.format.crypto import Signer
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.net.budget import Budget
+from tenfold.net import udp
 from tenfold.net.call import Call
 from tenfold.net.host import Host
 from tenfold.net.link import Link
 from tenfold.net.listener import Listener
 from tenfold.net.names import Endpoint
-from tenfold.net.packets import DATAGRAM_BYTES
 from tenfold.net.tcp import CONNECT_S, Stream
 from tenfold.net.uplink import Uplink
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -56,9 +56,10 @@ def wired(*, seeds=(0,), **options):
 class Wire:
     """One household's line, and some servers."""
 
-    def __init__(self, scheduler, rng, servers=1, mbit_s=20, loss=0.0, trips_s=(0.04, 0.04)):
+    def __init__(self, scheduler, rng, servers=1, mbit_s=20, loss=0.0, trips_s=(0.04, 0.04), down_mbit_s=None):
         self.scheduler, self.random, self.loss = scheduler, rng, loss
         self.bytes_s = mbit_s * 1e6 / 8
+        self.down_bytes_s = down_mbit_s and down_mbit_s * 1e6 / 8
         self.udp = self.tcp = True
         """Whether each gets through."""
         self.meddle = lambda data, deliver: deliver(data)
@@ -72,7 +73,7 @@ class Wire:
         """Streams and sockets of an earlier one carry nothing, as when the router has forgotten them."""
         self.reports_errors = False
         """Whether such a socket fails aloud, as when the machine has left its network."""
-        self._free_at = 0.0
+        self._free_at = self._down_free_at = 0.0
         self.servers = [FakeServer(self, rng.uniform(*trips_s)) for _ in range(servers)]
 
     def now(self):
@@ -93,6 +94,17 @@ class Wire:
         self.waits_s.append(wait_s)
         self._free_at = self.now() + wait_s + (length + 40) / self.bytes_s
         return self._free_at - self.now()
+
+    def descend(self, length, *, drops):
+        """The same for the downlink, which has no limit unless one is given."""
+        if not self.down_bytes_s:
+            return 0.0
+        wait_s = max(0.0, self._down_free_at - self.now())
+        self.sent["bytes down"] += length
+        if drops and wait_s > QUEUE_S:
+            return None
+        self._down_free_at = self.now() + wait_s + (length + 40) / self.down_bytes_s
+        return self._down_free_at - self.now()
 
     def datagram(self, delay_s, data, deliver):
         if self.udp and delay_s is not None and self.random.random() >= self.loss:
@@ -120,7 +132,8 @@ class FakeServer:
 
     def take(self, data, address, way_back):
         if self.up:
-            self.listener.on_datagram(data, address, lambda: way_back, 0.0)
+            self.listener.way_back = lambda *_: lambda data: way_back(*udp.apart(data))
+            self.listener.on_datagrams(data, address, b"", 0.0)
 
     def _accept(self, channel, hello, binding):
         if not self.admits:
@@ -154,13 +167,13 @@ def reply_to(body):
 class FakeHost(Host):
     def __init__(self, wire):
         self.now, self.wire, self.random = wire.now, wire, wire.random
-        self.budget, self.uplink = Budget(wire.now), Uplink(wire.now)
+        self.connect_parts(functools.partial(_Socket, self))
         self.address = f"10.0.0.{wire.random.randrange(256)}"
 
     def dial(self, entry, caller):
         (server,) = (server for server in self.wire.servers if server.entry.key == entry.key)
         self.wire.sent["sessions"] += 1
-        return Call(entry.key, caller, _Ways(self, server), self.uplink, self.budget)
+        return Call(entry.key, caller, _Ways(self, server), self.calls)
 
 
 class _Ways:
@@ -168,10 +181,7 @@ class _Ways:
         self._host, self._wire, self._server = host, host.wire, server
 
     def endpoint(self):
-        return Endpoint(0, ("server", 1))
-
-    def datagrams(self, endpoint, on_packet, on_error):
-        return _Socket(self._host, self._server, on_packet, on_error)
+        return Endpoint(socket.AF_INET, (self._server, 1))
 
     async def stream(self):
         wire, server = self._wire, self._server
@@ -188,38 +198,41 @@ class _Ways:
 
 
 class _Socket:
-    reliable = refused = False
-
-    def __init__(self, host, server, on_packet, on_error):
-        self._host, self._wire, self._server, self._on_packet = host, host.wire, server, on_packet
-        self._on_error = on_error
+    def __init__(self, host, family, on_data, on_error):
+        self._host, self._wire, self._on_data, self._on_error = host, host.wire, on_data, on_error
         self._port, self._generation = host.wire.random.randrange(65536), host.wire.sockets
 
-    def send(self, *packets):
-        assert all(len(packet) == DATAGRAM_BYTES for packet in packets[:-1])
-        for packet in packets:
-            self._send(packet)
+    def send(self, address, data):
+        for packet in udp.apart(data):
+            self._send(address[0], packet)
 
-    def _send(self, packet):
-        wire, server, address = self._wire, self._server, (self._host.address, self._port)
+    def read(self):
+        pass
+
+    check = read
+
+    def _send(self, server, packet):
+        wire, address = self._wire, (self._host.address, self._port)
         if self._generation != wire.sockets:
             if wire.reports_errors:
-                asyncio.get_running_loop().call_soon(lambda: self._on_error())
+                self._on_error(packet)
             return
         wire.sent["datagrams"] += 1
         wire.recorded.append((packet, server))
         climb_s = wire.climb(len(packet), drops=True)
-        way_back = functools.partial(self._answer, address[0])
+        way_back = functools.partial(self._answer, server, address[0])
         wire.datagram(
             climb_s and climb_s + server.trip_s / 2, packet, lambda data: server.take(data, address, way_back)
         )
 
     def close(self):
-        self._on_packet = self._on_error = lambda *data: None
+        self._on_data = self._on_error = lambda data: None
 
-    def _answer(self, address, *packets):
+    def _answer(self, server, address, *packets):
         for packet in packets if address == self._host.address else ():
-            self._wire.datagram(self._server.trip_s / 2, packet, lambda data: self._on_packet(data))
+            descent_s = self._wire.descend(len(packet), drops=True)
+            delay_s = None if descent_s is None else descent_s + server.trip_s / 2
+            self._wire.datagram(delay_s, packet, lambda data: self._on_data(data))
 
 
 class _Pipe:
@@ -233,7 +246,7 @@ class _Pipe:
         data = b"".join(pieces)
         for at in range(0, len(data), SEGMENT_BYTES):
             segment = data[at : at + SEGMENT_BYTES]
-            climb_s = self._wire.climb(len(segment), drops=False) if self._climbs else 0.0
+            climb_s = (self._wire.climb if self._climbs else self._wire.descend)(len(segment), drops=False)
             self._deliver(climb_s + self._server.trip_s * (self._wire.random.random() < self._wire.loss), segment)
 
     def abort(self):
@@ -251,7 +264,7 @@ class _Pipe:
             self._other.data_received(segment) if segment else self._other.connection_lost(None)
 
     def get_extra_info(self, name):
-        return "server", 1
+        return self._server, 1
 
     def get_write_buffer_size(self):
         return 0

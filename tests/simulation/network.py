@@ -8,11 +8,9 @@ import hashlib
 import random
 
 from tenfold.format.refusal import Refusal
-from tenfold.net.budget import Budget
 from tenfold.net.channel import KEPT_S, Ending
 from tenfold.net.hello import hello
 from tenfold.net.host import Host
-from tenfold.net.uplink import Uplink
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused, may_be_replayed
 from tests.simulation.loop import Loop
 
@@ -172,7 +170,7 @@ class SimHost(Host):
         self.ends = {}
         self.accept = None
         self._uptime_s = self.random.uniform(1, 1000) - self.scheduler.now
-        self.budget, self.uplink = Budget(self.now), Uplink(self.now)
+        self.connect_parts()
 
     def now(self):
         return self.scheduler.now + self._uptime_s
@@ -188,7 +186,7 @@ class SimHost(Host):
         end = End(self, self.network.machines[server.address], caller)
         end.open(hello(caller.identity, BINDING))
         self.network.recordings.append((self, end.remote, end.greeting, end.early))
-        return end
+        return _Channel(end)
 
     def dial_through(self, relay, key, caller):
         """Nothing is relayed, so that a partition cuts a device off."""
@@ -206,8 +204,26 @@ class _Nobody:
         return lambda *_: None
 
 
+class _Channel:
+    def __init__(self, end):
+        self._end = end
+        self.close = end.close
+
+    def send(self, request, after, now):
+        return self._end.send(request.number, request.body)
+
+    def tell(self, body, after):
+        return self._end.tell(body) if not after or after.owed_at else False
+
+    def is_refused(self):
+        return False
+
+    def stalled_s(self):
+        return 0.0
+
+
 class End:
-    """One end of a session: a `Channel`, or for a server an `Accepted`."""
+    """One end of a session. A server's is an `Accepted`."""
 
     def __init__(self, host, remote, receiver, peer=None):
         self.host = host
@@ -239,10 +255,23 @@ class End:
             self.held = []
             self.transmit(self._knock)
 
-    def send(self, number, body, reply_bytes=0, after=0):
-        if self.closed:
+    def tell(self, body):
+        """Nobody sends it again, so loss and cuts are the end of it."""
+        network = self._network
+        if not self._opened or self._lost:
+            return False
+        if (
+            (self.local, self.remote) not in network.cut
+            and self.remote.powered
+            and network.random.random() >= network.loss
+        ):
+            self.send(0, body)
+        return True
+
+    def send(self, number, body):
+        if self.closed or not (number or self.dialed):
             return True
-        if self.dialed:
+        if self.dialed and number:
             self._unanswered.add(number)
             if self._lost:
                 self._lost = False
@@ -299,12 +328,6 @@ class End:
     def is_attached(self):
         return not (self.closed or self.peer.closed)
 
-    def is_refused(self):
-        return False
-
-    def stalled_s(self):
-        return 0.0
-
     def unsent_bytes(self):
         frames = self.held or [args for _, args in self._stalled or () if len(args) == 2]
         return sum(len(body) for _, body in frames)
@@ -345,7 +368,9 @@ class End:
             self._work(self.local.request_cost_s, self._serve, number, body)
         elif number in self._unanswered:
             self._unanswered.remove(number)
-            self.receiver.on_frame(number, body, any(number == early for early, _ in self.early))
+            request = self.receiver.waiting[number]
+            request.early = any(number == early for early, _ in self.early)
+            self.receiver.on_frame(request, body, self.host.now())
 
     def _work(self, cost_s, callback, *args):
         machine, now = self.local, self._network.scheduler.now
@@ -399,7 +424,7 @@ class End:
 
     def _left(self, number):
         if number in self._unanswered and not self.closed:
-            self.receiver.on_left(number, self.host.now())
+            self.receiver.on_left(self.receiver.waiting[number], self.host.now())
 
     def _hang_up(self):
         """A caller learns that its session is lost only by using it."""

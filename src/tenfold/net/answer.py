@@ -20,15 +20,25 @@ from tenfold.net.packets import (
     OVERHEAD_BYTES,
     PIECE,
     PROBE,
+    TOLD,
     WELCOME,
     Keys,
     Packet,
 )
-from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, first_run, is_last, unit_set
+from tenfold.net.pieces import (
+    ALL,
+    MAX_DATAGRAM_MESSAGE_BYTES,
+    Incoming,
+    Outgoing,
+    first_run,
+    is_last,
+    unit_set,
+    units_in,
+)
 from tenfold.net.tcp import Stream
 from tenfold.net.udp import Address
 from tenfold.net.uplink import Path, Uplink
-from tenfold.protocol.wire.messages import MAX_FRAME_BYTES
+from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, may_be_replayed
 
 _NUMBERS = 1 << 16
 """How far a request's number may be ahead of one that has yet to come."""
@@ -45,19 +55,19 @@ class Route:
 
     reliable = False
 
-    def __init__(self, address: Address, cookie: int, send: Callable[..., None]) -> None:
-        self.address = address
-        self.cookie = cookie
+    def __init__(self, address: Address, cookies: tuple[int, int], until: float, send: Callable[[bytes], None]) -> None:
+        self.address, self.cookies, self.until = address, cookies, until
+        """The cookie that is sent there until then, and the one before, which is still good."""
         self.allowed_bytes = 0.0
         self._send = send
 
     def note(self, length: int, cookie: int) -> None:
-        self.allowed_bytes += math.inf if cookie == self.cookie else AMPLIFICATION * length
+        self.allowed_bytes += math.inf if cookie in self.cookies else AMPLIFICATION * length
 
-    def send(self, *packets: bytes) -> None:
-        if (length := sum(map(len, packets))) <= self.allowed_bytes:
-            self.allowed_bytes -= length
-            self._send(*packets)
+    def send(self, data: bytes) -> None:
+        if len(data) <= self.allowed_bytes:
+            self.allowed_bytes -= len(data)
+            self._send(data)
 
     def unsent_bytes(self) -> int:
         return 0
@@ -68,7 +78,7 @@ class Route:
 
 def _cookie(path: Path) -> int:
     """A cookie proves an address only if it is sent nowhere else."""
-    return path.carrier.cookie if isinstance(path.carrier, Route) else 0
+    return path.carrier.cookies[0] if isinstance(path.carrier, Route) else 0
 
 
 class Shelf:
@@ -79,7 +89,8 @@ class Shelf:
         self._entries: OrderedDict[object, tuple[int, Callable[[], object]]] = OrderedDict()
 
     def put(self, key: object, length: int, drop: Callable[[], object]) -> None:
-        self.remove(key)
+        if key in self._entries:
+            self.remove(key)
         self._entries[key] = length + _ENTRY_BYTES, drop
         self._room_bytes -= length + _ENTRY_BYTES
         while self._room_bytes < 0:
@@ -92,18 +103,17 @@ class Shelf:
             self._room_bytes += entry[0]
 
 
-class _Exchange:
-    __slots__ = ("_table", "incoming", "number", "path", "repeats", "reply", "tag")
+class _Exchange(Outgoing, eq=False, kw_only=True):
+    """A request, and in time its reply."""
 
-    def __init__(self, table: dict[int, "_Exchange"], packet: Packet, path: Path) -> None:
-        self.number, self.tag, self.path, self._table = packet.number, packet.tag, path, table
-        self.incoming: Incoming | None = None
-        self.reply: Outgoing | None = None
-        self.repeats = 0
-        table[self.number] = self
+    table: dict[int, "_Exchange"]
+    path: Path
+    incoming: Incoming | None = None
+    is_answered: bool = False
+    repeats: int = 0
 
     def drop(self) -> None:
-        self._table.pop(self.number, None)
+        self.table.pop(self.number, None)
 
 
 class Answer:
@@ -121,6 +131,8 @@ class Answer:
         self.least_s = math.inf
         self.waited_s = 0.0
         self.heard_at = uplink.now()
+        self.is_proved = False
+        """The caller has shown the epoch, so this is not just a replay of an old session."""
         self.route: Route | None = None
         self.datagrams, self.stream = Path(self), Path(self)
         self._uplink = uplink
@@ -163,13 +175,16 @@ class Answer:
         if kind == ECHO:
             self._uplink.echoed(path, packet.mark, packet.body)
             return
-        self._uplink.note_arrival(packet)
+        if packet.length > MAX_DATAGRAM_MESSAGE_BYTES:
+            self._uplink.note_large(packet)
         if packet.mark:
             self._say(path, ECHO, body=self._uplink.echo_body(), mark=packet.mark)
         if kind in (PIECE, PROBE, HAVE):
             self._take(packet, path)
         elif not packet.epoch:
             return  # It may be a replay.
+        elif kind == TOLD and may_be_replayed(packet.body):
+            self.receiver.on_frame(0, packet.body)
         elif kind == CLOSE:
             self.close()
         elif kind == ONWARD and isinstance(stream := path.carrier, Stream):
@@ -180,8 +195,8 @@ class Answer:
     def send(self, number: int, body: bytes) -> None:
         exchange = self._exchanges.get(number)
         if exchange:
-            exchange.reply = reply = Outgoing(number, exchange.tag, body)
-            self._send(exchange, reply, reply.whole)
+            exchange.body, exchange.is_answered = body, True
+            self._send(exchange, ALL)
 
     def is_attached(self) -> bool:
         return self.stream.carrier is not None
@@ -198,10 +213,9 @@ class Answer:
                 (self._unfinished if exchange.incoming else self._replies).remove(exchange)
             self._exchanges.clear()
 
-    def seal_piece(self, path: Path, message: Outgoing, first: int, piece: bytes | memoryview, mark: int) -> bytes:
-        return self.keys.seal(
-            PIECE, self.epoch, _cookie(path), message.number, message.tag, piece, len(message.body), first, mark
-        )
+    def seal(self, path: Path, message: Outgoing, units: range, mark: int) -> bytes:
+        seal = self.keys.piece if path is self.stream else self.keys.datagrams
+        return seal(self.epoch, _cookie(path), message.number, message.tag, message.body, units, mark)
 
     def on_left(self, message: Outgoing) -> None:
         """A stream loses a reply only by breaking, which is too rare to keep it for."""
@@ -221,12 +235,14 @@ class Answer:
                 self._say(path, GONE, packet)
             elif packet.kind != PIECE:
                 self._say(path, HAVE, packet)
-            elif len(packet.body) == packet.length:
-                self._deliver(_Exchange(self._exchanges, packet, path), packet.body)
             else:
-                exchange = _Exchange(self._exchanges, packet, path)
-                exchange.incoming = Incoming(packet.length)
-                self._gather(exchange, exchange.incoming, packet, path)
+                table = self._exchanges
+                exchange = table[packet.number] = _Exchange(b"", packet.number, packet.tag, table=table, path=path)
+                if len(packet.body) == packet.length:
+                    self._deliver(exchange, packet.body)
+                else:
+                    exchange.incoming = Incoming(packet.length)
+                    self._gather(exchange, exchange.incoming, packet, path)
         elif exchange.tag != packet.tag:
             self._say(path, GONE, packet)  # A copy of the caller has used this number.
         elif exchange.incoming:
@@ -246,37 +262,36 @@ class Answer:
 
     def _deliver(self, exchange: _Exchange, body: bytes) -> None:
         seen = self._seen | 1 << (exchange.number - self._lowest)
-        run = first_run(seen)
+        run = 1 if seen == 1 else first_run(seen)
         self._lowest, self._seen = self._lowest + run, seen >> run
         self.receiver.on_frame(exchange.number, body)
 
     def _repeat(self, exchange: _Exchange, packet: Packet, path: Path) -> None:
         """The caller asks after a request that has been delivered."""
-        reply = exchange.reply
         if exchange.path is self.stream:
             return  # It will come by the stream.
         exchange.path = path
-        if not reply:
+        if not exchange.is_answered:
             self._say(path, HELD, packet)
-        elif (repeats := exchange.repeats + 1) > _MOST_REPEATS:
+        elif exchange.repeats >= _MOST_REPEATS:
             self._say(path, GONE, packet)
         else:
-            exchange.repeats = repeats
+            exchange.repeats += 1
             self._replies.remove(exchange)
             if path is self.stream:
-                self._send(exchange, reply, reply.whole)
+                self._send(exchange, ALL)
             else:
-                self._send(exchange, reply, reply.lacking(packet.body) if packet.kind == HAVE else reply.last_unit)
+                self._send(exchange, exchange.lacking(packet.body) if packet.kind == HAVE else exchange.last_unit)
 
-    def _send(self, exchange: _Exchange, reply: Outgoing, units: int) -> None:
+    def _send(self, reply: _Exchange, units: int) -> None:
         """Where datagrams cannot take it all, the last piece tells the caller to ask for the rest."""
-        path = exchange.path
+        path, length, now = reply.path, len(reply.body), self._uplink.now()
         if path is self.stream and path.carrier:
-            self._queued_bytes += len(reply.body) + _ENTRY_BYTES
-            self._uplink.send(path, reply, units)
+            self._queued_bytes += length + _ENTRY_BYTES
+            self._uplink.send(path, reply, units, now)
             return
-        if isinstance(route := path.carrier, Route):
-            wire_bytes = len(reply.body) + reply.units * OVERHEAD_BYTES
-            fits = len(reply.body) <= MAX_DATAGRAM_MESSAGE_BYTES and wire_bytes <= route.allowed_bytes
-            self._uplink.send_now(path, reply, units if fits else reply.last_unit)
-        self._replies.put(exchange, len(reply.body), exchange.drop)
+        if units and isinstance(route := path.carrier, Route):
+            wire_bytes = length + units_in(length) * OVERHEAD_BYTES
+            fits = length <= MAX_DATAGRAM_MESSAGE_BYTES and wire_bytes <= route.allowed_bytes
+            self._uplink.send_now(path, reply, units if fits else reply.last_unit, now)
+        self._replies.put(reply, length, reply.drop)

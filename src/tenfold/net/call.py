@@ -5,8 +5,8 @@ dialled for it. The caller alone keeps time. When a reply is late it *probes*: i
 and the server says which pieces it lacks, or sends the last piece of its reply. So only what was lost is sent twice,
 and a request is carried out once however often it is probed for.
 
-A request whose probes go unanswered moves to the stream, if the server answers there. That is how a network that blocks
-UDP is found. If the stream cannot be opened either, the server is unreachable.
+When probes go unanswered, or many datagrams are lost, a stream is dialled. If the server answers there while datagrams
+still fail, requests keep to the stream for a while. If the stream cannot be opened either, the server is unreachable.
 """
 
 import asyncio
@@ -15,21 +15,37 @@ import os
 from collections import deque
 
 from tenfold.format.refusal import Refusal
-from tenfold.net import budget, packets
-from tenfold.net.budget import Budget
+from tenfold.net import budget, packets, udp
+from tenfold.net.calls import Calls
 from tenfold.net.carriers import STREAM_S, Carriers, Ways
-from tenfold.net.channel import Caller, Ending
+from tenfold.net.channel import BEARABLE_LOSS, Caller, Ending, Request
 from tenfold.net.hello import new_session
-from tenfold.net.packets import CLOSE, ECHO, GONE, HAVE, HELD, PADDING, PIECE, PROBE, REJECTED, UNKNOWN, WELCOME, Packet
-from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
-from tenfold.net.uplink import Carrier, Path, Uplink
+from tenfold.net.packets import (
+    CLOSE,
+    DATAGRAM_BYTES,
+    ECHO,
+    GONE,
+    HAVE,
+    HELD,
+    PADDING,
+    PIECE,
+    PROBE,
+    REJECTED,
+    TOLD,
+    UNIT_BYTES,
+    UNKNOWN,
+    WELCOME,
+    Packet,
+)
+from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
+from tenfold.net.uplink import Carrier, Path
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused
 
 _DATAGRAM_WINDOW_BYTES = 2 * MAX_DATAGRAM_MESSAGE_BYTES
 """Of requests and the replies that they expect. Beyond it, TCP's congestion control takes over."""
-_SHORT_WINDOW_BYTES = 16 << 10
-"""More for requests of one datagram, so that a read or a claim does not queue behind saves on the stream."""
+_SHORT_WINDOW_BYTES = _DATAGRAM_WINDOW_BYTES + (16 << 10)
+"""For requests of one datagram, so that a read or a claim does not queue behind saves on the stream."""
 _LEAST_WEIGHT_BYTES = 512
 _USUAL_REPLY_BYTES = 3000
 _STUCK_PROBES = 2
@@ -43,95 +59,89 @@ _SILENT_GAP_S = 1.0
 """The longest between probes of a server that says nothing, and so how soon its return is noticed."""
 _HELD_GAP_S = 10.0
 """The longest between probes for a request that the server has. It keeps the way open through a home router."""
-_RETEST_S = (1.0, 60.0)
-"""While datagrams do not get through, they are tried again ever less often."""
-
-
-class _Request(Outgoing):
-    __slots__ = ("arrived", "due_at", "early", "is_held", "path", "probes", "reply", "resends", "sent_at", "weight")
-
-    def __init__(self, number: int, body: bytes, path: Path, weight: int) -> None:
-        super().__init__(number, int.from_bytes(os.urandom(8)), body)
-        self.path = path
-        self.weight = weight
-        """What it takes of the window for datagrams."""
-        self.sent_at = 0.0
-        self.due_at = math.inf
-        self.arrived = self.early = False
-        self.is_held = False
-        """It waits for the welcome, because a replay of it could do harm."""
-        self.probes = self.resends = 0
-        """Probes count since the server last spoke of this request."""
-        self.reply: Incoming | None = None
+_RETEST_MARK = 0xFFFFFFFF
 
 
 class Call:
-    def __init__(self, server_key: bytes, caller: Caller, ways: Ways, uplink: Uplink, budget: Budget) -> None:
-        self.least_s = math.inf
-        self._caller, self._known = caller, caller.known
-        self._uplink, self._budget, self._now = uplink, budget, uplink.now
+    def __init__(self, server_key: bytes, caller: Caller, ways: Ways, calls: Calls) -> None:
+        self.least_s = self.wake_at = math.inf
+        self.heard_at = -math.inf
+        self._caller, self._known, self._requests = caller, caller.known, caller.waiting
+        self._calls, self._uplink, self._budget, self._now = calls, calls.uplink, calls.budget, calls.uplink.now
         self._loop = asyncio.get_running_loop()
-        self._requests: dict[int, _Request] = {}
-        self._unechoed: deque[tuple[int, int]] = deque()
+        self._unechoed: deque[tuple[int, Request]] = deque()
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
-        self._carriers = Carriers(self, ways, self._known, uplink)
+        self._carriers = carriers = Carriers(self, ways, calls)
         self._weight = self._epoch = self._reopenings = 0
-        self._padding_bytes = 1 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
-        """Some is always sent. The system reports a refused opening only when the next datagram is."""
+        self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         self._began_at = self._now()
-        self._returned_at = self._reopen_at = self._heard_at = self._probed_at = -math.inf
-        self._retest_at, self._retest_s = self._began_at + _RETEST_S[0], _RETEST_S[0]
+        self._returned_at = self._reopen_at = self._probed_at = -math.inf
         self._silent_gap_s = 0.0
-        self._closed = False
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_at = math.inf
+        self._closed = self._refused = self._takes_told = False
         try:
             self._opening, self._keys = new_session(caller.identity, server_key)
         except ValueError:
             self._closed = True
             self._loop.call_soon(caller.on_close, Ending.UNREACHABLE)
             return
-        self._carriers.start()
-        self._wake_at(self._began_at + self._known.round_trip.probe_s())
+        calls.join(self._keys.session, self)
+        if calls.losses.are_heavy and not self._known.needs_stream:
+            self._known.shun_datagrams(self._began_at)
+        carriers.start()
+        if self._known.needs_stream or not (carriers.datagrams.carrier or carriers.is_resolving):
+            carriers.dial()
+        calls.wake(self, self._began_at + self._known.round_trip.probe_s)
 
     # ---- Sending ----
 
-    def send(self, number: int, body: bytes, reply_bytes: int = 0, after: int = 0) -> bool:
+    def send(self, request: Request, after: Request | None, now: float) -> bool:
         if self._closed:
             return False
-        earlier = self._requests.get(after)
-        weight = max(len(body) + reply_bytes, _LEAST_WEIGHT_BYTES)
-        is_short = len(body) <= packets.UNIT_BYTES
-        by_stream = (
-            not self._carriers.has_datagrams
-            or max(len(body), reply_bytes) > MAX_DATAGRAM_MESSAGE_BYTES
-            or self._weight + weight > _DATAGRAM_WINDOW_BYTES + (_SHORT_WINDOW_BYTES if is_short else 0)
-            or (not is_short and self._uplink.has_backlog())
-            or (earlier is not None and earlier.path is self._carriers.stream)
-        )
-        request = _Request(
-            number, body, self._carriers.stream if by_stream else self._carriers.datagrams, 0 if by_stream else weight
-        )
-        self._requests[number] = request
-        self._weight += request.weight
-        if by_stream:
-            self._carriers.dial()
-            if self._known.needs_stream:
-                self._retest()
-        elif not (self._known.cookie or self._epoch):
-            self._padding_bytes += max(0, reply_bytes // packets.AMPLIFICATION - len(body))
-            self._pad()
-        request.unsent = request.whole
-        if not self._epoch:
-            request.is_held = not messages.may_be_replayed(body) or (earlier is not None and earlier.is_held)
-        if request.is_held or not self._uplink.send(request.path, request, request.whole, earlier):
+        carriers, length, reply_bytes = self._carriers, len(request.body), request.reply_bytes
+        request.tag = int.from_bytes(os.urandom(8))
+        weight = max(length + reply_bytes, _LEAST_WEIGHT_BYTES)
+        if (
+            self._known.needs_stream
+            or not (carriers.datagrams.carrier or carriers.is_resolving)
+            or length > MAX_DATAGRAM_MESSAGE_BYTES
+            or reply_bytes > MAX_DATAGRAM_MESSAGE_BYTES
+            or self._weight + weight > (_SHORT_WINDOW_BYTES if length <= UNIT_BYTES else _DATAGRAM_WINDOW_BYTES)
+            or (length > UNIT_BYTES and self._uplink.has_backlog())
+            or (after and not after.weight)
+        ):
+            path = request.path = carriers.stream
+            request.weight = 0
+            carriers.dial()
+            self._retest(now)
+        else:
+            path = request.path = carriers.datagrams
+            request.weight = weight
+            self._weight += weight
+            if not (self._epoch or self._known.cookie):
+                self._padding_bytes += max(0, reply_bytes // packets.AMPLIFICATION - length)
+                self._pad()
+        if not self._epoch and (not messages.may_be_replayed(request.body) or (after and after.is_held)):
+            request.is_held, request.unsent = True, request.whole
             return False
-        request.sent_at = request.left_at
-        self._expect(request)
+        if not self._uplink.send(path, request, ALL, now, after):
+            return False
+        request.sent_at, request.due_at = now, now + self._known.round_trip.probe_s
+        self._calls.wake(self, request.due_at)
+        return True
+
+    def tell(self, body: bytes, after: Request | None) -> bool:
+        carrier = self._carriers.datagrams.carrier
+        if not (self._takes_told and carrier and len(body) <= UNIT_BYTES) or self._known.needs_stream:
+            return False
+        if after and (after.unsent or not after.weight):
+            return False
+        carrier.send(self._keys.seal(TOLD, self._epoch, self._known.cookie, 0, 0, body))
         return True
 
     def is_refused(self) -> bool:
-        return self._closed or (not self._epoch and self._carriers.is_refused)
+        if not (self._closed or self._epoch):
+            self._calls.check()
+        return self._closed or (not self._epoch and (self._refused or self._is_unopened(self._now())))
 
     def stalled_s(self) -> float:
         stream = self._carriers.stream
@@ -147,52 +157,51 @@ class Call:
                 carrier.send(self._seal(CLOSE))
             self._shut()
 
-    def seal_piece(self, path: Path, message: Outgoing, first: int, piece: bytes | memoryview, mark: int) -> bytes:
+    def seal(self, path: Path, message: Outgoing, units: range, mark: int) -> bytes:
         if not self._epoch:
             self._requests[message.number].early = True
-        return self._keys.seal(
-            PIECE, self._epoch, self._known.cookie, message.number, message.tag, piece, len(message.body), first, mark
-        )
+        seal = self._keys.datagrams if path is self._carriers.datagrams else self._keys.piece
+        return seal(self._epoch, self._known.cookie, message.number, message.tag, message.body, units, mark)
 
     def on_left(self, message: Outgoing) -> None:
-        request = self._requests[message.number]
+        request, stream = self._requests[message.number], self._carriers.stream
         if not request.sent_at:
             request.sent_at = request.left_at
             if request.weight:
-                self._caller.on_left(request.number, request.left_at)
+                self._caller.on_left(request, request.left_at)
             else:  # It may yet be long in the kernel.
-                self._unechoed.append(
-                    (self._carriers.stream.mark + bool(self._carriers.stream.unmarked_bytes), request.number)
-                )
+                self._unechoed.append((stream.mark + bool(stream.unmarked_bytes), request))
         self._expect(request)
 
-    def _seal(self, kind: int, request: _Request | None = None, body: bytes = b"", mark: int = 0) -> bytes:
+    def _seal(self, kind: int, request: Request | None = None, body: bytes = b"", mark: int = 0) -> bytes:
         number, tag = (request.number, request.tag) if request else (0, 0)
         return self._keys.seal(kind, self._epoch, self._known.cookie, number, tag, body, mark=mark)
 
     def _pad(self) -> None:
         """Until this address is proved, the server sends it at most three times what it has had from it."""
         while self._padding_bytes and self._carriers.datagrams.carrier:
-            length = min(self._padding_bytes, packets.UNIT_BYTES)
+            length = min(self._padding_bytes, UNIT_BYTES)
             self._carriers.datagrams.carrier.send(self._seal(PADDING, body=bytes(length)))
             self._padding_bytes -= length
 
-    def _retest(self) -> None:
-        if (carrier := self._carriers.datagrams.carrier) and (now := self._now()) >= self._retest_at:
-            self._retest_at, self._retest_s = now + self._retest_s, min(2 * self._retest_s, _RETEST_S[1])
-            carrier.send(self._opening)
+    def _retest(self, now: float) -> None:
+        """Ask for the echo of a full datagram, since some paths lose only those."""
+        carrier = self._carriers.datagrams.carrier
+        if self._known.needs_stream and carrier and self._known.may_retest(now):
+            carrier.send(self._seal(PADDING, body=bytes(UNIT_BYTES), mark=_RETEST_MARK))
 
-    def _transmit(self, request: _Request, units: int) -> None:
+    def _transmit(self, request: Request, units: int) -> None:
+        assert request.path
         request.due_at = math.inf
-        if self._uplink.send(request.path, request, units | request.unsent):
+        if self._uplink.send(request.path, request, units | request.unsent, self._now()):
             self.on_left(request)
 
-    def _move_to_stream(self, request: _Request) -> None:
+    def _move_to_stream(self, request: Request) -> None:
         """What the server has of it is not sent again."""
+        assert request.path
         request.path.remove(request)
         self._weight -= request.weight
-        request.sent_at = 0.0
-        request.path, request.weight, request.probes = self._carriers.stream, 0, 0
+        request.path, request.weight, request.probes, request.sent_at = self._carriers.stream, 0, 0, 0.0
         self._carriers.dial()
         if not request.is_held:
             request.unsent = request.whole if request.unsent == request.whole else 0
@@ -200,46 +209,96 @@ class Call:
 
     # ---- Receiving ----
 
-    def on_packet(self, path: Path, data: bytes | memoryview) -> None:
-        packet = self._keys.unseal(data)
+    def on_datagrams(self, data: bytes, now: float) -> None:
+        path = self._carriers.datagrams
+        if len(data) <= DATAGRAM_BYTES:
+            self._take(path, self._keys.unseal(data), data, now)
+        elif packet := self._keys.unseal_together(data):
+            self._take(path, packet, data, now)
+        else:
+            for datagram in udp.apart(data):
+                self._calls.on_data(datagram)
+
+    def on_stream_packet(self, data: memoryview) -> None:
+        self._take(self._carriers.stream, self._keys.unseal(data), data, self._now())
+
+    def _take(self, path: Path, packet: Packet | None, data: bytes | memoryview, now: float) -> None:
         if not packet:
             if data == bytes([UNKNOWN]) + self._keys.session:
-                self._unknown(path)
+                self._unknown(path, now)
             elif path is self._carriers.stream and path.carrier:
                 path.carrier.close()
             return
-        kind = packet.kind
+        kind, _, epoch, cookie, number, tag, length, _, mark, _, body = packet
         if kind == REJECTED:
-            self._rejected(packet.body)
+            self._rejected(body)
             return
-        if self._epoch and packet.epoch != self._epoch:
+        if epoch != self._epoch and self._epoch:
             self._end(Ending.FORGOTTEN)
             return
-        self._heard(path, packet)
+        self._heard(path, packet, cookie, now)
         if self._closed:
             return
-        self._uplink.note_arrival(packet)
-        if packet.mark and kind != ECHO and path.carrier:
-            path.carrier.send(self._seal(ECHO, body=self._uplink.echo_body(), mark=packet.mark))
-        request = self._requests.get(packet.number)
-        if kind == ECHO:
-            self._uplink.echoed(path, packet.mark, packet.body)
-            while path is self._carriers.stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
-                self._caller.on_left(self._unechoed.popleft()[1], self._heard_at - self.least_s)
-        elif request and request.tag == packet.tag:
-            request.probes = 0
-            if kind == PIECE:
-                self._take_piece(request, packet, path)
-            elif kind == HAVE and path is request.path:
-                self._take_have(request, packet.body)
-            elif kind == HELD:
-                request.arrived = True
-            elif kind == GONE and path is request.path:
-                self._end(Ending.FORGOTTEN)
+        if length > MAX_DATAGRAM_MESSAGE_BYTES:
+            self._uplink.note_large(packet)
+        if mark:
+            self._take_mark(path, packet)
+        request = self._requests.get(number)
+        if not request or request.tag != tag:
+            return
+        if kind == PIECE and len(body) == length:
+            self._finish(request, body, now)
+            return
+        is_blind, request.probes = request.probes > 0, 0
+        if kind == PIECE:
+            self._take_piece(request, packet, path, is_blind)
+        elif kind == HAVE and path is request.path:
+            self._take_have(request, body)
+        elif kind == HELD:
+            request.arrived = True
+        elif kind == GONE and path is request.path:
+            self._end(Ending.FORGOTTEN)
 
-    def _unknown(self, path: Path) -> None:
+    def _heard(self, path: Path, packet: Packet, cookie: int, now: float) -> None:
+        self.heard_at, known, carriers = now, self._known, self._carriers
+        if self._silent_gap_s:
+            self._end_silence(now)
+        if path is carriers.datagrams:
+            known.cookie, known.endpoint, self._refused = cookie, carriers.endpoint, False
+            self._calls.note_heard(now)
+        else:
+            carriers.note_stream_answer()
+            if not known.needs_stream and self._do_datagrams_fail(now):
+                self._calls.losses.lost(_RESENT_DATAGRAMS)
+                known.shun_datagrams(now)
+                self.leave(carriers.datagrams)
+        if packet.kind == WELCOME:
+            self._takes_told = int.from_bytes(packet.body) >= packets.TOLD_PROTOCOL
+        if not self._epoch:
+            self._opened(path, packet, now)
+
+    def _opened(self, path: Path, packet: Packet, now: float) -> None:
+        self._epoch, self.least_s = packet.epoch, now - self._began_at
+        for request in [request for request in self._requests.values() if request.is_held]:
+            request.is_held = False
+            self._transmit(request, request.whole)
+        for request in self._requests.values():
+            request.due_at = max(request.due_at, now + self.least_s / 2)
+        sent_again = self._probed_at > self._began_at or path is self._carriers.stream or packet.kind != WELCOME
+        self._caller.on_open(0.0 if sent_again and self._known.round_trip.mean_s else self.least_s)
+
+    def _end_silence(self, now: float) -> None:
+        if self._silent_gap_s >= _SILENT_GAP_S / 2:
+            self._returned_at = now
+        self._silent_gap_s = 0.0
+        self._calls.wake(self, now)
+
+    def on_outage_end(self, now: float) -> None:
+        if self._silent_gap_s >= _SILENT_GAP_S / 2:
+            self._end_silence(now)
+
+    def _unknown(self, path: Path, now: float) -> None:
         """Before the welcome, the opening has been lost or overtaken. Each piece behind it gets this answer."""
-        now = self._now()
         if self._epoch:
             self._end(Ending.FORGOTTEN)
         elif path is self._carriers.stream or (now > self._reopen_at and self._reopenings >= _MOST_REOPENINGS):
@@ -251,73 +310,72 @@ class Call:
             for request in [request for request in self._requests.values() if request.weight and request.early]:
                 self._transmit(request, request.whole)
 
-    def _heard(self, path: Path, packet: Packet) -> None:
-        now = self._heard_at = self._now()
-        if self._silent_gap_s:
-            if self._silent_gap_s >= _SILENT_GAP_S / 2:
-                self._returned_at = now
-            self._silent_gap_s = 0.0
-            self._wake_at(now)
-        if not self._epoch:
-            self._epoch = packet.epoch
-            self.least_s = now - self._began_at
-            for request in [request for request in self._requests.values() if request.is_held]:
-                request.is_held = False
-                self._transmit(request, request.whole)
-            for request in self._requests.values():
-                request.due_at = max(request.due_at, now + self.least_s / 2)
-            sent_again = self._probed_at > self._began_at or path is self._carriers.stream or packet.kind != WELCOME
-            self._caller.on_open(0.0 if sent_again and self._known.round_trip.mean_s else self.least_s)
-        if not self._closed:
-            self._carriers.heard(path, packet.cookie, now)
+    def _take_mark(self, path: Path, packet: Packet) -> None:
+        if packet.kind != ECHO:
+            if path.carrier:
+                path.carrier.send(self._seal(ECHO, body=self._uplink.echo_body(), mark=packet.mark))
+        elif packet.mark == _RETEST_MARK and path is self._carriers.datagrams:
+            self._known.needs_stream = False
+            self._calls.losses.arrived(1 / BEARABLE_LOSS)
+        else:
+            self._uplink.echoed(path, packet.mark, packet.body)
+            while path is self._carriers.stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
+                self._caller.on_left(self._unechoed.popleft()[1], self.heard_at - self.least_s)
 
-    def _take_piece(self, request: _Request, piece: Packet, path: Path) -> None:
-        body: bytes | None = piece.body
-        if len(piece.body) != piece.length:
-            if not request.reply:
-                if piece.length > MAX_FRAME_BYTES:
-                    self._end(Ending.UNREACHABLE)
-                    return
-                request.reply = Incoming(piece.length)
-            body = request.reply.add(piece)
-        if body is not None:
-            del self._requests[request.number]
+    def _finish(self, request: Request, body: bytes, now: float) -> None:
+        if request.weight:
             self._weight -= request.weight
-            if request.unsent:
-                request.path.remove(request)
-            self._caller.on_frame(request.number, body, request.early)
-            return
-        assert request.reply
-        request.arrived = True
-        if not request.unsent:
-            request.left_at = self._heard_at
-            self._expect(request, held=False)
-        if (
-            path is request.path
-            and is_last(piece)
-            and self._may_resend(request, too_long=piece.length > MAX_DATAGRAM_MESSAGE_BYTES)
-        ):
-            assert request.path.carrier
-            request.path.carrier.send(self._seal(HAVE, request, unit_set(request.reply.have)))
+            if self._known.losses.excess or self._calls.losses.excess:
+                for losses in self._known.losses, self._calls.losses:
+                    losses.arrived(2 + (len(request.body) + len(body)) // UNIT_BYTES)
+        if request.unsent and request.path:
+            request.path.remove(request)
+        self._caller.on_frame(request, body, now)
+        if not self._requests:
+            self._calls.rest(self)
 
-    def _take_have(self, request: _Request, have: bytes) -> None:
+    def _take_piece(self, request: Request, piece: Packet, path: Path, is_blind: bool) -> None:
+        if not request.reply:
+            if piece.length > MAX_FRAME_BYTES:
+                self._end(Ending.UNREACHABLE)
+                return
+            request.reply = Incoming(piece.length)
+        if (body := request.reply.add(piece)) is not None:
+            request.probes = is_blind
+            self._finish(request, body, self.heard_at)
+            return
+        request.arrived, request.heard_at = True, self.heard_at
+        if not request.unsent:
+            request.left_at = self.heard_at
+            self._expect(request, held=False)
+        if path is request.path and is_last(piece):
+            too_long = piece.length > MAX_DATAGRAM_MESSAGE_BYTES
+            request.lost_units += (lost := 0 if too_long else request.reply.lacking_units)
+            if self._may_resend(request, lost, too_long=too_long) and path.carrier:
+                path.carrier.send(self._seal(HAVE, request, unit_set(request.reply.have)))
+
+    def _take_have(self, request: Request, have: bytes) -> None:
         if request.unsent or not (lacking := request.lacking(have)):
             return
         request.arrived, count = False, lacking.bit_count()
         if request.weight and count > 1:
-            self._uplink.pace.lost(request.left_at, self._heard_at, self)
-        if self._may_resend(request, too_long=count > _RESENT_DATAGRAMS):
+            self._uplink.pace.lost(request.left_at, self.heard_at, self)
+        if self._may_resend(request, count, too_long=count > _RESENT_DATAGRAMS):
             self._transmit(request, lacking)
 
-    def _may_resend(self, request: _Request, *, too_long: bool = False) -> bool:
+    def _may_resend(self, request: Request, lost_units: int, *, too_long: bool) -> bool:
         """Whether to go on where the request is. If datagrams will not do, it moves to the stream."""
         request.resends += 1
+        if request.weight and request.sent_at > self._returned_at:
+            self._known.losses.lost(lost_units)
+            if self._known.losses.are_heavy:
+                self._try_stream()
         if request.resends > _MOST_RESENDS:
             self._end(Ending.UNREACHABLE)
         elif request.weight and (too_long or request.resends > _DATAGRAM_RESENDS):
             self._move_to_stream(request)
         else:
-            return request.path.carrier is not None
+            return bool(request.path and request.path.carrier)
         return False
 
     def _rejected(self, body: bytes) -> None:
@@ -333,27 +391,17 @@ class Call:
 
     # ---- Waiting ----
 
-    def _expect(self, request: _Request, *, held: bool = True) -> None:
-        wait_s = self._known.round_trip.probe_s() if request.weight else STREAM_S / 2
+    def _expect(self, request: Request, *, held: bool = True) -> None:
+        wait_s = self._known.round_trip.probe_s if request.weight else STREAM_S / 2
         if held:
             age_s = request.left_at - request.sent_at
             wait_s = max(wait_s, age_s) if age_s < _SILENT_GAP_S else min(4 * age_s, _HELD_GAP_S)
-        request.due_at = due_at = request.left_at + wait_s
-        if due_at < self._timer_at:
-            self._wake_at(due_at)
+        request.due_at = request.left_at + wait_s
+        self._calls.wake(self, request.due_at)
 
-    def _wake_at(self, time_s: float) -> None:
-        if time_s < self._timer_at and not self._closed:
-            if self._timer:
-                self._timer.cancel()
-            self._timer_at = time_s
-            self._timer = self._loop.call_later(max(time_s - self._now(), 0.001), self._tick)
-
-    def _tick(self) -> None:
-        self._timer, self._timer_at = None, math.inf
+    def tick(self, now: float) -> None:
         if self._closed or (self._epoch and not self._requests):
             return
-        now = self._now()
         self._carriers.replace_dead_stream(now)
         due = [request for request in self._requests.values() if request.due_at <= now]
         quiet_at = self._probed_at + self._silent_gap_s
@@ -361,57 +409,98 @@ class Call:
             self._probe_all(due, now)
             quiet_at = now + self._silent_gap_s
         due_at = min((request.due_at for request in self._requests.values()), default=math.inf) if self._epoch else now
-        self._wake_at(min(max(due_at, quiet_at), now + STREAM_S / 2 if self._carriers.stream.carrier else math.inf))
+        if not self._closed:
+            stream_at = now + STREAM_S / 2 if self._carriers.stream.carrier else math.inf
+            self._calls.wake(self, min(max(due_at, quiet_at), stream_at))
 
-    def _probe_all(self, due: list[_Request], now: float) -> None:
+    def _probe_all(self, due: list[Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
         carriers = self._carriers
-        unopened = not self._epoch and now > self._began_at + self._stuck_s()
-        if unopened or any(self._is_stuck(request, now) for request in due):
-            carriers.doubt_datagrams()
-            if carriers.stream.carrier and not carriers.stream.flights:
-                carriers.stream.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(carriers.stream)))
-            elif not carriers.has_stream and self._budget.take(budget.DIAL):
-                carriers.dial()
+        if stuck := [request.sent_at for request in due if self._is_stuck(request, now)]:
+            self._calls.doubt_socket(min(stuck) + self.least_s)
+        if stuck or self._is_unopened(now):
+            self._try_stream()
             self._caller.on_silent()
-        if not self._epoch and self._carriers.datagrams.carrier and self._budget.take(budget.PROBE):
-            self._carriers.datagrams.carrier.send(self._opening)
+        if not self._epoch and carriers.datagrams.carrier and self._budget.take(budget.PROBE):
+            carriers.datagrams.carrier.send(self._opening)
         for request in due[:1] if self._silent_gap_s else due:
             # What left during an outage that has ended was almost surely lost, so sending it is no extra work.
-            if request.path.carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE)):
-                self._probe(request, request.path.carrier, now)
+            carrier = request.path and request.path.carrier
+            if carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE)):
+                self._probe(request, carrier, now)
         self._probed_at = now
-        self._silent_gap_s = min(2 * self._silent_gap_s or self._known.round_trip.probe_s(), _SILENT_GAP_S)
+        # Sessions that fell silent together must not probe together, so that one of them soon finds an outage's end.
+        longest_s = _SILENT_GAP_S * self._calls.random.uniform(0.5, 1)
+        self._silent_gap_s = min(2 * self._silent_gap_s or self._known.round_trip.probe_s, longest_s)
 
-    def _is_stuck(self, request: _Request, now: float) -> bool:
-        """Whether datagrams may be failing it. A server that is merely slow must not be given streams to serve too."""
-        probes = _STUCK_PROBES * (2 if self._heard_at > request.sent_at + self.least_s else 1)
-        return bool(request.weight) and request.probes >= probes and now > request.sent_at + self._stuck_s()
-
-    def _stuck_s(self) -> float:
-        return max(_STUCK_S, 4 * self._known.round_trip.mean_s)
-
-    def _probe(self, request: _Request, carrier: Carrier, now: float) -> None:
+    def _probe(self, request: Request, carrier: Carrier, now: float) -> None:
+        assert request.path
         request.probes += 1
         if carrier.reliable:
             carrier.send(self._seal(PROBE, request, mark=self._uplink.ask_echo(request.path)))
         elif request.arrived:
             carrier.send(self._seal(PROBE, request))
         else:
-            self._uplink.send_now(request.path, request, request.last_unit)
+            self._uplink.send_now(request.path, request, request.last_unit, now)
         request.left_at = now
         self._expect(request, held=request.probes == 1)
 
+    def _try_stream(self) -> None:
+        """If it answers while datagrams still fail, requests go over to it."""
+        stream = self._carriers.stream
+        if stream.carrier and not stream.flights:
+            stream.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(stream)))
+        elif not self._carriers.has_stream and self._budget.take(budget.DIAL):
+            self._carriers.dial()
+
+    def _do_datagrams_fail(self, now: float) -> bool:
+        return (
+            self._refused
+            or self._is_unopened(now)
+            or self._known.losses.are_heavy
+            or any(self._is_stuck(request, now) for request in self._requests.values() if request.probes)
+        )
+
+    def _is_unopened(self, now: float) -> bool:
+        return not self._epoch and now > self._began_at + self._stuck_s()
+
+    def _is_stuck(self, request: Request, now: float) -> bool:
+        """Whether datagrams may be failing it. A server that is merely slow must not be given streams to serve too."""
+        probes = _STUCK_PROBES * (2 if self.heard_at > request.sent_at + self.least_s else 1)
+        return bool(request.weight) and request.probes >= probes and now > request.sent_at + self._stuck_s()
+
+    def _stuck_s(self) -> float:
+        round_trip = self._known.round_trip
+        return max(_STUCK_S, 4 * round_trip.mean_s, 2 * round_trip.probe_s)
+
     # ---- From the carriers ----
+
+    def on_refused(self) -> None:
+        if not self._refused:
+            self._refused = True
+            self._loop.call_soon(self._leave_datagrams)
+
+    def _leave_datagrams(self) -> None:
+        """The server's port is closed, or this machine has left its network. Either way an old stream is dead too."""
+        if not (self._closed or self._known.needs_stream):
+            if self._carriers.stream_answers:
+                self._carriers.drop_stream()
+            self._carriers.drop_datagrams()
+            if not self._epoch:
+                self._carriers.dial()
 
     def greet(self, path: Path) -> None:
         assert path.carrier
         if path.carrier.reliable:
-            path.carrier.send(self._opening, self._seal(PADDING, mark=self._uplink.ask_echo(path)))
-            self._wake_at(self._now() + STREAM_S)
+            path.carrier.send(self._opening)
+            path.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(path)))
+            self._calls.wake(self, self._now() + STREAM_S)
         elif not self._epoch:
             path.carrier.send(self._opening)
             self._pad()
+
+    def uses(self, path: Path) -> bool:
+        return not self._epoch or any(request.path is path for request in self._requests.values())
 
     def leave(self, path: Path) -> None:
         was_stream = path is not self._carriers.datagrams
@@ -425,7 +514,7 @@ class Call:
             self._move_to_stream(request)
 
     def on_unreachable(self, *, only_stream: bool) -> None:
-        if not only_stream or any(request.path is self._carriers.stream for request in self._requests.values()):
+        if not only_stream or self.uses(self._carriers.stream):
             self._end(Ending.UNREACHABLE)
 
     def _end(self, ending: Ending) -> None:
@@ -436,5 +525,4 @@ class Call:
     def _shut(self) -> None:
         self._closed, self._requests = True, {}
         self._carriers.close()
-        if self._timer:
-            self._timer.cancel()
+        self._calls.leave(self._keys.session)

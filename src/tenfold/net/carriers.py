@@ -1,31 +1,22 @@
-"""A caller's two ways to one server: a socket for datagrams, and a TCP stream that is dialled when it is needed."""
+"""A caller's two ways to one server: datagrams, and a TCP stream that is dialled when it is needed."""
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable
 from functools import partial
 from typing import Protocol
 
-from tenfold.net.channel import Acquaintance
+from tenfold.net.calls import Calls
 from tenfold.net.names import Endpoint
 from tenfold.net.tcp import Stream, ignore
-from tenfold.net.uplink import Carrier, Owner, Path, Uplink
+from tenfold.net.uplink import Carrier, Owner, Path
 
 STREAM_S = 2.0
 """How long a stream may at first owe an echo before it is replaced. A router may have forgotten it."""
 
 
-class Socket(Carrier, Protocol):
-    refused: bool
-    """The system has said that a datagram did not get there."""
-
-
 class Ways(Protocol):
     """How to reach one server. Each may raise OSError."""
-
-    def datagrams(
-        self, endpoint: Endpoint, on_packet: Callable[[bytes], None], on_error: Callable[[], None]
-    ) -> Socket: ...
 
     def endpoint(self) -> Endpoint | Awaitable[Endpoint] | None:
         """Where datagrams go. It is awaited only for a name, and is None if there is only a stream."""
@@ -34,10 +25,14 @@ class Ways(Protocol):
 
 
 class Session(Owner, Protocol):
+    heard_at: float
+
     def greet(self, path: Path) -> None:
         """The path has a new carrier. Send what must come first on it."""
 
-    def on_packet(self, path: Path, data: bytes | memoryview) -> None: ...
+    def on_stream_packet(self, data: memoryview) -> None: ...
+
+    def uses(self, path: Path) -> bool: ...
 
     def leave(self, path: Path) -> None:
         """What is on this path must go on by the stream."""
@@ -46,16 +41,26 @@ class Session(Owner, Protocol):
         """With `only_stream`, datagrams have been heard since the stream was dialled."""
 
 
+class Datagrams:
+    reliable = False
+
+    def __init__(self, calls: Calls, endpoint: Endpoint) -> None:
+        self.send = partial(calls.send, *endpoint)
+
+    def unsent_bytes(self) -> int:
+        return 0
+
+    def close(self) -> None:
+        pass
+
+
 class Carriers:
-    def __init__(self, session: Session, ways: Ways, known: Acquaintance, uplink: Uplink) -> None:
+    def __init__(self, session: Session, ways: Ways, calls: Calls) -> None:
         self.datagrams, self.stream = Path(session), Path(session)
         self.stream_answers = False
-        self.doubts_datagrams = False
-        """Some have gone unanswered, and none has come since."""
-        self._session, self._ways, self._known, self._uplink = session, ways, known, uplink
-        self._socket: Socket | None = None
-        self._endpoint: Endpoint | None = None
-        self._heard_at = self._dialled_at = -math.inf
+        self.endpoint: Endpoint | None = None
+        self.is_resolving = False
+        self._session, self._ways, self._calls, self._uplink = session, ways, calls, calls.uplink
         self._wanted_since = math.inf
         """Since when a stream has been wanted, while none has answered."""
         self._stream_s = STREAM_S
@@ -64,51 +69,23 @@ class Carriers:
         self._closed = False
 
     @property
-    def has_datagrams(self) -> bool:
-        return not self._known.needs_stream and bool(self.datagrams.carrier or self._resolving)
-
-    @property
     def has_stream(self) -> bool:
         return bool(self.stream.carrier or self._dialling)
-
-    @property
-    def is_refused(self) -> bool:
-        return self.doubts_datagrams or bool(self._socket and self._socket.refused)
 
     def start(self) -> None:
         endpoint = self._ways.endpoint()
         if isinstance(endpoint, Endpoint):
             self._aim(endpoint)
         elif endpoint:
-            self._resolving = asyncio.ensure_future(endpoint)
+            self._resolving, self.is_resolving = asyncio.ensure_future(endpoint), True
             self._resolving.add_done_callback(self._on_resolved)
-        if not self.has_datagrams:
-            self.dial()
 
     def dial(self) -> None:
         if not (self.has_stream or self._closed):
-            self._dialled_at = self._uplink.now()
-            self._wanted_since = min(self._wanted_since, self._dialled_at)
             self._dialling = asyncio.create_task(self._open_stream())
 
-    def doubt_datagrams(self) -> None:
-        """The first time, try a new socket. The old one may belong to a network that this machine has left."""
-        if not self.doubts_datagrams and self._socket and self._endpoint and self._heard_at > -math.inf:
-            self._socket.close()
-            self._aim(self._endpoint)
-        self.doubts_datagrams = True
-
-    def heard(self, path: Path, cookie: int, now: float) -> None:
-        """If the stream answers while datagrams do not, the network blocks them."""
-        self._heard_at, known = now, self._known
-        if path is self.datagrams:
-            known.cookie, known.endpoint = cookie, self._endpoint
-            known.needs_stream = self.doubts_datagrams = False
-        else:
-            self.stream_answers, self._stream_s, self._wanted_since = True, STREAM_S, math.inf
-            if self.doubts_datagrams and not known.needs_stream:
-                known.needs_stream = True
-                self._session.leave(self.datagrams)
+    def note_stream_answer(self) -> None:
+        self.stream_answers, self._stream_s, self._wanted_since = True, STREAM_S, math.inf
 
     def stream_owed_since(self) -> float:
         return self._uplink.owed_since(self.stream) if self.stream_answers else self._wanted_since
@@ -116,58 +93,60 @@ class Carriers:
     def replace_dead_stream(self, now: float) -> None:
         if self.stream.carrier and now > self._uplink.owed_since(self.stream) + self._stream_s:
             self._stream_s *= 2
-            self._drop_stream()
+            self.drop_stream()
+
+    def idle_since(self) -> float:
+        return self._session.heard_at if self.stream.carrier and not self._session.uses(self.stream) else math.inf
+
+    def drop_stream(self) -> None:
+        self._close_path(old := self.stream)
+        self._calls.free_stream(self)
+        self.stream, self.stream_answers = Path(self._session), False
+        self._session.leave(old)
+
+    def drop_datagrams(self) -> None:
+        self._close_path(self.datagrams)
+        self._session.leave(self.datagrams)
 
     def close(self) -> None:
         self._closed = True
         self._close_path(self.datagrams)
         self._close_path(self.stream)
+        self._calls.free_stream(self)
         for task in self._dialling, self._resolving:
             if task:
                 task.cancel()
 
     def _on_resolved(self, resolving: asyncio.Future[Endpoint]) -> None:
-        self._resolving = None
+        self._resolving, self.is_resolving = None, False
         if resolving.cancelled() or resolving.exception():
             self._session.on_unreachable(only_stream=False)
         elif not self._closed:
             self._aim(resolving.result())
 
     def _aim(self, endpoint: Endpoint) -> None:
-        path, self._endpoint = self.datagrams, endpoint
-        try:
-            self._socket = self._ways.datagrams(endpoint, partial(self._session.on_packet, path), self._on_error)
-        except OSError:
-            self._on_error()
-        else:
-            self._open(path, self._socket)
-
-    def _on_error(self) -> None:
-        """The server's port is closed, or this machine has left its network. Either way an old stream is dead too."""
-        if self.stream_answers and not self.doubts_datagrams:
-            self._drop_stream()
-        self._close_path(self.datagrams)
-        self.doubts_datagrams = True
-        self._session.leave(self.datagrams)
-        if self._heard_at == -math.inf:
-            self.dial()
+        self.endpoint = endpoint
+        self._open(self.datagrams, Datagrams(self._calls, endpoint))
 
     async def _open_stream(self) -> None:
+        await self._calls.take_stream(self)
+        dialled_at = self._uplink.now()
+        self._wanted_since = min(self._wanted_since, dialled_at)
         try:
             stream = await self._ways.stream()
         except OSError:
+            self._calls.free_stream(self)
             self._dialling, self._wanted_since = None, math.inf
-            self._session.on_unreachable(only_stream=self._heard_at >= self._dialled_at)
+            self._session.on_unreachable(only_stream=self._session.heard_at >= dialled_at)
             return
         self._dialling = None
-        stream.on_packet, stream.on_end = partial(self._session.on_packet, self.stream), self._on_stream_end
+        stream.on_packet, stream.on_end = self._session.on_stream_packet, self._on_stream_end
         self._open(self.stream, stream)
-        # Datagrams may work with a new socket, or at the address that has just worked.
-        peer, is_lost = stream.peer, not self.datagrams.carrier
-        if peer and self._endpoint and self.doubts_datagrams and (is_lost or peer != self._endpoint):
-            self._session.leave(self.datagrams)
-            self._close_path(self.datagrams)
-            self._aim(peer)
+        # Datagrams may work again, or at the address of the name that has just worked.
+        is_elsewhere = stream.peer != self.endpoint and self._session.heard_at == -math.inf
+        if stream.peer and self.endpoint and (is_elsewhere or not self.datagrams.carrier):
+            self.drop_datagrams()
+            self._aim(stream.peer)
 
     def _open(self, path: Path, carrier: Carrier) -> None:
         path.carrier = carrier
@@ -176,19 +155,13 @@ class Carriers:
 
     def _on_stream_end(self) -> None:
         if self.stream_answers:
-            self._drop_stream()
+            self.drop_stream()
         else:
             self._session.on_unreachable(only_stream=False)
-
-    def _drop_stream(self) -> None:
-        self._close_path(old := self.stream)
-        self.stream, self.stream_answers = Path(self._session), False
-        self._session.leave(old)
 
     def _close_path(self, path: Path) -> None:
         self._uplink.forget(path)
         carrier, path.carrier = path.carrier, None
         if isinstance(carrier, Stream):
             carrier.on_packet = carrier.on_end = ignore
-        if carrier:
             carrier.close()

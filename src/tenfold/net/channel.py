@@ -1,25 +1,95 @@
 """The two ends of a session, as the rest of Tenfold sees them: numbered requests and their replies, in any order."""
 
 import enum
+import math
 from collections.abc import Callable
 from typing import Protocol
 
 from tenfold.net.names import Endpoint
+from tenfold.net.pieces import Incoming, Outgoing
 from tenfold.net.round_trip import RoundTrip
 from tenfold.net.tcp import Stream
+from tenfold.net.uplink import Path
 from tenfold.protocol.membership.roster import Identity
-from tenfold.protocol.wire.messages import Refused
+from tenfold.protocol.wire.messages import Message, Refused
+
+OnReply = Callable[[Message | None], None]
+"""Gets the reply, or None if there will be none and the request may or may not have been carried out."""
 
 IDLE_S = 45.0
 """A caller does not use a session again after so long a silence."""
 KEPT_S = 60.0
 """A server keeps a session until it has been silent for this long."""
+BEARABLE_LOSS = 0.08
+_SERVER_LOSSES = 4.0
+_RETEST_S = (1.0, 60.0)
+"""While datagrams do not get through, they are tried again ever less often."""
+
+
+class Request(Outgoing, eq=False, kw_only=True):
+    """The one record of a request, from its sender to its reply."""
+
+    on_reply: OnReply
+    patient: bool = False
+    reply_bytes: int = 0
+    about: bytes = b""
+    owed_at: float = 0.0
+    """Since when the server has owed a reply. 0 while the request waits on this machine."""
+    repeated: int = 0
+    """How many earlier sessions may have carried it out."""
+
+    # The rest belongs to the session.
+    path: Path | None = None
+    weight: int = 0
+    """What it takes of the session's window for datagrams. 0 on a stream."""
+    sent_at: float = 0.0
+    due_at: float = math.inf
+    early: bool = False
+    """Some of it left before the welcome, so whoever recorded it could have it carried out again."""
+    is_held: bool = False
+    """It waits for the welcome, because a replay of it could do harm."""
+    arrived: bool = False
+    probes: int = 0
+    """Since the server last spoke of it."""
+    resends: int = 0
+    reply: Incoming | None = None
+    lost_units: int = 0
+    """Of the reply."""
+    heard_at: float = 0.0
+    """When the last piece of an unfinished reply came."""
+
+    def start_again(self) -> None:
+        """For a new session."""
+        self.repeated += 1
+        self.owed_at = self.sent_at = self.heard_at = 0.0
+        self.early = self.is_held = self.arrived = False
+        self.unsent = self.probes = self.resends = self.lost_units = 0
+        self.due_at, self.reply = math.inf, None
 
 
 class Ending(enum.Enum):
     UNREACHABLE = enum.auto()
     FORGOTTEN = enum.auto()
     """The server is there, but has lost the session or a reply. A new session will work."""
+
+
+class Losses:
+    """Datagrams that were lost, beyond the share that any network loses (a CUSUM test)."""
+
+    def __init__(self, limit: float) -> None:
+        self.excess = 0.0
+        self._limit = limit
+
+    @property
+    def are_heavy(self) -> bool:
+        return self.excess >= self._limit
+
+    def lost(self, datagrams: int) -> None:
+        """One burst is not enough, however long."""
+        self.excess = min(self.excess + min(datagrams, _SERVER_LOSSES - 1), 1.5 * self._limit)
+
+    def arrived(self, datagrams: float) -> None:
+        self.excess = max(0.0, self.excess - BEARABLE_LOSS * datagrams)
 
 
 class Acquaintance:
@@ -29,8 +99,23 @@ class Acquaintance:
         self.round_trip = RoundTrip()
         self.cookie = 0
         self.endpoint: Endpoint | None = None
+        self.losses = Losses(_SERVER_LOSSES)
         self.needs_stream = False
-        """Datagrams do not get through."""
+        """Datagrams do not get through, or too few do."""
+        self._retest_at, self._retest_s = -math.inf, _RETEST_S[0]
+
+    def shun_datagrams(self, now: float) -> None:
+        if now > self._retest_at + _RETEST_S[1]:
+            self._retest_s = _RETEST_S[0]
+        self.needs_stream, self.losses.excess = True, 0.0
+        self._retest_at = now + self._retest_s
+
+    def may_retest(self, now: float) -> bool:
+        if now < self._retest_at:
+            return False
+        self._retest_s = min(2 * self._retest_s, _RETEST_S[1])
+        self._retest_at = now + self._retest_s
+        return True
 
 
 class Caller(Protocol):
@@ -38,15 +123,17 @@ class Caller(Protocol):
 
     identity: Identity
     known: Acquaintance
+    waiting: dict[int, Request]
+    """The session's unanswered requests. The caller adds one before it sends it, and removes it on its reply."""
 
     def on_open(self, round_trip_s: float) -> None:
         """The server has proved its key, and accepted the caller."""
 
-    def on_left(self, number: int, time_s: float) -> None:
+    def on_left(self, request: Request, time_s: float) -> None:
         """A request that had to wait for the uplink has gone, or has gone again by the stream."""
 
-    def on_frame(self, number: int, body: bytes, replayable: bool) -> None:
-        """A reply. If its request was `replayable`, whoever recorded that could have it carried out again."""
+    def on_frame(self, request: Request, body: bytes, now: float) -> None:
+        """A reply."""
 
     def on_silent(self) -> None:
         """Probes go unanswered. This is repeated for as long as they do."""
@@ -61,8 +148,11 @@ class Caller(Protocol):
 class Channel(Protocol):
     """The caller's end."""
 
-    def send(self, number: int, body: bytes, reply_bytes: int = 0, after: int = 0) -> bool:
-        """Whether the request left at once. It does not overtake the one numbered `after`, unless that is lost."""
+    def send(self, request: Request, after: Request | None, now: float) -> bool:
+        """Whether the request left at once. It does not overtake `after`, unless that is lost."""
+
+    def tell(self, body: bytes, after: Request | None) -> bool:
+        """Send a request that needs no reply and may be lost. False if it has to go as any other."""
 
     def is_refused(self) -> bool:
         """Whether the system has already said that the opening did not get there."""
@@ -99,7 +189,7 @@ class Receiver(Protocol):
     """The one that both ends understand."""
 
     def on_frame(self, number: int, body: bytes) -> None:
-        """A request. Each is delivered once."""
+        """A request. Each is delivered once, except for those numbered 0, which get no reply and may be replayed."""
 
     def on_onward(self, server_key: bytes, stream: Stream, joined: bytes) -> None:
         """Take the stream over, and join it to that server's. Then send it the packet `joined`."""

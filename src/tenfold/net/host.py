@@ -8,10 +8,12 @@ from typing import Protocol, TypeVar
 
 from tenfold.base import system
 from tenfold.base.threads import Threads
-from tenfold.net import listener
+from tenfold.net import listener, udp
 from tenfold.net.budget import Budget
 from tenfold.net.call import Call
+from tenfold.net.calls import Calls
 from tenfold.net.channel import Accept, Caller, Channel
+from tenfold.net.downlink import Downlink
 from tenfold.net.uplink import Uplink
 from tenfold.net.ways import Direct, Relayed
 from tenfold.protocol.membership.roster import Identity, ServerEntry
@@ -34,10 +36,16 @@ class Host:
     def __init__(self) -> None:
         self.random: random.Random = random.SystemRandom()
         self._threads = Threads(_THREADS)
-        self.budget = Budget(self.now)
-        self.uplink = Uplink(self.now)
+        self.connect_parts()
         bytes(_KEPT_BLOCK_BYTES)
         weakref.finalize(self, self._threads.close, wait=False)
+
+    def connect_parts(self, open_socket: type[udp.Socket] = udp.open_socket) -> None:
+        """Make what depends on the clock and on randomness."""
+        self.budget = Budget(self.now)
+        self.uplink = Uplink(self.now)
+        self.downlink = Downlink(self.now)
+        self.calls = Calls(self.uplink, self.budget, self.random, open_socket)
 
     def wall_us(self) -> int:
         """The time of day. Only a hint: no promise depends on it."""
@@ -49,11 +57,11 @@ class Host:
 
     def dial(self, server: ServerEntry, caller: Caller) -> Channel:
         """Begin a session. Requests may be sent at once."""
-        return Call(server.key, caller, Direct(server, caller.known), self.uplink, self.budget)
+        return Call(server.key, caller, Direct(server, caller.known), self.calls)
 
     def dial_through(self, relay: ServerEntry, key: bytes, caller: Caller) -> Channel | None:
         """The same with the server that has this key, by way of another. None where the network has no relays."""
-        return Call(key, caller, Relayed(relay, caller.identity, key), self.uplink, self.budget)
+        return Call(key, caller, Relayed(relay, caller.identity, key), self.calls)
 
     async def listen(self, address: str, identity: Identity, accept: Accept) -> Listener:
         listening = listener.Listener(identity.signer, accept, self.uplink)

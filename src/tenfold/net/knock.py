@@ -4,9 +4,8 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
-from tenfold.net import names
+from tenfold.net import names, udp
 from tenfold.net.hello import new_session
-from tenfold.net.udp import Datagrams
 from tenfold.net.ways import proved_stream
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
@@ -41,10 +40,11 @@ async def _by_udp(server: ServerEntry, identity: Identity) -> None:
         sockets = []
         for endpoint in await names.resolve(server.address):
             with contextlib.suppress(OSError):  # This machine may lack IPv6.
-                sockets.append(stack.enter_context(contextlib.closing(Datagrams(endpoint, on_packet, lambda: None))))
+                opened = udp.open_socket(endpoint.family, on_packet, lambda data: None)
+                sockets.append((stack.enter_context(contextlib.closing(opened)), endpoint.address))
         while not answered.is_set():
-            for socket in sockets:
-                socket.send(opening)
+            for socket, address in sockets:
+                socket.send(address, opening)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_REPEAT_S):
                     await answered.wait()

@@ -1,24 +1,22 @@
 """Requests to one server. A link opens a session on demand, and what it holds for a silent server is bounded."""
 
 import asyncio
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from tenfold.format.chunks import RECORD_BYTES
+from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
 from tenfold.net import budget
-from tenfold.net.channel import IDLE_S, Acquaintance, Channel, Ending
+from tenfold.net.channel import IDLE_S, Acquaintance, Channel, Ending, Request
+from tenfold.net.channel import OnReply as OnReply
 from tenfold.net.host import Host
 from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
+from tenfold.net.tcp import ignore
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Fetch, Message, Refused
-
-OnReply = Callable[[Message | None], None]
-"""Gets the reply, or None if there will be none and the request may or may not have been carried out."""
 
 MAX_UNSENT_BYTES = 16 << 20
 QUIET_S = 1.0
@@ -35,25 +33,8 @@ _MOST_REQUESTS = 1 << 24
 """In one session, which keeps its keys far from the limit for random nonces."""
 
 
-class _Asked:
-    __slots__ = ("about", "body", "left_at", "number", "on_reply", "patient", "repeated", "reply_bytes")
-
-    def __init__(self, body: bytes, on_reply: OnReply, patient: bool, reply_bytes: int, about: bytes) -> None:
-        self.body, self.on_reply, self.patient, self.reply_bytes, self.about = (
-            body,
-            on_reply,
-            patient,
-            reply_bytes,
-            about,
-        )
-        self.number = 0
-        self.left_at: float | None = None
-        self.repeated = 0
-        """How many earlier sessions may have carried it out."""
-
-    def fail(self, rejection: Refused | None = None) -> None:
-        self.body = b""
-        asyncio.get_running_loop().call_soon(self.on_reply, rejection)
+def _reply_bytes(request: Message) -> int:
+    return request.count * (SALT_BYTES if request.salts else RECORD_BYTES) if isinstance(request, Fetch) else 0
 
 
 class _Session:
@@ -68,6 +49,7 @@ class _Session:
         self.silent = False
         """Probes have gone unanswered since the last reply."""
         self.number = 0
+        self.waiting: dict[int, Request] = {}
         self.on_left, self.on_frame = link.on_left, link.on_frame
         self._link = link
 
@@ -95,18 +77,18 @@ class Link:
         self.identity = identity
         self.known = Acquaintance()
         self.backlog = 0
-        """Unanswered requests, not counting patient ones."""
+        """Unanswered requests, not counting patient ones. Some may be waiting for the downlink."""
         self.down = False
         """The last session failed, and none has worked since."""
         self.fellows: tuple[bytes, ...] = ()
         """The holders of the file that it was last asked about."""
-        self._host = host
+        self._host, self._now = host, host.now
         self._links = links if identity.admission.role == Role.MEMBER else None
         self._session: _Session | None = None
         self._trial: _Session | None = None
         """A session by the other way, direct or relayed. It takes over if it opens."""
-        self._waiting: dict[int, _Asked] = {}
-        self._last_about: dict[bytes, _Asked] = {}
+        self._waiting: dict[int, Request] = {}
+        self._last_about: dict[bytes, Request] = {}
         self._waiting_bytes = 0
         self._owed = 0
         """The part of the backlog that has left this machine."""
@@ -148,7 +130,9 @@ class Link:
 
     def silent_s(self) -> float:
         """How long the server has owed an answer without giving any. Time in this machine's queue does not count."""
-        silent_s = self._host.now() - self._heard_at if self._owed else 0.0
+        if not self.backlog:
+            return 0.0
+        silent_s = self._now() - self._heard_at if self._owed else 0.0
         if self.backlog > self._owed and self._session:
             return max(silent_s, self._session.channel.stalled_s())
         return silent_s
@@ -156,15 +140,20 @@ class Link:
     def asked_at(self, about: bytes) -> float:
         """When the last unanswered request about a file left, or 0. While it waits for the line, that is now."""
         asked = self._last_about.get(about)
-        return self._due_from(asked) if asked else 0.0
+        return self.owed_since(asked) if asked else 0.0
 
     def is_sending(self, about: bytes) -> bool:
         asked = self._last_about.get(about)
-        return asked is not None and asked.left_at is None
+        return asked is not None and not asked.owed_at
+
+    def owed_since(self, asked: Request) -> float:
+        """When an unanswered request left. While it waits only for this machine, that is now."""
+        return asked.owed_at or self._now() - self.silent_s()
 
     def connect(self) -> bool:
         """Open a session ahead of a request. False if that is already known to fail, as when there is no network."""
-        return self._ensure_session() and self._session is not None and not self._session.channel.is_refused()
+        session = self._ensure_session(self._now())
+        return session is not None and not session.channel.is_refused()
 
     def send(
         self,
@@ -174,13 +163,28 @@ class Link:
         patient: bool = False,
         reply_bytes: int = 0,
         about: bytes = b"",
-    ) -> None:
+    ) -> Request:
         """Send a request, which may be encoded already. `on_reply` is called once, later.
 
         A server may sit on a `patient` request without seeming slow. `reply_bytes` is about how much data the reply
         will have. Requests `about` one file leave in order.
         """
-        self._send(request, on_reply, patient, reply_bytes, about)
+        if isinstance(request, bytes):
+            body = request
+        else:
+            body, reply_bytes = messages.encode(request), _reply_bytes(request) or reply_bytes
+        asked = Request(body, on_reply=on_reply, patient=patient, reply_bytes=reply_bytes, about=about)
+        now = self._now()
+        self.backlog += not patient
+        if not reply_bytes or self._host.downlink.window(asked).enter(asked, self._round_trip, self._start, now):
+            self._start(asked, now)
+        return asked
+
+    def tell(self, body: bytes, about: bytes = b"") -> None:
+        """Send a request that may be replayed, and whose reply nobody needs. It may be lost."""
+        session = self._session
+        if not (session and session.channel.tell(body, self._last_about.get(about))):
+            self.send(body, ignore, about=about)
 
     async def ask(
         self, request: Message | bytes, timeout_s: float, *, patient: bool = False, about: bytes = b""
@@ -194,12 +198,12 @@ class Link:
                 future.set_result(reply)
 
         def expire() -> None:
-            if (left_s := self._due_from(asked) + timeout_s - self._host.now()) > 0.01:
+            if (left_s := self.owed_since(asked) + timeout_s - self._now()) > 0.01:
                 timers.append(loop.call_later(left_s, expire))
             else:
                 settle(None)
 
-        asked = self._send(request, settle, patient, 0, about)
+        asked = self.send(request, settle, patient=patient, about=about)
         timers = [loop.call_later(timeout_s, expire)]
         try:
             return await future
@@ -234,42 +238,46 @@ class Link:
             self._end_trial()
         self._rejection, self._relay_s, self._relay_at = None, RELAY_S[0], 0.0
 
-    def on_left(self, number: int, time_s: float) -> None:
-        if asked := self._waiting.get(number):
-            if asked.left_at is None:
-                self._note_left(asked, time_s)
-            asked.left_at = time_s
-
-    def on_frame(self, number: int, body: bytes, replayable: bool) -> None:
-        asked = self._waiting.pop(number, None)
-        if not asked:
+    def on_left(self, asked: Request, time_s: float) -> None:
+        if self._waiting.get(asked.number) is not asked:
             return
+        if not (asked.owed_at or asked.patient):
+            if not self._owed and not asked.repeated:
+                self._heard_at = time_s
+            self._owed += 1
+        asked.owed_at = time_s
+
+    def on_frame(self, asked: Request, body: bytes, now: float) -> None:
+        del self._waiting[asked.number]
         reply: Message | None
         try:
             reply = messages.decode_reply(body)
         except Refusal:
             reply = None
-        now = self._heard_at = self._host.now()
         assert self._session
-        self._session.silent = False
+        self._heard_at, self._session.silent = now, False
         if self._trial and self._trial.relayed:
             self._end_trial()
         if self.down:
             self.down, self._rejection, self._redial_s = False, None, REDIAL_S[0]
         if asked.about and self._last_about.get(asked.about) is asked:
             del self._last_about[asked.about]
+        length, asked.body = len(asked.body), b""
+        self._waiting_bytes -= length
         if not asked.patient:
             self.backlog -= 1
-            if asked.left_at is not None:
+            if asked.owed_at:
                 self._owed -= 1
-                if len(body) + len(asked.body) <= MAX_DATAGRAM_MESSAGE_BYTES:
-                    self._round_trip.add(now - asked.left_at)
-        if isinstance(reply, Refused):
-            reply.doubtful |= replayable or asked.repeated > 0
+                if asked.probes:
+                    self._round_trip.back_off(now - asked.owed_at)
+                elif not asked.resends and len(body) + length <= MAX_DATAGRAM_MESSAGE_BYTES:
+                    self._round_trip.add(now - asked.owed_at)
+        if type(reply) is Refused:
+            reply.doubtful |= asked.early or asked.repeated > 0
         else:
             self._host.budget.earn()
-        self._waiting_bytes -= len(asked.body)
-        asked.body = b""
+        if asked.reply_bytes:
+            self._host.downlink.window(asked).leave(asked, now, answered=True)
         asked.on_reply(reply)
 
     def on_close(self, session: _Session, ending: Ending, refusal: Refused | None = None) -> None:
@@ -294,54 +302,41 @@ class Link:
 
     # ---- Sessions ----
 
-    def _send(
-        self, request: Message | bytes, on_reply: OnReply, patient: bool, reply_bytes: int, about: bytes
-    ) -> _Asked:
-        if isinstance(request, Fetch):
-            reply_bytes = request.count * RECORD_BYTES
-        body = request if isinstance(request, bytes) else messages.encode(request)
-        asked = _Asked(body, on_reply, patient, reply_bytes, about)
-        if not self._ensure_session() or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
-            asyncio.get_running_loop().call_soon(on_reply, self._rejection)
+    def _start(self, asked: Request, now: float) -> None:
+        session = self._ensure_session(now)
+        if not session or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
+            self._fail(asked, self._rejection)
         else:
-            self._hand_over(asked)
-        return asked
+            self._hand_over(session, asked, now)
 
-    def _ensure_session(self) -> bool:
-        session, now = self._session, self._host.now()
+    def _fail(self, asked: Request, rejection: Refused | None = None) -> None:
+        def report() -> None:
+            self._host.downlink.window(asked).leave(asked, self._now(), answered=False)
+            asked.on_reply(rejection)
+
+        asked.body = b""
+        self.backlog -= not asked.patient
+        asyncio.get_running_loop().call_soon(report)
+
+    def _ensure_session(self, now: float) -> _Session | None:
+        session = self._session
         if session and session.number < _MOST_REQUESTS and (self._waiting or now < self._heard_at + IDLE_S):
-            return True
+            return session
         if self._closed or (not session and now < self._dial_at):
-            return False
+            return None
         self._heard_at = now
         self._use(self._dial())
-        return True
+        return self._session
 
-    def _hand_over(self, asked: _Asked) -> None:
-        session = self._session
-        assert session
+    def _hand_over(self, session: _Session, asked: Request, now: float) -> None:
         asked.number = session.number = session.number + 1
         self._waiting[asked.number] = asked
         self._waiting_bytes += len(asked.body)
-        self.backlog += not asked.patient
-        after = 0
+        after = None
         if asked.about:
-            earlier = self._last_about.get(asked.about)
-            after, self._last_about[asked.about] = earlier.number if earlier else 0, asked
-        if session.channel.send(asked.number, asked.body, asked.reply_bytes, after):
-            self._note_left(asked, self._host.now())
-
-    def _note_left(self, asked: _Asked, time_s: float) -> None:
-        asked.left_at = time_s
-        if not asked.patient:
-            if not self._owed and not asked.repeated:
-                self._heard_at = asked.left_at
-            self._owed += 1
-
-    def _due_from(self, asked: _Asked) -> float:
-        if asked.left_at is not None:
-            return asked.left_at
-        return self._host.now() - self.silent_s() if self._waiting.get(asked.number) is asked else 0.0
+            after, self._last_about[asked.about] = self._last_about.get(asked.about), asked
+        if session.channel.send(asked, after, now):
+            self.on_left(asked, now)
 
     def _dial(self) -> _Session:
         session = _Session(self)
@@ -353,31 +348,31 @@ class Link:
 
         A request that left over DEAD_S ago fails instead. They pile up at a server that answers only some requests.
         """
-        waiting, now = self._clear(), self._host.now()
-        self._session, self._round_trip = session, session.known.round_trip
+        waiting, now = self._clear(), self._now()
+        self._session, self._waiting, self._round_trip = session, session.waiting, session.known.round_trip
         for asked in waiting:
-            if asked.left_at is not None and now > asked.left_at + DEAD_S:
-                asked.fail()
+            if asked.owed_at and now > asked.owed_at + DEAD_S:
+                self._fail(asked)
             else:
-                asked.repeated, asked.left_at = asked.repeated + 1, None
-                self._hand_over(asked)
+                asked.start_again()
+                self._hand_over(session, asked, now)
         self._review_later()
 
-    def _clear(self) -> list[_Asked]:
+    def _clear(self) -> list[Request]:
         if self._session:
             self._session.channel.close()
         waiting, self._waiting, self._last_about = list(self._waiting.values()), {}, {}
-        self._session, self.backlog, self._owed, self._waiting_bytes = None, 0, 0, 0
+        self._session, self._owed, self._waiting_bytes = None, 0, 0
         return waiting
 
     def _end_session(self, *, failed: bool) -> None:
         rejection = self._rejection and replace(self._rejection, doubtful=True)
         if failed:
             self.down, self.known.endpoint = True, None
-            self._dial_at = self._host.now() + self._redial_s
+            self._dial_at = self._now() + self._redial_s
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for asked in self._clear():
-            asked.fail(rejection)
+            self._fail(asked, rejection)
         if self._timer:
             self._timer.cancel()
             self._timer = None
@@ -388,7 +383,7 @@ class Link:
             self._trial = None
 
     def try_relay(self) -> None:
-        now = self._host.now()
+        now = self._now()
         if self._trial or not self._links or now < self._relay_at or not (relay := self._links.find_relay(self)):
             return
         trial = _Session(self, relayed=True)
@@ -412,7 +407,7 @@ class Link:
     def _review(self) -> None:
         """Give up on a server that answers nothing, end an idle session, and try to do without a relay."""
         self._timer = None
-        quiet_s = self._host.now() - self._heard_at
+        quiet_s = self._now() - self._heard_at
         if self.silent_s() > DEAD_S or (not self.backlog and quiet_s > (IDLE_S if self.connected else DEAD_S)):
             self.reset()
             return

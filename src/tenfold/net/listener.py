@@ -12,7 +12,17 @@ from tenfold.format.refusal import Refusal
 from tenfold.net import packets, tcp, udp
 from tenfold.net.answer import Answer, Route, Shelf
 from tenfold.net.channel import KEPT_S, Accept
-from tenfold.net.packets import CLOSE, OPENING, OVERHEAD_BYTES, REJECTED, SESSION_ID, UNKNOWN, Keys, Packet
+from tenfold.net.packets import (
+    CLOSE,
+    DATAGRAM_BYTES,
+    OPENING,
+    OVERHEAD_BYTES,
+    REJECTED,
+    SESSION_ID,
+    UNKNOWN,
+    Keys,
+    Packet,
+)
 from tenfold.net.tcp import Stream
 from tenfold.net.uplink import SERVER_UNITS, Uplink
 from tenfold.protocol.wire import messages
@@ -24,11 +34,14 @@ STRANGER_S = 15.0
 MAX_UNFINISHED_BYTES = 256 << 20
 """Of requests that have begun to arrive."""
 MAX_KEPT_REPLY_BYTES = 16 << 20
-_COOKIE_S = 3600
-"""So that whoever once had an address cannot have replies sent there for ever."""
+MAX_UNPROVED = 4096
+"""Sessions that may be mere replays. The oldest makes way, so they cannot use up what their member is allowed."""
+_COOKIE_S = 1800
+"""A cookie is good for at most twice this. Whoever once had an address cannot have replies sent there for ever."""
 _UNSENT_BYTES = 256 << 10
 """A stream is not read while more than this waits to be written to it."""
 _SWEEP_S = 5.0
+_NO_SESSION = None, b""
 
 
 class Listener:
@@ -42,22 +55,21 @@ class Listener:
         self._cookie_key = os.urandom(32)
         self._sessions: dict[bytes, tuple[Answer, bytes]] = {}
         """By id, each with its opening."""
+        self._unproved: dict[Answer, None] = {}
         self._strangers: dict[Stream, float] = {}
         self._streams: dict[Stream, Answer] = {}
         self._shelves = Shelf(unfinished_bytes), Shelf(MAX_KEPT_REPLY_BYTES)
         self._sweeping = self._loop.call_later(_SWEEP_S, self._sweep)
         self._sockets = contextlib.ExitStack()
+        self.way_back: Callable[[udp.Address, bytes], Callable[[bytes], None]]
 
     async def listen(self, address: str) -> None:
         """On the same port for both TCP and UDP. Raises OSError."""
         with contextlib.ExitStack() as undo:
             undo.callback(self.close)
             listening = self._sockets.enter_context(await tcp.listen(address))
-
-            def on_packet(data: memoryview, address: udp.Address, local: udp.Local, waited_s: float) -> None:
-                self.on_datagram(data, address, lambda: partial(port.send, address, udp.any_interface(local)), waited_s)
-
-            port = self._sockets.enter_context(contextlib.closing(udp.Port(listening, on_packet)))
+            port = self._sockets.enter_context(contextlib.closing(udp.Port(listening, self.on_datagrams)))
+            self.way_back = port.way_back
             server = await self._loop.create_server(
                 lambda: self.adopt(Stream(_UNSENT_BYTES)), sock=listening, backlog=tcp.BACKLOG
             )
@@ -72,21 +84,27 @@ class Listener:
         for stream in list(self._strangers):
             stream.close()
 
-    def on_datagram(
-        self,
-        data: bytes | memoryview,
-        address: udp.Address,
-        way_back: Callable[[], Callable[..., None]],
-        waited_s: float,
-    ) -> None:
-        answer, packet = self._find(data, lambda packet: way_back()(packet))
-        if not answer:
-            return
+    def on_datagrams(self, data: bytes, address: udp.Address, called: bytes, waited_s: float) -> None:
+        """One datagram, or several full ones that came together."""
+        answer, _ = self._sessions.get(data[SESSION_ID], _NO_SESSION)
+        if len(data) > DATAGRAM_BYTES:
+            if not (answer and (packet := answer.keys.unseal_together(data))):
+                for datagram in udp.apart(data):
+                    self.on_datagrams(datagram, address, called, waited_s)
+                return
+        else:
+            packet = answer.keys.unseal(data) if answer else None
+        if not (answer and packet and packet.epoch == answer.epoch and answer.is_proved):
+            answer = self._find(data, packet, self.way_back(address, called))
+            if not answer:
+                return
         route = answer.route
-        if not route or route.address != address:
-            answer.use_route(route := Route(address, self._cookie(address[0]), way_back()))
+        answer.heard_at, answer.waited_s = (now := self._now()), waited_s
+        if not route or route.address != address or now >= route.until:
+            period = now // _COOKIE_S
+            cookies = self._cookie(address[0], period), self._cookie(address[0], period - 1)
+            answer.use_route(route := Route(address, cookies, (period + 1) * _COOKIE_S, self.way_back(address, called)))
         route.note(len(data), packet.cookie if packet else 0)
-        answer.waited_s = waited_s
         if packet:
             answer.receive(packet, answer.datagrams)
         else:
@@ -96,14 +114,15 @@ class Listener:
         if len(self._strangers) >= MAX_STRANGERS:
             self._drop(next(iter(self._strangers)))
         self._strangers[stream] = self._now()
-        stream.max_bytes = packets.DATAGRAM_BYTES
+        stream.max_bytes = DATAGRAM_BYTES
         stream.on_packet, stream.on_end = partial(self._on_stream_packet, stream), partial(self._drop, stream)
         stream.on_begun = partial(self._on_begun, stream)
         return stream
 
     def _on_stream_packet(self, stream: Stream, data: memoryview) -> None:
-        answer, packet = self._find(data, stream.send)
-        if not answer:
+        answer, _ = self._sessions.get(bytes(data[SESSION_ID]), _NO_SESSION)
+        packet = answer.keys.unseal(data) if answer else None
+        if not (answer := self._find(data, packet, stream.send)):
             if stream in self._streams:
                 self._drop(stream)
             else:  # Closing it at once might lose the reason.
@@ -112,7 +131,7 @@ class Listener:
             return
         if answer.stream.carrier is not stream:
             self._attach(stream, answer)
-        answer.waited_s = 0.0
+        answer.heard_at, answer.waited_s = self._now(), 0.0
         if packet:
             answer.receive(packet, answer.stream)
             if answer.stream.carrier is not stream:
@@ -147,31 +166,27 @@ class Listener:
             answer.use_stream(None)
         stream.close()
 
-    def _find(self, data: bytes | memoryview, reply: Callable[[bytes], None]) -> tuple[Answer | None, Packet | None]:
-        """The session that sealed this, and the packet, which is None for an opening."""
+    def _find(self, data: bytes | memoryview, packet: Packet | None, reply: Callable[[bytes], None]) -> Answer | None:
+        """The session that this opens or belongs to. `packet` is what the session of its id made of it."""
         if len(data) < OVERHEAD_BYTES:
-            return None, None
+            return None
         session = bytes(data[SESSION_ID])
-        answer, opening = self._sessions.get(session, (None, b""))
-        packet = None
-        if data[0] == OPENING:
-            if not answer:
-                return self._open(bytes(data), reply), None
-            if data != opening:
-                return None, None
-        elif answer and not (packet := answer.keys.unseal(data)):
-            return None, None
-        elif not (answer and packet and packet.epoch in (0, answer.epoch)):
+        answer, opening = self._sessions.get(session, _NO_SESSION)
+        if data[0] == OPENING and not packet:
+            return self._open(bytes(data), reply) if not answer else answer if data == opening else None
+        if answer and not packet:
+            return None
+        if not (answer and packet and packet.epoch in (0, answer.epoch)):
             if data[0] != CLOSE:
                 reply(bytes([UNKNOWN]) + session)
-            return None, None
-        answer.heard_at = self._now()
-        return answer, packet
+            return None
+        if packet.epoch and not answer.is_proved:
+            answer.is_proved = True
+            del self._unproved[answer]
+        return answer
 
     def _open(self, opening: bytes, reply: Callable[[bytes], None]) -> Answer | None:
-        if len(opening) > packets.DATAGRAM_BYTES or not (
-            unsealed := packets.unseal_opening(self._private_key, opening)
-        ):
+        if len(opening) > DATAGRAM_BYTES or not (unsealed := packets.unseal_opening(self._private_key, opening)):
             return None
         secret, hello = unsealed
         keys = Keys(opening, secret, calling=False)
@@ -182,17 +197,20 @@ class Listener:
             why = messages.encode(messages.Refused(refusal.reason, refusal.detail[:200]))
             reply(keys.seal(REJECTED, 0, 0, body=why))
             return None
-        self._sessions[keys.session] = answer, opening
+        self._sessions[keys.session], self._unproved[answer] = (answer, opening), None
+        if len(self._unproved) > MAX_UNPROVED:
+            next(iter(self._unproved)).close()
         return answer
 
     def _on_closed(self, answer: Answer) -> None:
         del self._sessions[answer.keys.session]
+        self._unproved.pop(answer, None)
         if isinstance(stream := answer.stream.carrier, Stream):
             self._drop(stream)
         self._loop.call_soon(answer.receiver.on_close)
 
-    def _cookie(self, host: str) -> int:
-        about = f"{host} {self._now() // _COOKIE_S}".encode()
+    def _cookie(self, host: str, period: float) -> int:
+        about = f"{host} {period}".encode()
         return int.from_bytes(hashlib.blake2s(about, digest_size=8, key=self._cookie_key).digest()) | 1
 
     def _sweep(self) -> None:

@@ -45,12 +45,19 @@ ONWARD: Final = 12
 """From a device: join this stream to the server whose key is in the body. From the relay: done."""
 HELD: Final = 13
 """The server has the whole request, and is working on it."""
+TOLD: Final = 14
+"""A short request that gets no reply, and is not sent again. Servers take it from protocol `TOLD_PROTOCOL` on."""
+TOLD_PROTOCOL = 4
 
 ID_BYTES = 8
 SESSION_ID = slice(1, 1 + ID_BYTES)
 _HEAD = struct.Struct(f">B{ID_BYTES}sQQIQIHI12s")
+_HEAD_BYTES = _HEAD.size
+_OWN = struct.Struct(">HI12s")
+_SAME_BYTES = _HEAD_BYTES - _OWN.size
+"""The heads of a message's pieces differ only after this."""
 _NONCE_BYTES = 12
-OVERHEAD_BYTES = _HEAD.size + 16
+OVERHEAD_BYTES = _HEAD_BYTES + 16
 UNIT_BYTES = DATAGRAM_BYTES - OVERHEAD_BYTES
 """A message is cut only at multiples of this."""
 
@@ -82,6 +89,9 @@ class Packet(NamedTuple):
     body: bytes
 
 
+_new = tuple.__new__
+
+
 class Keys:
     """One end's keys for one session."""
 
@@ -99,7 +109,7 @@ class Keys:
         cookie: int,
         number: int = 0,
         tag: int = 0,
-        body: bytes | memoryview = b"",
+        body: bytes = b"",
         length: int = 0,
         first: int = 0,
         mark: int = 0,
@@ -108,14 +118,46 @@ class Keys:
         head = _HEAD.pack(kind, self.session, epoch, cookie, number, tag, length, first, mark, nonce)
         return head + self._encrypt(nonce, body, head)
 
+    def datagrams(self, epoch: int, cookie: int, number: int, tag: int, body: bytes, units: range, mark: int) -> bytes:
+        """These units of a message, each in a packet of its own, end to end. The last has the mark."""
+        parts: list[bytes] = []
+        nonces, length = os.urandom(_NONCE_BYTES * len(units)), len(body)
+        for unit in units:
+            nonce, nonces, at = nonces[:_NONCE_BYTES], nonces[_NONCE_BYTES:], unit * UNIT_BYTES
+            head = _HEAD.pack(
+                PIECE, self.session, epoch, cookie, number, tag, length, unit, 0 if nonces else mark, nonce
+            )
+            parts += head, self._encrypt(nonce, body[at : at + UNIT_BYTES], head)
+        return b"".join(parts)
+
+    def piece(self, epoch: int, cookie: int, number: int, tag: int, body: bytes, units: range, mark: int) -> bytes:
+        """The same in one packet, for a stream."""
+        part, nonce = memoryview(body)[units.start * UNIT_BYTES : units.stop * UNIT_BYTES], os.urandom(_NONCE_BYTES)
+        head = _HEAD.pack(PIECE, self.session, epoch, cookie, number, tag, len(body), units.start, mark, nonce)
+        return head + self._encrypt(nonce, part, head)
+
     def unseal(self, data: bytes | memoryview) -> Packet | None:
         """None unless the other end sealed it."""
         try:
             head = _HEAD.unpack_from(data)
-            view = memoryview(data)
-            return tuple.__new__(Packet, (*head, self._decrypt(head[-1], view[_HEAD.size :], view[: _HEAD.size])))
+            return _new(Packet, (*head, self._decrypt(head[-1], data[_HEAD_BYTES:], data[:_HEAD_BYTES])))
         except (struct.error, InvalidTag):
             return None
+
+    def unseal_together(self, data: bytes) -> Packet | None:
+        """What `datagrams` made, as one piece. None for anything else, such as datagrams of several messages."""
+        bodies, same = list[bytes](), data[:_SAME_BYTES]
+        try:
+            first = _HEAD.unpack_from(data)
+            for at in range(0, len(data), DATAGRAM_BYTES):
+                head = data[at : at + _HEAD_BYTES]
+                unit, mark, nonce = _OWN.unpack(head.removeprefix(same))
+                if unit != first[7] + len(bodies):
+                    return None
+                bodies.append(self._decrypt(nonce, data[at + _HEAD_BYTES : at + DATAGRAM_BYTES], head))
+        except (struct.error, InvalidTag):
+            return None
+        return _new(Packet, (*first[:8], mark, nonce, b"".join(bodies))) if first[0] == PIECE else None
 
 
 def binding(server_key: bytes, secret: bytes) -> bytes:

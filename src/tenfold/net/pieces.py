@@ -1,7 +1,11 @@
 """A message on its way out or in. A set of its units is an integer with a bit for each."""
 
+from msgspec import Struct
+
 from tenfold.net.packets import UNIT_BYTES, Packet
 
+ALL = -1
+"""Every unit of a message, however long it is."""
 MAX_DATAGRAM_MESSAGE_BYTES = 32 << 10
 """A longer message goes by TCP. This is room for one share of 64 KiB of a file."""
 
@@ -19,33 +23,32 @@ def first_run(bits: int) -> int:
     return (~bits & (bits + 1)).bit_length() - 1
 
 
-class Outgoing:
-    __slots__ = ("body", "left_at", "number", "tag", "units", "unsent", "whole")
+class Outgoing(Struct, eq=False):
+    body: bytes
+    number: int = 0
+    tag: int = 0
+    unsent: int = 0
+    """The units that wait for the uplink."""
+    left_at: float = 0.0
 
-    def __init__(self, number: int, tag: int, body: bytes) -> None:
-        self.number = number
-        self.tag = tag
-        self.body = body
-        self.units = units_in(len(body))
-        self.whole = (1 << self.units) - 1
-        self.unsent = 0
-        """The units that wait for the uplink."""
-        self.left_at = 0.0
+    @property
+    def whole(self) -> int:
+        return (1 << units_in(len(self.body))) - 1
 
     @property
     def last_unit(self) -> int:
-        return 1 << (self.units - 1)
+        return 1 << (units_in(len(self.body)) - 1)
 
     def lacking(self, have: bytes) -> int:
         return self.whole & ~int.from_bytes(have, "little")
 
-    def take(self, most_units: int) -> tuple[int, memoryview]:
-        """The next run of unsent units: where it begins, and its bytes."""
+    def take(self, most_units: int) -> range:
+        """The next run of unsent units."""
         first = (self.unsent & -self.unsent).bit_length() - 1
         run = self.unsent >> first
         count = min(first_run(run), most_units)
         self.unsent = run >> count << (first + count)
-        return first, memoryview(self.body)[first * UNIT_BYTES : (first + count) * UNIT_BYTES]
+        return range(first, first + count)
 
 
 class Incoming:
@@ -58,6 +61,10 @@ class Incoming:
         self.have = 0
         self._whole = (1 << units_in(length)) - 1
         self._pieces: dict[int, bytes] = {}
+
+    @property
+    def lacking_units(self) -> int:
+        return (self._whole & ~self.have).bit_count()
 
     @property
     def held_bytes(self) -> int:

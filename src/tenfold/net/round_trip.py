@@ -9,29 +9,39 @@ _PROBE_MARGIN_S = 0.02
 
 
 class RoundTrip:
+    __slots__ = ("deviation_s", "least_s", "mean_s", "probe_s")
+
     def __init__(self) -> None:
         self.mean_s = 0.0
         """0 before the first sample."""
         self.deviation_s = 0.0
         self.least_s = math.inf
+        self.probe_s = _FIRST_PROBE_S
+        """When to ask after a reply. That costs a server little, so it comes sooner than asking another would."""
 
     def add(self, sample_s: float) -> None:
+        mean_s, deviation_s = self.mean_s, self.deviation_s
         if self.least_s == math.inf:
-            self.mean_s, self.deviation_s = sample_s, sample_s / 2
+            mean_s, deviation_s = sample_s, sample_s / 2
         else:
-            deviation_s = self.deviation_s + (abs(sample_s - self.mean_s) - self.deviation_s) / 4
+            deviation_s += (abs(sample_s - mean_s) - deviation_s) / 4
             # Samples are far rarer than TCP's. Without the caps, one stall would be remembered for minutes.
-            self.mean_s = min(self.mean_s + (sample_s - self.mean_s) / 8, 2 * sample_s)
-            self.deviation_s = min(deviation_s, self.mean_s)
-        self.least_s = min(self.least_s, sample_s)
+            mean_s = min(mean_s + (sample_s - mean_s) / 8, 2 * sample_s)
+            if deviation_s > mean_s:
+                deviation_s = mean_s
+        if sample_s < self.least_s:
+            self.least_s = sample_s
+        self.mean_s, self.deviation_s = mean_s, deviation_s
+        self.probe_s = mean_s + max(3 * deviation_s, _PROBE_MARGIN_S)
+
+    def back_off(self, took_s: float) -> None:
+        """A reply came after a probe, so either a packet was lost or the server has slowed down.
+
+        That is no sample. Probing later until there is one shows which it was (Karn's algorithm).
+        """
+        self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s))
 
     def overdue_s(self) -> float:
         if self.least_s == math.inf:
             return _UNKNOWN_S
         return self.mean_s + max(4 * self.deviation_s, _LEAST_MARGIN_S)
-
-    def probe_s(self) -> float:
-        """When to ask after a reply. That costs a server little, so it comes sooner than asking another would."""
-        if self.least_s == math.inf:
-            return _FIRST_PROBE_S
-        return self.mean_s + max(3 * self.deviation_s, _PROBE_MARGIN_S)

@@ -44,13 +44,12 @@ class Stream(asyncio.Protocol):
         address = self._transport and self._transport.get_extra_info("peername")
         return Endpoint(socket.AF_INET if len(address) == 2 else socket.AF_INET6, address) if address else None
 
-    def send(self, *packets: bytes) -> None:
+    def send(self, data: bytes) -> None:
         """All that is sent in one turn of the loop leaves in one write."""
         if self._transport:
             if not self._corked:
                 asyncio.get_running_loop().call_soon(self._flush)
-            for packet in packets:
-                self._corked += len(packet).to_bytes(_PREFIX_BYTES), packet
+            self._corked += len(data).to_bytes(_PREFIX_BYTES), data
 
     def unsent_bytes(self) -> int:
         return self._transport.get_write_buffer_size() + sum(map(len, self._corked)) if self._transport else 0

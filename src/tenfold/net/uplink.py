@@ -12,8 +12,8 @@ from typing import Protocol
 
 from tenfold.net.cap import Cap
 from tenfold.net.pace import NEAR_S, Flight, Pace
-from tenfold.net.packets import OVERHEAD_BYTES, UNIT_BYTES, Packet
-from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
+from tenfold.net.packets import DATAGRAM_BYTES, OVERHEAD_BYTES, UNIT_BYTES, Packet
+from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
 MAX_PIECE_BYTES = 400 * UNIT_BYTES
 SERVER_UNITS = 4
@@ -27,14 +27,15 @@ _FLIGHT_S = 0.06
 """What is on its way may be a round trip's worth and this much more."""
 _MOST_FLIGHT_BYTES = 4 << 20
 _IP_BYTES = 28
+_IP_FACTOR = 1 + _IP_BYTES / DATAGRAM_BYTES
 
 
 class Carrier(Protocol):
     reliable: bool
     """A stream, which loses nothing and takes packets of any size."""
 
-    def send(self, *packets: bytes) -> None:
-        """Datagrams that are sent together must all be full, but for the last."""
+    def send(self, data: bytes) -> None:
+        """One packet, or datagrams end to end that are all full but the last."""
 
     def unsent_bytes(self) -> int: ...
 
@@ -44,9 +45,7 @@ class Carrier(Protocol):
 class Owner(Protocol):
     least_s: float
 
-    def seal_piece(
-        self, path: "Path", message: Outgoing, first: int, piece: bytes | memoryview, mark: int
-    ) -> bytes: ...
+    def seal(self, path: "Path", message: Outgoing, units: range, mark: int) -> bytes: ...
 
     def on_left(self, message: Outgoing) -> None:
         """A message that had to wait has gone."""
@@ -104,21 +103,25 @@ class Uplink:
         """Cap large messages, each way."""
         self._inward, self._outward = Cap(bytes_s), Cap(bytes_s)
 
-    def note_arrival(self, packet: Packet) -> None:
-        if packet.length > MAX_DATAGRAM_MESSAGE_BYTES:
-            self._inward.charge(len(packet.body) + OVERHEAD_BYTES + _IP_BYTES, self.now())
+    def note_large(self, piece: Packet) -> None:
+        """A piece of a large message has arrived."""
+        self._inward.charge(len(piece.body) + OVERHEAD_BYTES + _IP_BYTES, self.now())
 
     def echo_body(self) -> bytes:
         return self._inward.tell(self.now())
 
-    def send(self, path: Path, message: Outgoing, units: int, after: Outgoing | None = None) -> bool:
+    def send(self, path: Path, message: Outgoing, units: int, now: float, after: Outgoing | None = None) -> bool:
         """Whether these units left at once. If not, the owner hears when they have. They never overtake `after`."""
-        message.unsent = units
-        carrier = path.carrier
+        carrier, length = path.carrier, len(message.body)
         by_datagrams = carrier and not carrier.reliable
-        if by_datagrams and ((message.units == 1 and after not in path.small) or self._fits(message)):
-            self.send_now(path, message, units)
+        if by_datagrams and (
+            after not in path.small
+            if length <= UNIT_BYTES
+            else not self._datagrams and max(self._free_at - now, 0.0) + length / self.pace.line_bytes_s < _BURST_S
+        ):
+            self.send_now(path, message, units, now)
             return True
+        message.unsent = units & message.whole
         if message not in path:
             path.add(message, after)
             if by_datagrams:
@@ -131,23 +134,22 @@ class Uplink:
 
     def has_backlog(self) -> bool:
         """Whether so many wait that more should go by TCP, which loses nothing if the rate is wrong."""
-        waiting_bytes = sum(len(message.body) for _, message in self._datagrams)
+        waiting_bytes = sum(len(message.body) for _, message in self._datagrams) if self._datagrams else 0
         return waiting_bytes > self.pace.line_bytes_s * _MOST_OWED_S
 
-    def send_now(self, path: Path, message: Outgoing, units: int) -> None:
+    def send_now(self, path: Path, message: Outgoing, units: int, now: float) -> None:
         """Send datagrams past the queue."""
         assert path.carrier
-        seal, body = path.owner.seal_piece, message.body
-        if message.units == 1:
-            path.carrier.send(seal(path, message, 0, body, 0))
+        if units == ALL:
+            data = path.owner.seal(path, message, range(-(-len(message.body) // UNIT_BYTES) or 1), 0)
         else:
-            wanted = [unit for unit in range(message.units) if units >> unit & 1]
-            path.carrier.send(*[seal(path, message, n, body[n * UNIT_BYTES : (n + 1) * UNIT_BYTES], 0) for n in wanted])
-        length = len(body) * units.bit_count() // message.units + units.bit_count() * (OVERHEAD_BYTES + _IP_BYTES)
-        now = message.left_at = self.now()
-        message.unsent = 0
+            data, message.unsent = b"", units
+            while message.unsent:
+                data += path.owner.seal(path, message, message.take(units.bit_count()), 0)
+        path.carrier.send(data)
+        message.unsent, message.left_at, length = 0, now, len(data) * _IP_FACTOR
         if now < self._piece_at + _MAKING_WAY_S:
-            self._total += length
+            self._total += int(length)
             self._paced_at = min(self._paced_at + length / self.pace.bytes_s, now + _MOST_OWED_S)
         if self._free_at < now + _MOST_OWED_S:
             self._free_at = max(self._free_at, now) + length / self.pace.line_bytes_s
@@ -201,12 +203,6 @@ class Uplink:
             self.pace.echoed(flight, now, owner.least_s, owner)
         if self._streams and (not self._timer or (self.least_units and not flights)):
             self._pump()
-
-    def _fits(self, message: Outgoing) -> bool:
-        """Whether it can leave at once, with nothing to overtake."""
-        now = self.now()
-        sent_at = max(self._free_at, now) + len(message.body) / self.pace.line_bytes_s
-        return not self._datagrams and sent_at < now + _BURST_S
 
     def _wake(self) -> None:
         """In the next turn of the loop, by when a save has handed over all ten of its messages."""
@@ -281,9 +277,9 @@ class Uplink:
     def _send_piece(self, path: Path, message: Outgoing, most_units: int, now: float, *, last: bool) -> None:
         """The last piece of a stream's turn asks for an echo, and so does the last datagram of a message."""
         assert path.carrier
-        first, piece = message.take(most_units)
+        units = message.take(most_units)
         self._piece_at = now
-        length = len(piece) + OVERHEAD_BYTES + _IP_BYTES
+        length = min(units.stop * UNIT_BYTES, len(message.body)) - units.start * UNIT_BYTES + OVERHEAD_BYTES + _IP_BYTES
         self._total += length
         self._free_at = min(max(self._free_at, now) + length / self.pace.bytes_s, now + _MOST_OWED_S)
         self._paced_at = min(max(self._paced_at, now) + length / self.pace.bytes_s, now + 2 * _MOST_OWED_S)
@@ -297,7 +293,7 @@ class Uplink:
                 mark, path.unmarked_bytes = self.ask_echo(path, path.unmarked_bytes), 0
         elif not message.unsent:
             mark = self.ask_echo(path, length)
-        path.carrier.send(path.owner.seal_piece(path, message, first, piece, mark))
+        path.carrier.send(path.owner.seal(path, message, units, mark))
         if not message.unsent:
             message.left_at = now
             path.remove(message)

@@ -9,15 +9,12 @@ from tenfold.net.hello import new_session
 from tenfold.net.names import Endpoint
 from tenfold.net.packets import ONWARD, WELCOME, Keys, Packet
 from tenfold.net.tcp import Stream
-from tenfold.net.udp import Datagrams
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 
 JOIN_S = 10.0
 
 
 class Direct:
-    datagrams = Datagrams
-
     def __init__(self, server: ServerEntry, known: Acquaintance) -> None:
         self._address, self._known = server.address, known
 
@@ -33,8 +30,6 @@ class Direct:
 
 class Relayed:
     """The relay sees only packets that are sealed from end to end."""
-
-    datagrams = Datagrams
 
     def __init__(self, relay: ServerEntry, identity: Identity, server_key: bytes) -> None:
         self._relay, self._identity, self._server_key = relay, identity, server_key

@@ -33,6 +33,10 @@ now = time.perf_counter
 new_event_loop = asyncio.ProactorEventLoop
 
 
+def most_descriptors() -> int:
+    return 1 << 24
+
+
 def on_stop_signals(stop: Callable[[], None]) -> None:
     loop = asyncio.get_running_loop()
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGBREAK):

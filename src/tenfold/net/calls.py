@@ -1,0 +1,166 @@
+"""What all of a process's calls share: a socket, a timer, and a bounded number of streams.
+
+So talking to 900 servers takes no more ports or descriptors than talking to a few dozen.
+"""
+
+import asyncio
+import math
+import random
+from typing import Protocol
+
+from tenfold.base import system
+from tenfold.net import udp
+from tenfold.net.budget import Budget
+from tenfold.net.channel import Losses
+from tenfold.net.packets import SESSION_ID
+from tenfold.net.uplink import Uplink
+
+MOST_STREAMS = 512
+_ROOM_POLL_S = 0.02
+_TIMER_SLACK_S = 0.005
+_OUTAGE_S = 0.4
+_NETWORK_LOSSES = 20.0
+"""Reached when datagrams have failed with seven servers. New sessions then begin on a stream."""
+
+
+class Member(Protocol):
+    wake_at: float
+
+    def tick(self, now: float) -> None: ...
+
+    def on_datagrams(self, data: bytes, now: float) -> None: ...
+
+    def on_refused(self) -> None:
+        """The system says that a datagram did not arrive. This may come from inside a send."""
+
+    def on_outage_end(self, now: float) -> None: ...
+
+
+class StreamUser(Protocol):
+    def idle_since(self) -> float:
+        """Infinity while its stream is in use."""
+
+    def drop_stream(self) -> None: ...
+
+
+class Calls:
+    def __init__(
+        self, uplink: Uplink, budget: Budget, rng: random.Random, open_socket: type[udp.Socket] = udp.open_socket
+    ) -> None:
+        self.uplink, self.budget, self.random = uplink, budget, rng
+        self.losses = Losses(_NETWORK_LOSSES)
+        self.heard_at = -math.inf
+        """When a server was last heard by datagrams."""
+        self._now = uplink.now
+        self._open_socket = open_socket
+        self._sockets: dict[int, udp.Socket] = {}
+        self._opened_at = -math.inf
+        self._members: dict[bytes, Member] = {}
+        self._waking: dict[Member, None] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        self._streams: dict[StreamUser, None] = {}
+        self._most_streams = min(MOST_STREAMS, system.most_descriptors() // 4)
+        self._entering = asyncio.Lock()
+
+    def join(self, session: bytes, member: Member) -> None:
+        self._members[session] = member
+
+    def leave(self, session: bytes) -> None:
+        self.rest(self._members.pop(session))
+        if not self._members:
+            self._close_sockets()
+
+    # ---- The socket ----
+
+    def socket(self, family: int) -> udp.Socket:
+        """Raises OSError."""
+        if family not in self._sockets:
+            self._sockets[family] = self._open_socket(family, self.on_data, self._on_error)
+            self._opened_at = self._now()
+        return self._sockets[family]
+
+    def send(self, family: int, address: udp.Address, data: bytes) -> None:
+        try:
+            (self._sockets.get(family) or self.socket(family)).send(address, data)
+        except OSError:
+            self._on_error(data)
+
+    def check(self) -> None:
+        """Take the errors that the system already knows of."""
+        for socket in self._sockets.values():
+            socket.check()
+
+    def doubt_socket(self, since: float) -> None:
+        """If it once worked and no server has been heard since then, try a new one. A router may be stuck on it."""
+        if self._opened_at < self.heard_at < since:
+            self._close_sockets()
+
+    def note_heard(self, now: float) -> None:
+        """After a silence of all servers, the first answer shows that the others are worth asking again."""
+        silent_s, self.heard_at = now - self.heard_at, now
+        if silent_s > _OUTAGE_S:
+            for member in list(self._waking):
+                member.on_outage_end(now)
+
+    def on_data(self, data: bytes) -> None:
+        if member := self._members.get(data[SESSION_ID]):
+            member.on_datagrams(data, self._now())
+
+    def _on_error(self, data: bytes) -> None:
+        if member := self._members.get(data[SESSION_ID]):
+            member.on_refused()
+
+    def _close_sockets(self) -> None:
+        while self._sockets:
+            self._sockets.popitem()[1].close()
+
+    # ---- The timer ----
+
+    def wake(self, member: Member, time_s: float) -> None:
+        """Have it tick by then."""
+        if time_s < member.wake_at:
+            member.wake_at, self._waking[member] = time_s, None
+            if time_s < self._timer_at - _TIMER_SLACK_S:
+                self._set_timer(time_s)
+
+    def rest(self, member: Member) -> None:
+        member.wake_at = math.inf
+        self._waking.pop(member, None)
+        if not self._waking:
+            self._set_timer(math.inf)
+
+    def _set_timer(self, time_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer, self._timer_at = None, time_s
+        if time_s < math.inf:
+            self._timer = asyncio.get_running_loop().call_later(max(time_s - self._now(), 0.001), self._tick)
+
+    def _tick(self) -> None:
+        for socket in list(self._sockets.values()):
+            socket.read()  # If this process is behind, the replies may be here already.
+        now, self._timer_at = self._now(), -math.inf
+        try:
+            for member in [member for member in self._waking if member.wake_at <= now]:
+                member.wake_at = math.inf
+                self._waking.pop(member, None)
+                member.tick(now)
+        finally:
+            self._set_timer(min((member.wake_at for member in self._waking), default=math.inf))
+
+    # ---- Streams ----
+
+    async def take_stream(self, user: StreamUser) -> None:
+        """Wait for room, which the stream that has been idle for longest gives up."""
+        async with self._entering:
+            while len(self._streams) >= self._most_streams:
+                oldest = min(self._streams, key=lambda other: other.idle_since())
+                if oldest.idle_since() < math.inf:
+                    oldest.drop_stream()
+                else:
+                    await asyncio.sleep(_ROOM_POLL_S)
+            self._streams[user] = None
+
+    def free_stream(self, user: StreamUser) -> None:
+        self._streams.pop(user, None)

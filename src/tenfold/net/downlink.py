@@ -1,0 +1,109 @@
+"""One window for the replies that a whole process expects, so that it asks for no more than its line can bring.
+
+Requests beyond it wait here, where their time counts against no server. The window grows while replies are prompt,
+and shrinks when more of them are late or lose packets than three servers in ten could cause. Large replies have a
+window of their own, so small ones never wait for them.
+"""
+
+import asyncio
+import heapq
+import itertools
+from collections.abc import Callable
+
+from tenfold.net.channel import Request
+from tenfold.net.packets import UNIT_BYTES
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
+from tenfold.net.round_trip import RoundTrip
+
+Start = Callable[[Request, float], None]
+
+_BAD_SHARE = 0.35
+_LOSS_WEIGHT = 6
+"""So a loss of 6% is as bad as that."""
+_CUT = 0.6
+_GROWTH = 1 / 8
+"""For each round trip, once the window has been cut. Until then it doubles."""
+_MOST_BYTES = 256 << 20
+_PASSING_BYTES_S = 20_000
+"""A request may pass one that has waited less than its own saving of bytes would take at this rate."""
+_REVIEW_S = 0.02
+
+
+class Window:
+    def __init__(self, now: Callable[[], float], first_bytes: int, least_bytes: int, late_s: float) -> None:
+        self.size_bytes: float = first_bytes
+        self._now, self._least_bytes, self._late_s = now, least_bytes, late_s
+        self._inside: dict[Request, tuple[float, RoundTrip]] = {}
+        self._inside_bytes = 0
+        self._waiting: list[tuple[float, int, Request, RoundTrip, Start]] = []
+        self._order = itertools.count()
+        self._done_bytes = self._bad_bytes = 0
+        self._cut_at = 0.0
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def is_clear(self) -> bool:
+        return not self._waiting
+
+    def enter(self, request: Request, round_trip: RoundTrip, start: Start, now: float) -> bool:
+        """Whether it may leave at once. If not, it is given to `start` when it may."""
+        if not self._waiting and self._inside_bytes < self.size_bytes:
+            self._inside[request] = now, round_trip
+            self._inside_bytes += request.reply_bytes
+            return True
+        turn = now + request.reply_bytes / _PASSING_BYTES_S
+        heapq.heappush(self._waiting, (turn, next(self._order), request, round_trip, start))
+        self._review_later()
+        return False
+
+    def leave(self, request: Request, now: float, *, answered: bool) -> None:
+        if not (entry := self._inside.pop(request, None)):
+            return
+        length, (entered_at, round_trip) = request.reply_bytes, entry
+        is_limit = 2 * self._inside_bytes > self.size_bytes
+        self._inside_bytes -= length
+        if answered and entered_at > self._cut_at and (is_limit or self._done_bytes):
+            is_late = request.probes or (not request.patient and now > entered_at + round_trip.least_s + self._late_s)
+            self._judge(length, length if is_late else _LOSS_WEIGHT * UNIT_BYTES * request.lost_units, is_limit, now)
+        if self._waiting:
+            self._admit(now)
+
+    def _judge(self, length: int, bad_bytes: int, is_limit: bool, now: float) -> None:
+        self._done_bytes += length
+        self._bad_bytes += bad_bytes
+        if self._bad_bytes > _BAD_SHARE * max(self._done_bytes, self.size_bytes):
+            self.size_bytes, self._cut_at = max(self.size_bytes * _CUT, self._least_bytes), now
+        elif self._done_bytes < self.size_bytes:
+            if is_limit and not bad_bytes:
+                self.size_bytes = min(self.size_bytes + length * (_GROWTH if self._cut_at else 0.9), _MOST_BYTES)
+            return
+        self._done_bytes = self._bad_bytes = 0
+
+    def _admit(self, now: float) -> None:
+        while self._waiting and self._inside_bytes < self.size_bytes:
+            *_, request, round_trip, start = heapq.heappop(self._waiting)
+            self._inside[request] = now, round_trip
+            self._inside_bytes += request.reply_bytes
+            start(request, now)
+
+    def _review_later(self) -> None:
+        if self._waiting and not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(_REVIEW_S, self._review)
+
+    def _review(self) -> None:
+        """A reply that is not coming takes no room on the line."""
+        self._timer, now = None, self._now()
+        for request, (entered_at, round_trip) in list(self._inside.items()):
+            if now > max(entered_at, request.heard_at) + round_trip.probe_s + 1.5 * self._late_s:
+                self.leave(request, now, answered=False)
+        self._review_later()
+
+
+class Downlink:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self.small = Window(now, 192 << 10, 16 << 10, 0.25)
+        """At first it has room for a read of 64 KiB."""
+        self.large = Window(now, 2 << 20, 512 << 10, 2.0)
+
+    def window(self, request: Request) -> Window:
+        return self.large if request.reply_bytes > MAX_DATAGRAM_MESSAGE_BYTES else self.small
