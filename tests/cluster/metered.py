@@ -24,12 +24,13 @@ class Meter:
     def __getattr__(self, name):
         return getattr(self._receiver if hasattr(self._receiver, name) else self._channel, name)
 
-    def on_frame(self, number, body, replayable):
-        awaited.discard((self._key, number))
-        self._receiver.on_frame(number, body, replayable)
+    def on_frame(self, asked, body, now):
+        awaited.discard((self._key, asked.number))
+        self._receiver.on_frame(asked, body, now)
         self._note_stall()
 
-    def send(self, number, body, *options):
+    def send(self, asked, *options):
+        number, body = asked.number, asked.body
         request = messages.decode_request(body)
         if isinstance(request, messages.Commit):
             ended.add(self._key)
@@ -43,7 +44,7 @@ class Meter:
             awaited.add((self._key, number))
         sent[self._key] += len(body)
         (folder / "sent").write_text(str(sent.total()))
-        return self._channel.send(number, body, *options)
+        return self._channel.send(asked, *options)
 
     def _note_stall(self):
         if not awaited and len(ended) == 10:

@@ -56,7 +56,7 @@ def invented(rng, kind):
         fields = {field.encode_name: invented(rng, field.type) for field in kind.fields}
         if name == "StructType" and not kind.array_like:
             return fields
-        return [kind.tag] * bool(getattr(kind, "tag", None)) + list(fields.values())
+        return ([kind.tag] if getattr(kind, "tag", None) else []) + list(fields.values())
     if name in ("ListType", "VarTupleType"):
         return [invented(rng, kind.item_type) for _ in range(kind.min_length or rng.randrange(4))]
     if name == "TupleType":
