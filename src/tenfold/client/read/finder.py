@@ -174,9 +174,10 @@ class Finder:
                 continue
             header = self._newest_settled(survey, snapshot.header)
             wary = True
+            if header:
+                check_exists(header)
             if header and header.version > last:
                 wary = False
-                check_exists(header)
                 last = header.version
                 yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
             await self._changed(survey, wary=wary)

@@ -131,6 +131,8 @@ class Commit(Message):
 
 class Announce(Message):
     notice: bytes
+    deletion: bytes = b""
+    """The header that the notice names, if that is a deletion. With both, any holder can keep it final."""
 
 
 class Fetch(Message):

@@ -124,6 +124,12 @@ class Shares:
     async def take_notice(self, request: Announce) -> None:
         notice = Notice.parse(request.notice)
         index = notice.index
+        if request.deletion:
+            end = self.header(request.deletion)
+            if not (end.deleted and (end.index, end.version) == (index, notice.saved)):
+                raise Refusal(Reason.MALFORMED, "the notice is not of that deletion")
+            self.peers.verified(notice.raw)
+            await self.learn(index, lambda old: deletion.with_final(old, end, notice) if old.newest() else old)
         state = await self.store.load(index)
         if notice.saved > state.floor() or notice.saved > state.high:
             if can_wait(state, notice) and index not in self._waiters:
