@@ -26,7 +26,7 @@ def measure(scratch: Path, files: int) -> None:
     folders = [top]
     for number in range(files // 25):
         folders.append(rng.choice(folders) / f"folder {number}")
-    for folder in folders:
+    for folder in (*folders, top / ".tenfold-sync"):
         folder.mkdir()
     for number in range(files):
         (last := rng.choice(folders) / f"file {number}.txt").write_bytes(rng.randbytes(2000))

@@ -1,6 +1,7 @@
 """How a device hears of changes, and what that costs while there are none. On real servers, in virtual time."""
 
 import asyncio
+from pathlib import Path
 
 import pytest
 
@@ -8,6 +9,7 @@ from tenfold.base.tasks import until_one_ends
 from tenfold.client.directory.concurrency import each
 from tenfold.errors import DeletedError
 from tenfold.frontends.sync.changes import KEPT_RECORDS, ChangeLogs
+from tenfold.frontends.sync.health import Pulse
 from tenfold.frontends.sync.ignoring import Rules
 from tenfold.frontends.sync.remote import RemoteTree
 from tenfold.frontends.sync.sweep import GAP_S, LEAST_LAP_S, Sweep
@@ -39,7 +41,7 @@ class Listener:
         woken.set()
         await until_one_ends(
             refresh(),
-            Sweep(remote, woken.set, lambda: remote.is_current).run(),
+            Sweep(remote, woken.set, lambda: remote.is_current, Pulse(Path())).run(),
             remote.logs.listen(lambda hints: (remote.take_hints(hints), woken.set())),
             remote.logs.keep_sending(),
         )

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+import os
 import sys
 import time
 from collections.abc import Iterator
@@ -15,32 +16,48 @@ from tenfold.base.tasks import until_one_ends
 from tenfold.cli.options import folder
 from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory.names import fold
 from tenfold.errors import BadInputError
+from tenfold.frontends.sync.exclusions import ask_to_release
+from tenfold.frontends.sync.health import State
+from tenfold.frontends.sync.ignoring import OWN_FOLDER, Rules, read_lists
 from tenfold.frontends.sync.running import sync, sync_once
 from tenfold.frontends.sync.status import Status, read_status
+from tenfold.frontends.sync.trees import TOP, above
 
 MOST_LINES = 20
 """Of each kind. `--json` gives all."""
 
 
 def add_sync(parser: argparse.ArgumentParser) -> None:
-    parser.usage = "%(prog)s PATH FOLDER [--once] [--home FOLDER]\n       %(prog)s --status FOLDER [--json]"
+    forms = "PATH FOLDER [--once] [--home FOLDER]", "--status FOLDER [--json]", "--release FILE..."
+    parser.usage = "\n       ".join(f"%(prog)s {form}" for form in forms)
     parser.add_argument("place", nargs="?", metavar="PATH", help=f"the directory: {PLACE}")
     parser.add_argument("folder", nargs="?", type=_folder, metavar="FOLDER", help="the local folder; made if need be")
     parser.add_argument("--once", action="store_true", help="make one pass and exit")
     parser.add_argument(
-        "--status", type=_folder, metavar="FOLDER", help="show what is waiting, what conflicted and what failed"
+        "--status", type=_folder, metavar="FOLDER", help="show what is waiting, conflicted, failed or left out"
+    )
+    parser.add_argument(
+        "--release",
+        nargs="+",
+        type=_folder,
+        metavar="FILE",
+        help="sync these local files or folders, which were kept out",
     )
     parser.add_argument("--json", action="store_true", help="with --status or --once, print that as JSON")
     on_grid(parser, _sync)
     connected = parser.get_default("run")
 
     def run(arguments: argparse.Namespace) -> object:
-        if arguments.status and not (arguments.place or arguments.once):
+        if arguments.release and not (arguments.place or arguments.once or arguments.status):
+            _release(arguments.release)
+            return 0
+        if arguments.status and not (arguments.place or arguments.once or arguments.release):
             _show(read_status(arguments.status), arguments)
             return 0
-        if arguments.status or not arguments.folder:
-            raise BadInputError("give either PATH and FOLDER, or --status FOLDER (see 'tenfold sync --help')")
+        if arguments.status or arguments.release or not arguments.folder:
+            raise BadInputError("give either PATH and FOLDER, or --status, or --release (see 'tenfold sync --help')")
         return connected(arguments)
 
     parser.set_defaults(run=run)
@@ -71,25 +88,63 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
     if arguments.json:
         _show(status, arguments)
     else:
-        for line in _details(status):
+        for line in _details(status, left_out=False):
             print(line, file=sys.stderr)
     return code
+
+
+def _release(places: list[Path]) -> None:
+    """All of them or none."""
+    for top, path in [_releasable(place) for place in places]:
+        ask_to_release(top, path)
+
+
+def _releasable(given: Path) -> tuple[Path, str]:
+    place = Path(os.path.abspath(given))
+    place = place.parent.resolve() / place.name
+    if not (top := next((at for at in place.parents if (at / OWN_FOLDER).is_dir()), None)):
+        raise BadInputError(f"{given} is not inside a synced folder")
+    path, rules = fold(place.relative_to(top).as_posix()), Rules(read_lists(top))
+    kept = read_status(top).kept_out
+    if not (os.path.lexists(place) or path in kept):
+        raise BadInputError(f"{given} does not exist")
+    for at in filter(None, (path, *above(path))):
+        if rule := rules.rule_for(at, at != path or (place.is_dir() and not place.is_symlink())):
+            raise BadInputError(f"{given} is still left out by {shown(rule)}")
+        if at != path and at in kept:
+            raise BadInputError(f"{given} is inside {shown(at)}, which is kept out; release that")
+    return top, path
 
 
 def _show(status: Status, arguments: argparse.Namespace) -> None:
     if arguments.json:
         return print(msgspec.json.encode(status).decode())
-    state = "not all synced" if status.waiting or status.problems else "all synced"
-    since = time.strftime("%Y-%m-%d %H:%M", time.localtime(status.time_s))
-    running = "running" if status.running else f"not running; this is from {since}"
-    print(f"{status.files} file{'s' * (status.files != 1)}, {state} ({running})", *_details(status), sep="\n")
+    state = "all synced" if status.state is State.SYNCED else f"{status.state}: {shown(status.cause)}"
+    if status.kept_out and status.state is State.SYNCED:
+        state = f"synced except for {len(status.kept_out)} kept out"
+    running = "running" if status.running else f"not running; this is from {_when(status.time_s)}"
+    print(f"{status.files} file{'s' * (status.files != 1)}, {state} ({running})")
+    print(f"last contact {_when(status.last_contact_s)}, last full check {_when(status.last_check_s)}")
+    for line in _details(status, left_out=True):
+        print(line)
 
 
-def _details(status: Status) -> Iterator[str]:
+def _when(time_s: int) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(time_s)) if time_s else "never"
+
+
+def _details(status: Status, *, left_out: bool) -> Iterator[str]:
+    def by_path(texts: dict[str, str]) -> list[str]:
+        return [f"{shown(path or '.')}: {shown(text)}" for path, text in texts.items()]
+
+    said_above = (TOP, status.cause) if left_out else None
     kinds = {
-        "waiting": [f"{shown(path or '.')}: {what}" for path, what in status.waiting.items()],
+        "waiting": by_path(status.waiting),
         "conflict": list(map(shown, status.conflicts)),
-        "failed": [f"{shown(path or '.')}: {shown(why)}" for path, why in status.problems.items()],
+        "failed": by_path(dict(problem for problem in status.problems.items() if problem != said_above)),
+        "warning": list(map(shown, status.warnings)),
+        "kept out": [f"{line} (no longer applies; see --release)" for line in by_path(status.kept_out)],
+        "left out": by_path(status.left_out) if left_out else [],
     }
     for kind, lines in kinds.items():
         more = [f"and {len(lines) - MOST_LINES} more"] if len(lines) > MOST_LINES else []

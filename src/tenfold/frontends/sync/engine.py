@@ -12,27 +12,28 @@ from tenfold.base import system, waiting
 from tenfold.base.tasks import until_one_ends
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.path import GridPath
-from tenfold.errors import BadInputError, DeletedError, TenfoldError
+from tenfold.errors import BadInputError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.frontends.sync.folder import LINGER_S, Folder
-from tenfold.frontends.sync.ignoring import IGNORE_FILE
+from tenfold.frontends.sync.health import LOOKING, Pulse
+from tenfold.frontends.sync.ignoring import is_list
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.remote import RemoteTree, identity_of
 from tenfold.frontends.sync.scanning import LocalTree
-from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
+from tenfold.frontends.sync.status import CHECKING, Status, describe, warnings_of, with_health, write_status
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.sweep import Sweep
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Synced
-from tenfold.frontends.sync.watching import watch
+from tenfold.frontends.sync.watching import TRUSTED_S, Watcher
 from tenfold.frontends.sync.workers import Workers, paths_of
 
 log = logging.getLogger(__name__)
 
 DELETION_S = 1.0
 """Deletions wait until no more have come for this long: an editor may be saving, or the whole folder being emptied."""
-RESCAN_S = 300.0
-"""The system does not report every change, such as those made through a memory map."""
+SLOW_S = 2.0
+"""While a pass has taken longer than this, the last one's status is not passed off as current."""
 IDLE_S = 15.0
 """Connections are kept for this long after a step, since saves come in sittings."""
 RETRY_S = 5.0
@@ -44,12 +45,16 @@ _NOTES = Do.RECORD, Do.FORGET
 class Engine:
     def __init__(self, grid: Grid, place: GridPath, trail: list[Cap], folder: Folder) -> None:
         self._folder, self._record = folder, folder.record
-        self.local = LocalTree(folder.top, self._record.synced, grid.folder, folder.is_being_written)
+        self._watcher, self._pulse = Watcher(folder.top), Pulse(folder.top)
+        self.local = LocalTree(folder.top, self._record.synced, grid.folder, folder.is_being_written, self._watcher)
         self.remote = RemoteTree(grid, trail, self._record.synced, self._record.attempts, place)
         self._workers = Workers(Steps(folder, self.local, self.remote).run, self._on_ended)
         self._dirty = {TOP}
         self._woken = asyncio.Event()
         self._status = Status(files=-1)
+        self._began_s, self._planning_since = time.time(), -math.inf
+        self._unwritable = ""
+        """Why the last pass could not be recorded or shown, if it could not."""
         self._missing: set[str] = set()
         self._deleting_at = self._worked_at = -math.inf
         self._tries: Counter[str] | None = None
@@ -63,16 +68,19 @@ class Engine:
         errors = [*self.remote.failures.values(), *(failure.error for failure in self._workers.failures.values())]
         codes = [error.exit_code for error in errors if isinstance(error, TenfoldError)]
         code = max((code for code in codes if code != BadInputError.exit_code), default=TenfoldError.exit_code)
-        return self._status, code if self._status.problems or self._status.waiting else 0
+        status = with_health(self._status, self._pulse.health)
+        return status, code if status.problems or status.waiting else 0
 
     async def forever(self) -> None:
         """Raises `MissingError` if the folder goes, `DeletedError` if the directory does, or `ElsewhereError`."""
         await self.remote.logs.start()
         await until_one_ends(
+            self._watcher.run(self._on_local),
             self._pass_for_ever(),
             self._workers.work(),
-            watch(self._folder.top, self._on_local),
-            Sweep(self.remote, self._woken.set, self._is_idle).run(),
+            Sweep(self.remote, self._woken.set, self._is_idle, self._pulse).run(),
+            self._pulse.keep_contact(self.remote.grid.file(self.remote.top)),
+            self._keep_beating(),
             self._keep_house(),
             self.remote.logs.keep_sending(),
             self.remote.logs.listen(self._on_hints),
@@ -100,6 +108,7 @@ class Engine:
                 steps = await self._plan()
             except UnwritableError as error:
                 log.warning("%s", error)
+                self._unwritable = str(error)
                 self._workers.give([])
                 await asyncio.sleep(RETRY_S)
                 continue
@@ -109,7 +118,7 @@ class Engine:
             await asyncio.sleep(min(time.process_time() - began_s, RETRY_S) / 2)  # Planning must not crowd out work.
             times = [self._deleting_at, *(failure.until_s for failure in self._workers.failures.values())]
             busy = self._workers.queued > 0
-            next_s = min((at for at in times if at > now), default=now + RESCAN_S) - system.now()
+            next_s = min((at for at in times if at > now), default=now + TRUSTED_S) - system.now()
             if busy or self.remote.is_current:
                 await waiting.wait(self._woken, RETRY_S if busy else max(0, next_s))
 
@@ -118,6 +127,7 @@ class Engine:
     async def _plan(self) -> list[Step]:
         """Reads both sides, records where they agree, and returns the steps that are left."""
         self._woken.clear()
+        self._planning_since = min(self._planning_since, system.now())
         self._workers.ended.clear()
         dirty, self._dirty = self._dirty, set()
         self._folder.check_present()
@@ -146,8 +156,8 @@ class Engine:
 
     def _start(self, steps: list[Step]) -> None:
         """The list of what to leave out comes first, or a new device would send what the others leave out."""
-        first = [step for step in steps if step.path == IGNORE_FILE and step.do is Do.FETCH]
-        self._workers.give(self._workers.free(first if first and IGNORE_FILE not in self._workers.failures else steps))
+        first = [step for step in steps if is_list(step.path) and step.do is Do.FETCH]
+        self._workers.give(self._workers.free([step for step in first if not self._workers.has_failed(step)] or steps))
 
     def _show(self, steps: list[Step]) -> None:
         problems = {path: node.skip for path, node in self.remote.nodes.items() if node.skip not in ("", LEFT_OUT)}
@@ -156,13 +166,33 @@ class Engine:
             waits.setdefault(TOP, CHECKING)
         for path, failure in self._workers.failures.items():
             (waits if failure.is_overtaken else problems)[path] = failure.reason
-        status = describe(self.local.nodes, self._record.synced, waits, problems)
-        if status != self._status:
-            for path, reason in status.problems.items() - self._status.problems.items() if self._tries is None else ():
-                log.warning("%s%s", f"{path!r}: " if path else "", reason)
-            with suppress(OSError):  # The disk may be full.
-                write_status(self._folder.top, status)
-            self._status = status
+        status = describe(self.local, self.remote.nodes, self._record.synced, waits, problems)
+        status.warnings += filter(None, [self._watcher.doubt])
+        if self._status.files < 0 and identity_of(self.remote.top) not in self.remote.failures:
+            self._pulse.heard()
+        if self.remote.is_checked and not self.remote.failures:
+            self._pulse.swept_s = max(self._pulse.swept_s, self._began_s)  # A start reads every file.
+        if self._tries is None:
+            for news in sorted(warnings_of(status) - warnings_of(self._status)):
+                log.warning("%s", news)
+        is_due, self._status, self._planning_since = status != self._status, status, math.inf
+        if is_due or self._unwritable:
+            self._write_status()
+        self._beat()
+
+    def _write_status(self) -> None:
+        try:
+            write_status(self._folder.top, self._status)
+            self._unwritable = ""
+        except OSError as error:
+            self._unwritable = f"the folder's disk cannot be written: {error.strerror}"
+
+    def _beat(self) -> None:
+        failed = (failure.error for failure in self._workers.failures.values() if not failure.is_overtaken)
+        refusal = next((error for error in failed if isinstance(error, RefusedError)), None)
+        slow = LOOKING if system.now() > self._planning_since + SLOW_S else ""
+        behind = self._unwritable or self._watcher.fault or slow
+        self._pulse.beat(self.remote.failures.get(identity_of(self.remote.top), refusal), behind, self.local.scanned_s)
 
     # ---- Between passes ----
 
@@ -190,16 +220,19 @@ class Engine:
             log.warning("a program wrote to a file while it was being replaced; that version is now %r", place)
             self._on_local([TOP])
 
+    async def _keep_beating(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            self._beat()
+
     async def _keep_house(self) -> None:
-        scanned_at = system.now()
         while True:
             await asyncio.sleep(2 * LINGER_S)
             self._folder.check_present()
             with suppress(OSError, UnwritableError):
                 await self._clear_replaced()
-            if system.now() > scanned_at + RESCAN_S:
-                scanned_at = system.now()
-                self._on_local([TOP])
+            if self._unwritable or self.local.exclusions.requests():
+                self._woken.set()
 
 
 def _agreement(step: Step) -> Synced | None:

@@ -1,26 +1,34 @@
-"""Which paths are left out, on both sides."""
+"""Which paths the lists leave out, on both sides: the member's `.tenfoldignore`, and the default patterns.
 
+The list is synced like any file, so two members can change it at once. Its conflict copies then count too, until
+someone has merged them. No list is ever left out, or one that was wrong could not be mended from elsewhere.
+"""
+
+import copy
 import functools
+import os
+import stat
+from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 
-from pathspec import GitIgnoreSpec
-
-from tenfold.client.directory.names import fold
-from tenfold.config.text import read_text
-from tenfold.errors import BadInputError
+from tenfold.frontends.sync.patterns import Patterns
 from tenfold.frontends.sync.trees import name_of
 
 OWN_FOLDER = ".tenfold-sync"
 IGNORE_FILE = ".tenfoldignore"
+MAX_LIST_BYTES = 250_000
+DEFAULT = "a default rule"
 
-DEFAULTS = r"""
+_DEFAULTS = rb"""
 *~
+!*~/
 *.tmp
 .*.sw[a-p]
 .*.swx
-4913
 .#*
 \#*#
+!\#*#/
 .~*
 ~$*
 .*.kate-swp
@@ -36,29 +44,79 @@ Thumbs.db
 desktop.ini
 .fuse_hidden*
 .nfs????????*
+.tenfold-sync
 /.Trash-*/
 /lost+found/
 /$RECYCLE.BIN/
 /System Volume Information/
 """
+_DEFAULT_PATTERNS = Patterns(_DEFAULTS)
+
+Lists = Mapping[str, bytes | str]
+"""By name, each list's content, or else a text that says why it cannot be used."""
+
+
+def is_list(path: str) -> bool:
+    return path == IGNORE_FILE or (path.startswith(f"{IGNORE_FILE} (conflict from ") and "/" not in path)
+
+
+def is_temporary(path: str, is_directory: bool) -> bool:
+    """Whether the defaults name it, as they do what programs make on the way to another name."""
+    return bool((rule := _DEFAULT_PATTERNS.match(path, is_directory)) and rule.leaves_out)
+
+
+def read_lists(top: Path) -> Lists:
+    lists: dict[str, bytes | str] = {}
+    for name in sorted(filter(is_list, os.listdir(top))):
+        try:
+            with suppress(FileNotFoundError):
+                if stat.S_ISLNK(mode := os.lstat(top / name).st_mode):
+                    lists[name] = "it is a symlink, which is never followed"
+                elif stat.S_ISREG(mode):
+                    with open(top / name, "rb") as file:
+                        data = file.read(MAX_LIST_BYTES + 1)
+                    lists[name] = data if len(data) <= MAX_LIST_BYTES else f"it is over {MAX_LIST_BYTES // 1000} kB"
+        except OSError as error:
+            lists[name] = f"it cannot be read: {error.strerror}"
+    return lists
 
 
 class Rules:
-    """The default patterns, then the member's, in the syntax of `.gitignore`."""
+    """It never changes, so whoever has the same object as before needs no new answers."""
 
-    def __init__(self, text: str = "") -> None:
-        self.text = text
-        try:
-            self._spec = GitIgnoreSpec.from_lines((DEFAULTS + fold(text)).splitlines())
-        except ValueError as error:
-            raise BadInputError(str(error)) from None
-        self.leaves_out = functools.lru_cache(1 << 19)(self._leaves_out)
+    def __init__(self, lists: Lists | None = None) -> None:
+        self.lists = lists or {}
+        self.kept: frozenset[str] = frozenset()
+        """The paths that stay out though no list says so any more. See `exclusions.py`."""
+        self._patterns = {name: Patterns(data) for name, data in self.lists.items() if isinstance(data, bytes)}
+        self.warnings = [f"{name}: {fault}" for name, patterns in self._patterns.items() for fault in patterns.faults]
+        self.fault = (
+            f"{why}; until it is mended, nothing new is sent"
+            if isinstance(why := self.lists.get(IGNORE_FILE), str)
+            else ""
+        )
+        self.rule_for = functools.lru_cache(1 << 19)(self._rule_for)
 
-    def reread(self, folder: Path) -> "Rules":
-        """This same object, unless the member's list has changed."""
-        path = folder / IGNORE_FILE
-        text = read_text(path) if path.is_file() else ""
-        return self if text == self.text else Rules(text)
+    def keeping(self, kept: frozenset[str]) -> "Rules":
+        if kept == self.kept:
+            return self
+        rules = copy.copy(self)
+        rules.kept = kept
+        return rules
 
-    def _leaves_out(self, path: str, is_directory: bool) -> bool:
-        return name_of(path).lower() == OWN_FOLDER or self._spec.match_file(path + "/" * is_directory)
+    def leaves_out(self, path: str, is_directory: bool) -> bool:
+        return path in self.kept or bool(self.rule_for(path, is_directory))
+
+    def _rule_for(self, path: str, is_directory: bool) -> str:
+        """The rule that leaves it out, as a member is told of it. Empty if none does."""
+        if name_of(path).lower() == OWN_FOLDER:
+            return f"{DEFAULT}: {OWN_FOLDER}"
+        if is_list(path):
+            return ""
+        taken_in = False
+        for name, patterns in self._patterns.items():
+            if (rule := patterns.match(path, is_directory)) and rule.leaves_out:
+                return f"{name}, line {rule.number}: {rule.line[:200]}"
+            taken_in |= bool(rule)
+        rule = None if taken_in else _DEFAULT_PATTERNS.match(path, is_directory)
+        return f"{DEFAULT}: {rule.line}" if rule and rule.leaves_out else ""

@@ -150,7 +150,7 @@ class _Side:
         sources = {(self.was[path].kind, self.was[path].identity): path for path in sorted(self.gone)}
         for path in sorted(self.unlike):
             node = self.tree[path]
-            new = node.identity and path not in self.was and node.skip != LEFT_OUT
+            new = node.identity and path not in self.was
             if new and (source := sources.pop((node.kind, node.identity), None)):
                 yield source, path
 
@@ -252,6 +252,8 @@ class _Planning:
         own = [(source, to, self._here, self._there) for source, to in self._own_moves()]
         for source, to, side, other in own + sorted(found, key=lambda move: move[:2]):
             was, old, new = other.was[source], other.tree.get(source), other.tree.get(to)
+            if to in self._left_out and not old:
+                continue  # Neither side has it any more. Until then it is held, since it has not been deleted.
             # The grid has both names after a move that was cut off, and then the move is repeated.
             to_do = old and old.kind is was.kind and not new
             to_do = to_do or (other is self._there and _is_same(old, was) and _is_same(new, was))

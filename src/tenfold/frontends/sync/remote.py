@@ -251,7 +251,7 @@ class RemoteTree:
             if identity in self._deleted and path != TOP:
                 self._stale.add(nodes[parent_of(path)].identity)  # Only the directory can say what has become of it.
             if skip := LEFT_OUT if (path, entry.cap) in self._side_files else _reason_to_skip(path, entry, rules):
-                nodes[path] = Remote(entry.kind, skip=skip)
+                nodes[path] = Remote(entry.kind, identity=identity if skip == LEFT_OUT else "", skip=skip)
                 continue
             entries[path] = entry
             if identity in self.failures:
@@ -272,7 +272,7 @@ class RemoteTree:
                 caps[identity] = entry.cap
         if not unlisted:
             self.nodes, self.entries, self.caps, self._outdated = nodes, entries, caps, False
-            self._paths = {node.identity: path for path, node in nodes.items()}
+            self._paths = {node.identity: path for path, node in nodes.items() if node.skip != LEFT_OUT}
             self._deleted.clear()
             for table in self._listings, self.stats, self.failures, self._revivals:
                 for identity in table.keys() - caps.keys():

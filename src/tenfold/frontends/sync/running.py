@@ -2,19 +2,21 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath
 from tenfold.client.directory.rows import Presence, presence
-from tenfold.errors import BadInputError, DeletedError, NotFoundError, UnavailableError
+from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.frontends.sync.engine import RETRY_S, Engine
 from tenfold.frontends.sync.folder import Folder, MissingError, mark_of
+from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.share import ElsewhereError
 from tenfold.frontends.sync.status import CHECKING, Status, describe, write_status
@@ -28,19 +30,20 @@ LOOK_S = 1.0
 
 async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int]:
     """Returns what is left, and the exit code that goes with it."""
-    trail = await _locate(place)
-    with closing(Folder(top, grid.folder)) as folder:
+    trail = await _locate_unless_known(place, top, grid.folder)
+    with _opened(top, grid.folder) as folder:
+        trail = trail or await _locate(place)
         await _bind(folder, place, trail[-1])
         return await Engine(grid, place, trail, folder).once()
 
 
 async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], None]) -> None:
     """Until it is cancelled. It outlasts the loss of the network, and of the folder."""
-    known = grid.folder and mark_of(top, grid.folder).exists()
-    trail = None if known else await _locate(place)  # A mistyped command should leave nothing behind.
+    trail = await _locate_unless_known(place, top, grid.folder)
     while True:
         try:
-            with closing(Folder(top, grid.folder)) as folder:
+            with _opened(top, grid.folder) as folder:
+                Pulse(top).beat(behind=LOOKING)
                 with suppress(OSError):  # The last run's status no longer holds.
                     write_status(top, Status(waiting={TOP: CHECKING}))
                 trail = trail or await _locate_patiently(place, folder, grid.folder)
@@ -58,6 +61,23 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
         await asyncio.sleep(LOOK_S)
         while not (top / OWN_FOLDER).is_dir():
             await asyncio.sleep(LOOK_S)
+
+
+@contextmanager
+def _opened(top: Path, home: Path | None) -> Iterator[Folder]:
+    """Its status keeps the reason why syncing ended, unless that was a slip in the command."""
+    with closing(Folder(top, home)) as folder:
+        try:
+            yield folder
+        except TenfoldError as error:
+            if not isinstance(error, BadInputError | MissingError):
+                Pulse(top).beat(error)
+            raise
+
+
+async def _locate_unless_known(place: GridPath, top: Path, home: Path | None) -> list[Cap] | None:
+    """A mistyped command should leave nothing behind."""
+    return None if home and mark_of(top, home).exists() else await _locate(place)
 
 
 async def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
@@ -101,6 +121,8 @@ async def _locate_patiently(place: GridPath, folder: Folder, private: Path | Non
                 log.warning("%s; trying again", error)
             told = True
             folder.check_present()
-            await asyncio.to_thread(local.scan, [TOP])
-            write_status(folder.top, describe(local.nodes, folder.record.synced, {}, {TOP: str(error)}))
+            Pulse(folder.top).beat(error)
+            with suppress(OSError, UnwritableError):
+                await asyncio.to_thread(local.scan, [TOP])
+                write_status(folder.top, describe(local, {}, folder.record.synced, {}, {TOP: str(error)}))
         await asyncio.sleep(RETRY_S)

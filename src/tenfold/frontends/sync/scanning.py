@@ -13,7 +13,9 @@ from tenfold.client.local.source import check_size
 from tenfold.errors import BadInputError
 from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.content import digest_of, stamp_of
-from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules
+from tenfold.frontends.sync.displaced import Displaced
+from tenfold.frontends.sync.exclusions import Exclusions
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.system import identity_of, is_open_for_writing
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
@@ -27,6 +29,7 @@ from tenfold.frontends.sync.trees import (
     name_of,
     parent_of,
 )
+from tenfold.frontends.sync.watching import Watcher
 
 SETTLED_NS = 3 * 10**9
 """Two writes this close may get one timestamp. FAT's are 2 s apart."""
@@ -44,16 +47,25 @@ class LocalTree:
         synced: Mapping[str, Synced],
         private: Path | None = None,
         is_being_written: Callable[[str], bool] = is_open_for_writing,
+        watcher: Watcher | None = None,
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
         self.nodes: dict[str, Local] = {}
-        self.rules = Rules()
+        self.exclusions = Exclusions(top, synced)
+        self.displaced = Displaced(synced, self.nodes, self.on_disk)
+        self.scanned_s = 0.0
+        """When the last full scan began."""
+        self._watcher = watcher or Watcher(top)
         self.files_read = 0
         self._synced = synced
         self._private = os.path.realpath(private) if private else None
         self._names: dict[str, dict[str, str]] = {}
         """For each directory that was entered, its names as the disk spells them, by their form NFC."""
         self._device = 0
+
+    @property
+    def rules(self) -> Rules:
+        return self.exclusions.rules
 
     def on_disk(self, path: str) -> str:
         steps = [(parent_of(at), name_of(at)) for at in (path, *above(path)) if at]
@@ -87,13 +99,23 @@ class LocalTree:
             raise BadInputError("it holds this device's own folder, and so keeps its name here")
 
     def scan(self, paths: Iterable[str]) -> None:
-        """Looks again at these paths and all under them."""
+        """Looks again at these paths and all under them. Raises `UnwritableError` if what is left out is not noted."""
+        began_s, wanted = time.time(), set(map(self._first_unknown, paths)) if self._names else {TOP}
+        self.displaced.hide()
         try:
-            rules = self.rules.reread(self.top)
-        except (BadInputError, OSError) as error:
-            return self._skip(TOP, f"nothing is synced until {IGNORE_FILE} can be used: {error}")
-        wanted = set(map(self._first_unknown, paths)) if rules is self.rules and self._names else {TOP}
-        self.rules = rules
+            self._scan(wanted := {TOP} if self.exclusions.begin() else wanted)
+            while self.exclusions.begin():  # A line may have been added for something that the scan then came upon.
+                self._scan(wanted := {TOP})
+        except OSError as error:
+            self._skip(TOP, _unreadable(error))
+        self.exclusions.end(self.nodes)
+        self.displaced.show(afresh=TOP in wanted)
+        if TOP in wanted:
+            self.scanned_s = began_s
+            self._watcher.scanned_all()
+        self.exclusions.save()
+
+    def _scan(self, wanted: set[str]) -> None:
         if TOP in wanted:
             with suppress(OSError):  # Listing it then fails too.
                 self._device = os.stat(self.top).st_dev
@@ -116,7 +138,7 @@ class LocalTree:
         waiting = [(top, only)]
         while waiting:
             directory, only = waiting.pop()
-            place = self.on_disk(directory)
+            self._watcher.enter(directory, place := self.on_disk(directory))
             try:
                 listed = os.listdir(place)
             except OSError as error:
@@ -151,14 +173,17 @@ class LocalTree:
             if (mode := stat.S_IFMT(found.st_mode)) not in _KINDS:
                 return Local(kind, skip=LEFT_OUT)  # A socket, pipe or device has no content.
             kind = _KINDS[mode]
-            left_out = self.rules.leaves_out(path, kind is Kind.DIRECTORY) or place == self._private
-            if left_out or (kind is Kind.FILE and databases.is_companion(place)):
+            if place == self._private or (kind is Kind.FILE and databases.is_companion(place)):
                 return Local(kind, skip=LEFT_OUT)
-            stamp = stamp_of(found)
             known = self.nodes.get(path) or ((was := self._synced.get(path)) and was.local)
-            if known and known.settled and known.stamp == stamp:
+            known = known if known and known.settled and known.stamp == stamp_of(found) else None
+            identity = known.identity if known else identity_of(place, found)
+            if self.exclusions.judge(path, kind is Kind.DIRECTORY, identity, found.st_ctime_ns, self.nodes):
+                return Local(kind, identity=identity, skip=LEFT_OUT)
+            if self.rules.fault and path not in self._synced and not is_list(path):
+                raise BadInputError(f"it is new, and waits until {IGNORE_FILE} can be used")
+            if known:
                 return known
-            identity = identity_of(place, found)
             clean_name(name_of(path))
             return self._read(place, found, kind, identity)
         except FileNotFoundError:
@@ -186,12 +211,15 @@ class LocalTree:
     def _skip(self, directory: str, reason: str) -> None:
         identity = self.nodes[directory].identity if directory in self.nodes else ""
         self._drop(directory)
+        self._watcher.leave(directory)
         self.nodes[directory] = Local(Kind.DIRECTORY, identity=identity, skip=reason)
 
     def _drop(self, top: str) -> None:
         waiting = [top]
         while waiting:
             self.nodes.pop(path := waiting.pop(), None)
+            if path in self._names:
+                self._watcher.leave(path)
             waiting += (child_of(path, name) for name in self._names.pop(path, ()))
 
 

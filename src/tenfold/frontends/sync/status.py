@@ -9,13 +9,17 @@ import msgspec
 from tenfold.base import system
 from tenfold.client.directory.entry import Kind
 from tenfold.errors import BadInputError
+from tenfold.frontends.sync.displaced import moved_out
 from tenfold.frontends.sync.folder import CONFLICT, LOCK_FILE
-from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.health import LOOKING, Health, State, printable, read_health
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER
 from tenfold.frontends.sync.planner import Do, has_changed
-from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, is_within
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Remote, Synced, is_within
 
 CHECKING = "check both sides"
 _FILE = "status.json"
+_NO_RULE = "it is a socket, a pipe, a database's side file, or this device's own folder"
 
 
 class Status(msgspec.Struct):
@@ -26,8 +30,19 @@ class Status(msgspec.Struct):
     """The conflict copies in the folder, whichever device made them."""
     problems: dict[str, str] = {}
     """Why something could not be done, by path. The empty path is the whole folder."""
+    left_out: dict[str, str] = {}
+    """By which rule, by path."""
+    kept_out: dict[str, str] = {}
+    """What no rule leaves out any more, and stays out until it is released. With the rule that once did."""
+    warnings: list[str] = []
     time_s: int = 0
     running: bool = False
+    state: State = State.BEHIND
+    """This and the rest come from `with_health`."""
+    cause: str = ""
+    last_contact_s: int = 0
+    last_check_s: int = 0
+    """Every file on both sides has been checked since then. 0 means never, as for the last contact."""
 
 
 def write_status(top: Path, status: Status) -> None:
@@ -46,31 +61,76 @@ def read_status(top: Path) -> Status:
             system.lock_or_raise(lock.fileno())
         except OSError:
             status.running = True
-    return status
+    return with_health(status, read_health(top, running=status.running))
+
+
+def with_health(status: Status, health: Health) -> Status:
+    """A program that looks only at `waiting` and `problems` learns of the whole folder's trouble too."""
+    state, cause, waiting, problems = health.state, health.cause, status.waiting, status.problems
+    if cause == LOOKING:
+        waiting = waiting or {TOP: CHECKING}
+    elif cause:
+        problems = problems or {TOP: cause}
+    elif problems or waiting:
+        counts = {"failed": len(problems), "waiting": len(waiting)}
+        state, cause = State.BEHIND, ", ".join(f"{count} {what}" for what, count in counts.items() if count)
+    return msgspec.structs.replace(
+        status,
+        waiting=waiting,
+        problems=problems,
+        time_s=max(status.time_s, health.time_s),
+        state=state,
+        cause=cause,
+        last_contact_s=health.contact_s,
+        last_check_s=health.checked_s,
+    )
 
 
 def describe(
-    local: Mapping[str, Local], synced: Mapping[str, Synced], waits: dict[str, str], problems: dict[str, str]
+    tree: LocalTree,
+    remote: Mapping[str, Remote],
+    synced: Mapping[str, Synced],
+    waits: dict[str, str],
+    problems: dict[str, str],
 ) -> Status:
     """Adds what the folder shows. A change there waits even while the grid is out of reach, and no step is planned."""
-    files, conflicts, unsent = 0, [], dict.fromkeys(synced.keys() - local.keys(), Do.REMOVE_REMOTE.value)
+    local, rules, gone = tree.nodes, tree.rules, synced.keys() - tree.nodes.keys()
+    files, conflicts, unsent = 0, [], dict.fromkeys(gone, Do.REMOVE_REMOTE.value)
     for path, node in local.items():
+        if CONFLICT.search(path):
+            conflicts.append(printable(path))
         if not node.skip:
             files += node.kind is Kind.FILE
             if path and problems and has_changed(node, synced[path].local if path in synced else None):
                 unsent[path] = Do.SEND.value
-            if CONFLICT.search(path):
-                conflicts.append(path)
     waits = {path: what for path, what in unsent.items() if is_within(path, problems)} | waits
+    for path, to in moved_out(local, {path: synced[path].local for path in gone}).items():
+        waits[path] = f"it was moved to {to!r}, which is left out, so it stays on the grid until either is deleted"
+    for path, to in moved_out(remote, {path: synced[path].remote for path in synced.keys() - remote.keys()}).items():
+        waits[path] = f"it was moved on the grid to {to!r}, which is left out, so it stays here until either is deleted"
     problems = problems | {path: node.skip for path, node in local.items() if node.skip not in ("", LEFT_OUT)}
+    if rules.fault:
+        problems[IGNORE_FILE] = rules.fault
+    out = {path: node.kind for side in (remote, local) for path, node in side.items() if node.skip == LEFT_OUT}
+    out = {path: kind for path, kind in out.items() if path != OWN_FOLDER and path not in tree.displaced.found}
+    kept = {path: rule for path, rule in tree.exclusions.kept().items() if path in out}
+    left_out = {path: rules.rule_for(path, kind is Kind.DIRECTORY) or _NO_RULE for path, kind in out.items()}
     return Status(
         files,
-        {_printable(path): what for path, what in sorted(waits.items()) if path not in problems},
+        _in_order({path: what for path, what in waits.items() if path not in problems}),
         sorted(conflicts),
-        {_printable(path): _printable(why) for path, why in sorted(problems.items())},
+        _in_order(problems),
+        _in_order({path: rule for path, rule in left_out.items() if path not in kept}),
+        _in_order(kept),
+        list(map(printable, rules.warnings)),
     )
 
 
-def _printable(text: str) -> str:
-    """A local name may be bytes that are not UTF-8."""
-    return text.encode(errors="backslashreplace").decode()
+def warnings_of(status: Status) -> set[str]:
+    """What a running process says as it comes up."""
+    kept = dict.fromkeys(status.kept_out, "it stays out until 'tenfold sync --release' lets it in")
+    return {*status.warnings, *(f"{path!r}: {why}" if path else why for path, why in (kept | status.problems).items())}
+
+
+def _in_order(texts: Mapping[str, str]) -> dict[str, str]:
+    return {printable(path): printable(text) for path, text in sorted(texts.items())}

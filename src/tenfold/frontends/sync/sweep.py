@@ -12,7 +12,9 @@ from tenfold.errors import DeletedError, TenfoldError
 from tenfold.format.caps import Cap
 from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Header
+from tenfold.frontends.sync.health import Pulse
 from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.wire.messages import Look, Report
 
 GAP_S = 0.87
@@ -30,8 +32,8 @@ RETRY_S = 1.0, 20.0
 class Sweep:
     """`wake` is called when there is something to read."""
 
-    def __init__(self, remote: RemoteTree, wake: Callable[[], None], is_idle: Callable[[], bool]) -> None:
-        self._remote, self._wake, self._is_idle = remote, wake, is_idle
+    def __init__(self, remote: RemoteTree, wake: Callable[[], None], is_idle: Callable[[], bool], pulse: Pulse) -> None:
+        self._remote, self._wake, self._is_idle, self._pulse = remote, wake, is_idle, pulse
         self._peers = remote.grid.peers
         self._random = self._peers.host.random
         self._salt = self._random.getrandbits(256)
@@ -42,16 +44,21 @@ class Sweep:
 
     async def _go_round(self) -> None:
         while True:
+            if not self._rest:
+                self._pulse.begin_round()
             lap = self.next_lap()
             await asyncio.sleep(max(GAP_S, LEAST_LAP_S - len(lap) * GAP_S))
             for identity in lap:
                 await asyncio.gather(self._visit(identity), asyncio.sleep(GAP_S))
+            if lap and not self._rest and not self._remote.failures:
+                self._pulse.end_round()
 
     def next_lap(self) -> list[str]:
         """Shuffled, so that several devices look at different files. The first to find a change announces it."""
         stats = self._remote.stats
         by_age = sorted(stats, key=lambda identity: -stats[identity].modified_ns)
         if len(by_age) <= LAP:
+            self._rest = []
             return sorted(by_age, key=self._place)
         self._rest = self._rest or sorted(by_age, key=self._place)
         lap, self._rest = self._rest[: LAP - RECENT], self._rest[LAP - RECENT :]
@@ -111,6 +118,8 @@ class Sweep:
         report = await self._peers.ask(key, Look(holders.stamp, cap.index), GAP_S * 3)
         if not isinstance(report, Report):
             return []
+        if sum(not self._peers.link(holder).down for holder in holders.servers) >= WRITE_QUORUM:
+            self._pulse.heard()
         self._peers.groups.learn(cap.index, key, report.standing)
         try:
             statements = [self._peers.verified(raw, cap.index) for raw, _ in report.copies]

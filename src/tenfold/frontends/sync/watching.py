@@ -1,56 +1,118 @@
-"""Hearing from the operating system which local paths have changed."""
+"""When to scan what: the paths that the system says have changed, and everything as often as it cannot be trusted.
+
+The scan says which directories to watch, just before it lists each. So exactly what is synced is watched, and no change
+falls between the two.
+"""
 
 import asyncio
-import logging
-import os
+import errno
 from collections.abc import Callable, Iterable
+from contextlib import closing
 from pathlib import Path
 
-import watchfiles
-
-from tenfold.client.directory.names import fold
+from tenfold.base import system, waiting
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.notifiers import NATIVE, Notifier
 from tenfold.frontends.sync.trees import TOP
 
-log = logging.getLogger(__name__)
-
-QUIET_MS, LONGEST_MS = 100, 1000
+QUIET_S, LONGEST_S = 0.1, 1.0
 """Changes are passed on after this much quiet, by when an editor has done its renaming, or else after this long."""
-FLOOD = 4000
-"""Among so many changes at once, the system may have dropped some."""
-UNWATCHED_S = 10.0
+TRUSTED_S, DOUBTED_S, FAILED_S = 300.0, 30.0, 10.0
+"""From one full scan's end to the next. No system reports every change, such as those made through a memory map."""
+_LIMITS: dict[int | None, str] = {
+    errno.ENOSPC: "the system has run out of watches; raise fs.inotify.max_user_watches",
+    errno.EMFILE: "the system has run out of watchers; raise fs.inotify.max_user_instances",
+}
 
 
-async def watch(top: Path, on_changes: Callable[[Iterable[str]], None]) -> None:
-    """For ever. While the folder cannot be watched, all of it is passed on every few seconds."""
-    complained = ""
-    while True:
-        try:
-            await _watch(top, on_changes)
-        except (OSError, RuntimeError) as error:  # Such as the limit on watches, or a name that is not UTF-8.
-            if complained != (complained := str(error)):
-                log.warning("the folder cannot be watched, so it is scanned every %d s: %s", UNWATCHED_S, error)
+class Watcher:
+    """It does nothing until it is run."""
+
+    def __init__(self, top: Path, kind: type[Notifier] = NATIVE) -> None:
+        self._top, self._kind = top, kind
+        self._notifier: Notifier | None = None
+        self._failures: dict[str, str] = {}
+        """Why a directory is not watched, by its path."""
+        self._changed: set[str] = set()
+        self._heard = asyncio.Event()
+        self._heard_at = 0.0
+        self._scanned_at: float | None = None
+        """None while a full scan is wanted or under way."""
+
+    @property
+    def fault(self) -> str:
+        """Why changes are being missed now, if they are."""
+        why = min(list(self._failures.values()), default="")
+        return why and f"changes in the folder are found only by a scan every {FAILED_S:.0f} s: {why}"
+
+    @property
+    def doubt(self) -> str:
+        why = self._notifier.doubt if self._notifier else ""
+        return why and f"the folder is scanned every {DOUBTED_S:.0f} s, because {why}"
+
+    # ---- For the scan ----
+
+    def enter(self, path: str, place: str) -> None:
+        if notifier := self._notifier:
+            try:
+                notifier.enter(path, place)
+                self._failures.pop(path, None)
+            except OSError as error:
+                self._failures[path] = _explain(error)
+
+    def leave(self, path: str) -> None:
+        if notifier := self._notifier:
+            notifier.leave(path)
+            self._failures.pop(path, None)
+
+    def scanned_all(self) -> None:
+        self._scanned_at = system.now()
+
+    # ---- Passing changes on ----
+
+    async def run(self, on_changes: Callable[[Iterable[str]], None]) -> None:
+        while True:
+            try:
+                notifier = self._kind(self._top, self._on_change)
+            except OSError as error:
+                self._failures = {TOP: _explain(error)}
+            else:
+                with closing(notifier):
+                    self._notifier, self._failures = notifier, {}
+                    self._ask_for_all(on_changes)
+                    while notifier.is_alive():
+                        await self._pass_on(on_changes)
+                self._notifier, self._failures = None, {TOP: "the system has stopped watching it"}
+            self._ask_for_all(on_changes)
+            while not self._is_scan_due():
+                await asyncio.sleep(LONGEST_S)
+
+    async def _pass_on(self, on_changes: Callable[[Iterable[str]], None]) -> None:
+        await waiting.wait(self._heard, LONGEST_S)
+        latest = system.now() + LONGEST_S
+        while (left_s := min(self._heard_at + QUIET_S, latest) - system.now()) > 0.001:
+            await asyncio.sleep(left_s)
+        self._heard.clear()
+        changed, self._changed = self._changed, set()
+        if changed:
+            on_changes(changed)
+        if self._is_scan_due():
+            self._ask_for_all(on_changes)
+
+    def _ask_for_all(self, on_changes: Callable[[Iterable[str]], None]) -> None:
+        self._scanned_at = None
         on_changes([TOP])
-        await asyncio.sleep(UNWATCHED_S)
+
+    def _is_scan_due(self) -> bool:
+        pause_s = FAILED_S if self._failures else DOUBTED_S if self.doubt else TRUSTED_S
+        return self._scanned_at is not None and system.now() > self._scanned_at + pause_s
+
+    def _on_change(self, path: str) -> None:
+        if path.partition("/")[0] != OWN_FOLDER:
+            self._changed.add(path)
+            self._heard_at = system.now()
+            self._heard.set()
 
 
-async def _watch(top: Path, on_changes: Callable[[Iterable[str]], None]) -> None:
-    started, start = False, os.path.join(top, "")
-    async for changes in watchfiles.awatch(
-        top,
-        watch_filter=None,
-        debounce=LONGEST_MS,
-        step=QUIET_MS,
-        rust_timeout=LONGEST_MS,
-        yield_on_timeout=True,
-        ignore_permission_denied=True,
-    ):
-        if not started or len(changes) > FLOOD:
-            started = True  # Only now is it certain that the watch has begun.
-            on_changes([TOP])
-            continue
-        # A directory that a symlink leads to may be reported under the symlink's name.
-        places = (os.path.join(os.path.realpath(os.path.dirname(at)), os.path.basename(at)) for _, at in changes)
-        paths = {fold(place.removeprefix(start).replace(os.sep, "/")) for place in places if place.startswith(start)}
-        if paths := {path for path in paths if not path.startswith(f"{OWN_FOLDER}/")}:
-            on_changes(paths)
+def _explain(error: OSError) -> str:
+    return _LIMITS.get(error.errno) or f"it cannot be watched: {error.strerror or error}"

@@ -1,0 +1,170 @@
+"""What this device has left out stays out, until its member releases it here.
+
+Colleagues can change the list, and rename the directories that its lines name. Neither may send what a member kept
+back. So each thing that a list leaves out is noted in a file, before any step is taken, and is known again:
+
+- by its path, however it is saved or made anew;
+- by its identity, wherever it is moved, unless it takes a name that is synced, which is how programs save;
+- by the path that it had before a directory above it was renamed.
+
+What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
+has a temporary name, such as `*.tmp`, which is never noted while it is listed, since it is meant to get another.
+"""
+
+import os
+import time
+from collections.abc import Container, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tenfold.client.directory.entry import Kind
+from tenfold.config.private import write_private
+from tenfold.errors import TenfoldError
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
+from tenfold.frontends.sync.record import UnwritableError
+from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, child_of, is_within, name_of, parent_of
+
+MOST_GONE = 10_000
+"""Of the things that are no longer there and that the list still names, so many are remembered."""
+_FILE, _RELEASES = "left-out", "release-*"
+
+
+class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    identity: str
+    parent: str
+    """The identity of the directory that it is in."""
+    is_directory: bool
+    rule: str
+    """The last that left it out."""
+
+
+class _Stored(msgspec.Struct):
+    lists: dict[bytes, bytes] = {}
+    exclusions: dict[bytes, Exclusion] = {}
+
+
+def ask_to_release(top: Path, path: str) -> None:
+    """The process that syncs the folder takes this up, now or when it starts."""
+    write_private(top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex()), os.fsencode(path))
+
+
+class Exclusions:
+    """A scan calls `begin`, then `judge` for each thing, directories before what they hold, and then `end`."""
+
+    def __init__(self, top: Path, synced: Mapping[str, Synced]) -> None:
+        self._top, self._file, self._synced = top, top / OWN_FOLDER / _FILE, synced
+        try:
+            stored = msgspec.msgpack.decode(self._file.read_bytes(), type=_Stored)
+        except FileNotFoundError:
+            stored = None
+        except msgspec.DecodeError:
+            raise TenfoldError(
+                f"{self._file} is damaged. See that {IGNORE_FILE} has all that must stay out, and then delete it"
+            ) from None
+        self.rules = Rules({os.fsdecode(name): data for name, data in stored.lists.items()} if stored else {})
+        self._noted = {os.fsdecode(path): one for path, one in stored.exclusions.items()} if stored else {}
+        self._by_identity = {one.identity: path for path, one in self._noted.items() if one.identity}
+        self._places = {was.local.identity: path for path, was in synced.items() if was.local.kind is Kind.DIRECTORY}
+        """Where each directory was when it was last seen, by its identity."""
+        self._places |= {one.parent: parent_of(path) for path, one in self._noted.items() if "/" in path}
+        self._former: Rules | None = None
+        self._has_former, self._changed_ns = bool(stored), 0
+        self._moved: dict[str, str] = {}
+        """Where the directories were that this scan has found in a new place."""
+        self._elsewhere: set[str] = set()
+        """The paths whose things this scan has found under another."""
+        self._released: set[str] = set()
+        self._requests: list[Path] = []
+        self._unsaved = not stored
+        self._outdated = True
+
+    def requests(self) -> list[Path]:
+        return list(self._file.parent.glob(_RELEASES))
+
+    def kept(self) -> dict[str, str]:
+        """The paths that stay out though no list says so, each with the rule that once did."""
+        return {path: self._noted[path].rule for path in self.rules.kept}
+
+    def begin(self) -> bool:
+        """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
+        requests = [request for request in self.requests() if request not in self._requests]
+        for request in requests:
+            self._released.add(path := os.fsdecode(request.read_bytes()))
+            self._note(path, None)
+            self._requests.append(request)
+        if (lists := read_lists(self._top)) == self.rules.lists:
+            return bool(requests)
+        self._former = self._former or (self.rules if self._has_former else None)
+        self.rules, self._changed_ns = Rules(lists), time.time_ns()
+        with suppress(OSError):
+            self._changed_ns = os.lstat(self._top / IGNORE_FILE).st_ctime_ns
+        self._unsaved = self._outdated = True
+        return True
+
+    def judge(self, path: str, is_directory: bool, identity: str, changed_ns: int, nodes: Mapping[str, Local]) -> bool:
+        """Whether it is left out. `nodes` has its directory, and what the last scan made of it."""
+        parent, known = parent_of(path), self._by_identity.get(identity, path)
+        before = child_of(self._moved[parent], name_of(path)) if parent in self._moved else path
+        if rule := self.rules.rule_for(path, is_directory):
+            self._released.discard(path)
+            if known == path and path not in self._noted and is_temporary(path, is_directory):
+                return True
+        elif path not in self._released and not is_list(path):
+            was_there = changed_ns < self._changed_ns or (path in nodes and nodes[path].skip == LEFT_OUT)
+            rule = self._earlier_rule(path, before, known, is_directory, was_there)
+        self._elsewhere.update({known} - {path})
+        if rule:
+            self._note(path, Exclusion(identity, nodes[parent].identity, is_directory, rule))
+        elif is_directory:
+            if (before := self._places.get(identity, before)) != path:
+                self._moved[path] = before
+            self._places[identity] = path
+        return bool(rule)
+
+    def _earlier_rule(self, path: str, before: str, known: str, is_directory: bool, was_there: bool) -> str:
+        for at in (path,) if path in self._synced else (path, before, known):
+            if at in self._noted:
+                return self._noted[at].rule
+        if path in self._synced or before in self._synced or (before == path and not self._former):
+            return ""
+        if self._former and was_there and not is_within(path, self._released):
+            return self._former.rule_for(before, is_directory) or self.rules.rule_for(before, is_directory)
+        return self.rules.rule_for(before, is_directory)
+
+    def end(self, present: Container[str]) -> None:
+        for path in self._elsewhere:
+            if path in self._noted and path not in present:
+                self._note(path, msgspec.structs.replace(self._noted[path], identity=""))
+        self._former, self._has_former, self._moved, self._elsewhere = None, True, {}, set()
+        if self._outdated:
+            listed = {path for path, one in self._noted.items() if self.rules.rule_for(path, one.is_directory)}
+            self.rules, self._outdated = self.rules.keeping(frozenset(self._noted.keys() - listed)), False
+            for path in [path for path in self._noted if path in listed and path not in present][:-MOST_GONE]:
+                self._note(path, None)
+
+    def save(self) -> None:
+        """Until this has worked, no step may be taken."""
+        try:
+            if self._unsaved:
+                lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
+                stored = _Stored(lists, {os.fsencode(path): one for path, one in self._noted.items()})
+                write_private(self._file, msgspec.msgpack.encode(stored))
+                self._unsaved = False
+            while self._requests:
+                self._requests.pop().unlink(missing_ok=True)
+        except OSError as error:
+            raise UnwritableError(f"{self._file} cannot be written: {error.strerror}") from None
+
+    def _note(self, path: str, new: Exclusion | None) -> None:
+        if (old := self._noted.get(path)) == new:
+            return
+        self._noted.pop(path, None)
+        if old and self._by_identity.get(old.identity) == path:
+            del self._by_identity[old.identity]
+        if new:
+            self._noted[path] = new
+        if new and new.identity:
+            self._by_identity[new.identity] = path
+        self._unsaved = self._outdated = True

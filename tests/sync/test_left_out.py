@@ -1,0 +1,260 @@
+"""What a device has left out stays out, and what becomes left out has not been deleted."""
+
+import os
+import random
+import shutil
+import time
+
+import pytest
+
+from tenfold.frontends.sync.exclusions import ask_to_release
+from tenfold.frontends.sync.scanning import LocalTree
+from tests.live_grid import tenfold as run
+from tests.live_grid import wait_for
+
+LIST = ".tenfoldignore"
+SECRET = b"secret"
+
+
+def sync(*devices):
+    for device in devices:
+        device.once()
+
+
+def save(place, content):
+    """As editors do, which gives it a new identity."""
+    place.with_name("new.tmp").write_bytes(content)
+    place.with_name("new.tmp").rename(place)
+
+
+def test_lines_that_two_members_add_while_apart_both_hold(a, b, on_grid):
+    a.write({LIST: b"build/\n", "x": b"x"})
+    sync(a, b)
+    a.write({LIST: b"build/\n.env\n", ".env": SECRET}), b.write({LIST: b"build/\n*.log\n", "b.log": SECRET})
+    sync(b, a, b)
+    a.write({"later/.env": SECRET})
+    sync(a, b)
+    (copy,) = b.status()["conflicts"]
+    (b / copy).unlink()
+    sync(b, a, b)
+    save(a / ".env", SECRET)
+    sync(a)
+    assert SECRET not in on_grid().values()
+    assert list(a.status()["kept_out"]) == [".env", "later/.env"]
+    said = run("sync", "--status", a.top).text
+    assert "except for 2 kept out" in said and "line 2: .env" in said and "all synced" not in said
+    run("sync", "--release", ".env", cwd=a.top)
+    sync(a, b)
+    assert [path for path, content in b.files().items() if content == SECRET and path != "b.log"] == [".env"]
+
+
+def test_a_colleagues_renames_send_nothing_even_after_the_database_is_lost(a, b, on_grid):
+    a.write({LIST: b"/project/private/\n/project/key\n", "project/x": b"x"})
+    a.write({"project/private/pay": SECRET, "project/key": SECRET})
+    sync(a, b)
+    for old, new in ("project", "renamed"), ("renamed", "again"):
+        (b / old).rename(b / new)
+        sync(b, a)
+        save(a / new / "key", SECRET)
+    for path in a.top.glob(".tenfold-sync/synced.db*"):
+        path.unlink()
+    sync(a)
+    assert on_grid().keys() == {LIST, "again/x"} and (a / "again/private/pay").exists()
+    assert list(a.status()["kept_out"]) == ["again/key", "again/private"]
+    assert "kept out; release that" in run("sync", "--release", a / "again/private/pay", code=2).stderr.decode()
+
+
+def test_a_running_folder_shows_each_rule_and_follows_a_release(a, b):
+    a.write({LIST: b"# Mine\n*.key\n", "a.key": SECRET, "b.key": SECRET, "x~": b"x"})
+    a.start(), b.start()
+    wait_for(lambda: LIST in b.files())
+    rule = f"{LIST}, line 2: *.key"
+    assert a.status()["left_out"] == {"a.key": rule, "b.key": rule, "x~": "a default rule: *~"}
+    assert f"left out a.key: {rule}" in run("sync", "--status", a.top).text
+    assert rule in run("sync", "--release", a / "a.key", code=2).stderr.decode()
+    for wrong in a / "absent", a.home:
+        run("sync", "--release", wrong, code=2)
+    b.write({LIST: b"!*~"})
+    wait_for(lambda: list(a.status()["kept_out"]) == ["a.key", "b.key", "x~"])
+    run("sync", "--release", a / "a.key")
+    a.write({"new.key": b"new"})
+    b.wait_until_it_has({LIST: b"!*~", "a.key": SECRET, "new.key": b"new"})
+
+
+def test_a_line_that_the_member_removes_and_releases_at_once_is_synced(a, on_grid):
+    a.write({LIST: b"data*\n", "data/data.csv": b"1"})
+    sync(a)
+    (a / LIST).unlink()
+    run("sync", "--release", a / "data")
+    sync(a)
+    assert on_grid() == {"data/data.csv": b"1"}
+
+
+@pytest.mark.parametrize("name", ["x.tmp", "x.part"])
+def test_saving_through_a_name_that_is_left_out_is_an_edit(a, on_grid, name):
+    a.write({LIST: b"*.part\n*.tmp\n", "x": b"old", name: b"new", "download.tmp": b"whole"})
+    sync(a)
+    (a / name).rename(a / "x"), (a / "download.tmp").rename(a / "download")
+    sync(a)
+    (a / "x").rename(a / "y")
+    sync(a)
+    assert on_grid() == {LIST: b"*.part\n*.tmp\n", "y": b"new", "download": b"whole"}
+
+
+@pytest.mark.parametrize(
+    "bad", [b"*.[a-Z]", b"build\\", b"*a" * 60 + b"*b", b"caf\xe9", b"[", b"!"], ids=lambda bad: repr(bad[:8])
+)
+def test_a_bad_line_stops_nothing_and_spoils_no_other(a, b, on_grid, bad):
+    files = {LIST: bad + b"\n.env\n", "a" * 200: b"x"}
+    a.write(files | {".env": SECRET})
+    said = a.once()
+    sync(b)
+    assert b.files() == on_grid() == files
+    assert ("line 1" in said) == (bad in (b"build\\", b"caf\xe9", b"["))
+
+
+@pytest.mark.parametrize("fault", ["symlink", "250 kB"])
+def test_a_list_that_cannot_be_used_holds_back_only_new_files_until_it_is_mended_on_the_grid(a, root, on_grid, fault):
+    a.write({"x": b"old"})
+    sync(a)
+    (outside := a.home / "outside").write_text("x\n")
+    (a / LIST).symlink_to(outside) if fault == "symlink" else a.write({LIST: b"x\n" * 130_000})
+    a.write({"x": b"edited", "new": b"new", ".env": SECRET})
+    (root / "theirs").create(b"theirs")
+    assert fault in a.once(code=1)
+    assert on_grid().keys() - {LIST} == {"x", "theirs"} and on_grid()["x"] == b"edited" and (a / "theirs").exists()
+    (root / LIST).remove(), (root / LIST).create(b".env")
+    sync(a)
+    assert on_grid() == {LIST: b".env", "x": b"edited", "theirs": b"theirs", "new": b"new"}
+
+
+def test_a_list_that_leaves_out_everything_can_be_mended_on_the_grid(a, root):
+    (root / LIST).create(b"*"), (root / "x").create(b"x")
+    sync(a)
+    (root / LIST).open().replace(b"*.o")
+    sync(a)
+    assert a.files() == {LIST: b"*.o", "x": b"x"}
+
+
+ALBUM = {LIST: b"/scratch/\n*.old\n", "album/one": b"1", "album/two": b"2", "x": b"x"}
+
+
+def test_ordinary_names_are_not_taken_for_an_editors(a, b):
+    a.write(ALBUM | {"invoices/4913/bill": b"bill"})
+    sync(a, b)
+    (a / "album").rename(a / "album ~remix~")
+    sync(a, b)
+    assert b.files() == a.files() and len(b.files()) == 5
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [("album", "album.tmp"), ("album", "album.old"), ("album", "scratch/a/b"), ("album/one", "one~")]
+)
+def test_what_is_moved_to_where_it_is_left_out_is_not_deleted(a, b, on_grid, old, new):
+    a.write(ALBUM)
+    (a / "scratch/a").mkdir(parents=True)
+    sync(a, b)
+    (a / old).rename(a / new)
+    for _ in range(2):
+        assert f"{old}: it was moved to {new!r}" in a.once(code=1)
+    sync(b)
+    assert b.files() == on_grid() == ALBUM
+    (a / new).rename(a / old)
+    sync(a)
+    assert a.files() == on_grid() == ALBUM
+    (a / old).rename(a / new)
+    a.once(code=1)
+    shutil.rmtree(b / "album")
+    sync(b, a)
+    assert (a / new).exists() and on_grid().keys() == {LIST, "x"}
+
+
+def test_what_is_given_a_left_out_name_on_the_grid_stays_in_the_folder(a, root):
+    a.write(ALBUM)
+    sync(a)
+    (root / "album").rename(root / "album.old")
+    assert "moved on the grid to 'album.old'" in a.once(code=1)
+    assert a.files() == ALBUM
+    shutil.rmtree(a / "album")
+    sync(a)
+    assert (root / "album.old/one").open().read() == b"1"
+
+
+def test_a_move_to_the_desktops_trash_is_a_deletion(a, on_grid):
+    a.write(ALBUM)
+    sync(a)
+    (a / ".Trash-1000/files").mkdir(parents=True)
+    (a / "album").rename(a / ".Trash-1000/files/album")
+    sync(a)
+    assert on_grid().keys() == {LIST, "x"}
+
+
+class Scanned:
+    """A folder with no grid."""
+
+    def __init__(self, top):
+        self.top = top
+        (top / ".tenfold-sync").mkdir()
+        self.restart()
+
+    def restart(self):
+        self.tree = LocalTree(self.top, {})
+
+    def offered(self, *paths):
+        """The contents that would be sent."""
+        self.tree.scan(paths or [""])
+        found = (self.top / path for path, node in self.tree.nodes.items() if not node.skip and path != LIST)
+        return {place.read_bytes() for place in found if place.is_file()}
+
+
+@pytest.mark.parametrize("change", ["list", "rename"])
+def test_what_was_made_just_before_a_change_and_never_scanned_stays_out(tmp_path, change):
+    folder = Scanned(tmp_path)
+    (tmp_path / "project").mkdir(), (tmp_path / LIST).write_text("/project/**/key")
+    folder.offered()
+    (tmp_path / "project/new").mkdir(), (tmp_path / "project/new/key").write_bytes(SECRET)
+    time.sleep(0.02)  # The kernel's clock is coarse.
+    (tmp_path / LIST).write_text("") if change == "list" else (tmp_path / "project").rename(tmp_path / "renamed")
+    assert not folder.offered(LIST, "project", "renamed")
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_in_random_histories_only_a_release_lets_in_what_was_left_out(tmp_path, seed):
+    """Each content is written once. What no list has ever named must be offered, and nothing else."""
+    rng, folder, secret = random.Random(seed), Scanned(tmp_path), set()
+    ever_out, names = set(), (f"n{number}" for number in range(10**6))
+
+    def everything():
+        return sorted(place for place in tmp_path.rglob("n*") if ".tenfold-sync" not in place.parts)
+
+    def contents(place):
+        return {at.read_bytes() for at in (place, *place.rglob("*")) if at.is_file()}
+
+    for _ in range(80):
+        places, luck = everything(), rng.random()
+        place, directory = rng.choice(places or [None]), rng.choice([tmp_path, *filter(os.path.isdir, places)])
+        if luck < 0.25 or not place:
+            (directory / (name := next(names))).write_text(name)
+        elif luck < 0.4:
+            (directory / next(names)).mkdir()
+        elif luck < 0.55:
+            listed = rng.sample(places, min(len(places), rng.randrange(3)))
+            (tmp_path / LIST).write_text("".join(f"/{at.relative_to(tmp_path)}\n" for at in listed))
+            ever_out |= {at for at in listed if not ever_out & set(at.parents) and not {*listed} & {*at.parents}}
+        elif (
+            luck < 0.8
+            and not directory.is_relative_to(place)
+            and not ever_out & {*place.parents, directory, *directory.parents}
+        ):
+            to = place.rename(directory / next(names))
+            ever_out = {to / at.relative_to(place) if at.is_relative_to(place) else at for at in ever_out}
+        elif luck < 0.9 and place.is_file():
+            save(place, place.read_bytes())
+        elif luck < 0.93 and place in ever_out and not any(at.is_relative_to(place) for at in ever_out - {place}):
+            (tmp_path / LIST).write_text("")
+            ask_to_release(tmp_path, str(place.relative_to(tmp_path)))
+            ever_out.remove(place)
+        else:
+            folder.restart()
+        secret = {content for at in ever_out for content in contents(at)}
+        assert folder.offered() == {content for at in everything() for content in contents(at)} - secret
