@@ -50,6 +50,8 @@ class RefusedError(TenfoldError):
     exit_code = 4
     reason = ""
     """The servers' word for it, such as "over-quota", if it was they who refused."""
+    short_bytes = 0
+    """If it is over quota, by how much."""
 
 
 class ConflictError(RefusedError):

@@ -130,7 +130,7 @@ def test_a_new_file_goes_on_where_it_was(member, verb, target, by):
     assert member.has_source_at(place)
     assert (member("tidy").text, notes(member)) == ("", [])
     assert member.has_source_at(place)
-    member("rm", place)
+    member("rm", "--final", place)
     wait_for(lambda: is_empty(member))
 
 
@@ -191,7 +191,7 @@ def test_a_version_that_some_servers_have_does_not_pass_for_the_changed_source(m
     printed, _ = member.finish("put", member.source, *target)
     place = printed or target[0]
     assert member.has_source_at(place)
-    member("rm", place, *(line.split()[0] for line in member("tidy").text.splitlines()))
+    member("rm", "--final", place, *(line.split()[0] for line in member("tidy").text.splitlines()))
     wait_for(lambda: is_empty(member))
 
 

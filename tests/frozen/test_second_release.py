@@ -17,9 +17,9 @@ def test_a_hard_link_keeps_its_file_until_the_last_name_goes(frozen):
     first, second = frozen.linked
     with LiveGrid(frozen.folder) as servers, tenfold.connect_blocking(servers.home) as grid:
         cap = grid.path(first).cap()
-        servers.cli("rm", first)
+        servers.cli("rm", "--final", first)
         assert grid.open(second).read() == b"two names"
-        servers.cli("rm", second)
+        servers.cli("rm", "--final", second)
         with pytest.raises(tenfold.NotFoundError, match="deleted"):
             grid.open(cap).read()
 

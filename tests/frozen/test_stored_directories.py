@@ -24,6 +24,7 @@ def test_old_entries_are_moved_linked_and_freed(frozen):
         assert grid.path("home:notes.txt").entry().mode == 0o640
         assert grid.open("home:été/many/again").stat().size == sparse_bytes
         servers.cli("rm", "-r", "home:été", "home:notes.txt")
+        servers.cli("trash", "empty", "home:")
         assert servers.cli("ls", "home:").text.splitlines() == ["empty", "ledger", "link 03"]
         for place in ("home:sparse", "home:été/notes.txt"):
             with pytest.raises(tenfold.NotFoundError):

@@ -10,6 +10,7 @@ from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.chores import Chores
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.guesses import Guesses
+from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, UnavailableError
@@ -81,7 +82,8 @@ class MemoryFile:
 
     def _header(self):
         section, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
-        return SimpleNamespace(index=index, version=self._state()[1], section=lambda _: section, modified_us=0)
+        data, version = self._state()
+        return SimpleNamespace(index=index, version=version, size=len(data), section=lambda _: section, modified_us=0)
 
     def _followed(self):
         if self.cap.index not in self.grid.world.pointers:
@@ -171,12 +173,14 @@ class MemoryFile:
 class MemoryGrid:
     """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
-    def __init__(self, world, steps=math.inf, outage=math.inf):
+    def __init__(self, world, steps=math.inf, outage=math.inf, secret=b""):
         self.world, self.steps, self.outage = world, steps, outage
         self.peers = SimpleNamespace(host=SimpleNamespace(random=world.random, wall_us=lambda: world.now_s * 10**6))
         self.chores, self.guesses = Chores(), Guesses()
         self._files = {}
         self.aliases = Aliases(self, b"secret")
+        self.secret = secret
+        self.trash = MemberTrash(self)
 
     async def turn(self, *, saved=False):
         for _ in range(self.world.random.choice([0, 1, 2, 8])):

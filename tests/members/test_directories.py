@@ -154,7 +154,7 @@ def test_mv_keeps_the_cap_and_rm_frees_only_what_has_no_other_name(cli, fails, r
     cli("mv", "-f", f"{top}/a", f"{top}/d")
     assert (names(root), (root / "d/a").entry().cap, moved.read(), old.read()) == (["d"], moved.cap, b"a", b"a")
     assert "-r" in fails(2, "rm", f"{top}/d")
-    cli("rm", "-r", f"{top}/d")
+    cli("rm", "-r", "--final", f"{top}/d")
     assert (names(root), linked.read()) == ([], b"a friend's")
     for freed in (moved, old):
         with pytest.raises(tenfold.NotFoundError):

@@ -75,8 +75,9 @@ async def test_round_trips(world):
             "first create": (root / "new").create(b"x"),
             "create with a time": (root / "newer").create(b"x", mtime_ns=1),
             "rename": (root / "new").rename(root / "renamed"),
-            "remove": (root / "renamed").remove(),
+            "remove for good": (root / "renamed").remove(final=True),
             "move": (root / "newer").rename(root / "c/moved"),
+            "remove": (root / "a").remove(recursive=True),
         }.items():
             started_s = grid.peers.host.now()
             await operation
@@ -89,8 +90,9 @@ async def test_round_trips(world):
         "first create": 4,
         "create with a time": 3,
         "rename": 1,
-        "remove": 2,
+        "remove for good": 2,
         "move": 8,
+        "remove": 1,
     }
 
 

@@ -97,10 +97,10 @@ async def perform(root, verb, name, other=""):
         "ln": lambda: target.link(place),
         "mv": lambda: place.rename(target, replace=False),
         "mv-f": lambda: place.rename(target),
-        "rm": place.remove,
+        "rm": lambda: place.remove(final=True),
         "unshare": place.unshare,
         "append": lambda: append(place),
-        "rm-r": lambda: place.remove(recursive=True),
+        "rm-r": lambda: place.remove(recursive=True, final=True),
     }[verb]()
 
 
@@ -246,7 +246,7 @@ async def test_a_file_whose_servers_are_away_is_freed_by_a_later_visit():
 
     grid.file(tree.files[0]).delete = delete
     with pytest.raises(OutcomeUnknownError, match="freed later"):
-        await (grid.path(tree.top) / "a/a.txt").remove()
+        await (grid.path(tree.top) / "a/a.txt").remove(final=True)
     await grid.chores.close()
     assert tree.files[0].index in tree.world.stored
     assert "a/a.txt" not in await tree.names()
@@ -257,8 +257,8 @@ async def test_a_file_in_use_outlives_its_name_and_its_directory_until_it_is_rel
     tree = await Tree.make(0)
     grid = MemoryGrid(tree.world)
     root = Directory(grid, tree.top)
-    await Directory(grid, (await root.get("a")).cap).remove("a.txt", in_use=lambda _: True)
-    await root.remove("a")
+    await Directory(grid, (await root.get("a")).cap).remove("a.txt", final=True, in_use=lambda _: True)
+    await root.remove("a", final=True)
     await grid.chores.finished()
     assert "a" not in await tree.names()
     assert tree.files[0].index in tree.world.stored

@@ -38,7 +38,7 @@ def test_each_kind_of_cap_goes_on_with_its_own_strength(grid, root, cli, fails):
     assert (root / "note").info().version in cli("check", "--json", cap.verify_cap()).stdout.decode()
     grid.open(cap).replace(data := random.Random(0).randbytes(700_000))
     assert grid.open((root / "note").entry().cap).read() == data
-    (root / "note").remove()
+    (root / "note").remove(final=True)
     assert is_gone(grid, cap)
 
 
@@ -73,6 +73,8 @@ def test_a_file_that_was_moved_aside_hands_its_cap_on_only_within_one_program(ro
     cli("mv", f"{root.cap()}/note", f"{root.cap()}/aside")
     (root / "note").create(b"private")
     cli("rm", f"{root.cap()}/aside")
+    assert shared.read() == b"new"
+    root.empty_trash()
     with pytest.raises(tenfold.NotFoundError):
         shared.read()
 
@@ -93,7 +95,7 @@ def test_a_watch_goes_on_through_saves_and_ends_with_the_name(shared_grid, root)
             assert next(versions).size == size
             (root / "note").open().append(b"+")
             assert next(versions).size == size + 1
-        (root / "note").remove()
+        (root / "note").remove(final=True)
         with pytest.raises(tenfold.NotFoundError):
             next(versions)
 
@@ -137,7 +139,7 @@ def test_unsharing_a_tree_ends_every_cap_and_keeps_every_name(grid, root, cli):
     (tree / "big").remove()
     twin = (tree / "sub/twin").open()
     assert twin.stat().size == 2_500_000
-    (tree / "sub/twin").remove()
+    (tree / "sub/twin").remove(final=True)
     assert is_gone(grid, twin.cap)
 
 
@@ -220,7 +222,7 @@ def test_unsharing_loses_no_append_that_was_confirmed(shared_grid, root):
         try:
             (root / "log").unshare()
         except BaseException:
-            (root / "log").remove()
+            (root / "log").remove(final=True)
             raise
         appending.result()
     assert list(map(int, (root / "log").open().read().split())) == confirmed

@@ -55,7 +55,7 @@ def test_names_can_be_moved_and_removed_when_the_quota_is_full(shared_grid):
         (root / "large").rename(root / "empty" / ("long" * 60))
         (root / "empty" / ("long" * 60)).rename(root / "small")
         assert shared.read() == data
-        (root / "small").remove()
+        (root / "small").remove(final=True)
     wait_for(lambda: used(member) < 100_000)
 
 
@@ -78,8 +78,8 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
         ["mv", "work:tree/d0", "work:moved"],
         ["mkdir", "-p", "work:a/b/c"],
         ["put", tmp_path / "tree/d0/f0"],
-        ["rm", "work:new", "work:a/b/c"],
-        ["rm", "-r", "work:tree"],
+        ["rm", "--final", "work:new", "work:a/b/c"],
+        ["rm", "-r", "--final", "work:tree"],
     ]:
         delay_s = starting_s / 2
         while True:  # Each try lives a little longer, until one gets to its end.
@@ -92,7 +92,7 @@ def test_commands_that_are_killed_at_any_moment_leave_nothing_behind(shared_grid
             delay_s *= rng.uniform(1.02, 1.12)
         member("ls", "-r", "-l", "work:")
 
-    member("rm", "-r", *(f"work:{name}" for name in member("ls", "work:").text.split()))
+    member("rm", "-r", "--final", *(f"work:{name}" for name in member("ls", "work:").text.split()))
     printed += [line.split()[0] for line in member("tidy").text.splitlines()]
     member("rm", *set(printed))
     wait_for(lambda: used(member) == before)

@@ -140,10 +140,11 @@ async def _pairs(grid: Grid, sources: list[GridPath], text: str) -> list[tuple[G
 
 
 def add_rm(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("paths", metavar="CAP", nargs="+", help=f"{PLACE}; a bare cap's file is deleted everywhere")
+    parser.add_argument("paths", metavar="CAP", nargs="+", help=f"{PLACE}; a bare cap's file is deleted for good")
     parser.add_argument(
         "-r", "-R", "--recursive", action="store_true", help="remove a directory with all that is in it"
     )
+    parser.add_argument("--final", action="store_true", help="skip the trash: free the space and end the caps now")
     on_grid(parser, _rm)
 
 
@@ -156,7 +157,7 @@ async def _rm(grid: Grid, arguments: argparse.Namespace) -> None:
 
     async def remove(path: GridPath) -> None:
         try:
-            await path.remove(recursive=arguments.recursive)
+            await path.remove(recursive=arguments.recursive, final=arguments.final)
         except NotEmptyError as error:
             raise NotEmptyError(f"{error}{'' if arguments.recursive else '; -r removes all that is in it'}") from None
 

@@ -7,6 +7,7 @@ from tenfold.cli.places import PLACE, on_grid, shown
 from tenfold.cli.unprinted import unprinted_caps
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.config.units import show_size
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
@@ -22,8 +23,9 @@ async def _usage(grid: Grid, arguments: argparse.Namespace) -> None:
     if arguments.json:
         print(json.dumps({**usage._asdict(), "free_bytes": usage.free_bytes}))
     else:
-        used, quota, free = map(show_size, (*usage, usage.free_bytes))
-        print(f"{used} of {quota} used, {free} free")
+        used, quota, trash, free = map(show_size, (*usage, usage.free_bytes))
+        in_trash = f"; {trash} of what is used is in the trash, which gives way to saves" * bool(usage.trash_bytes)
+        print(f"{used} of {quota} used, {free} free{in_trash}")
 
 
 def add_tidy(parser: argparse.ArgumentParser) -> None:
@@ -49,11 +51,13 @@ async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
             print(f"{shown(level[cap])}: {error}")
             errors.append(error)
             return {}
-        return {entry.cap: f"{level[cap]}/{entry.name}" for entry in entries}
+        below = {entry.cap: f"{level[cap]}/{entry.name}" for entry in entries}
+        return below | {trash_cap(cap.write_cap()): f"the trash of {level[cap]}"}
 
     while new := [cap for cap in level if isinstance(cap, WriteCap) and cap.directory and cap not in seen]:
         seen.update(new)
         level = {cap: name for found in await each(new, visit) for cap, name in found.items()}
+    await grid.trash.expire_everywhere()
     async for cap in unprinted_caps(grid):
         print(f"{cap} was made here by a command that did not live to print it; 'tenfold rm' frees it", flush=True)
     if errors:

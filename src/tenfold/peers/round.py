@@ -145,8 +145,12 @@ class Round:
         reasons = [refusal.reason for refusal in refusals]
         reason = Reason(max(reasons, key=reasons.count))
         message = _LASTING_REFUSALS[reason]
-        if reason is Reason.OVER_QUOTA and (numbers := over_quota_numbers([refusal.detail for refusal in refusals])):
+        numbers = over_quota_numbers([refusal.detail for refusal in refusals]) if reason is Reason.OVER_QUOTA else None
+        if numbers:
             message += ": {} of {} are used, and this needs {} more".format(*map(show_size, numbers))
         error = RefusedError(message)
         error.reason = reason
+        if numbers:
+            used, allowed, needed = numbers
+            error.short_bytes = max(1, used + needed - allowed)
         return error

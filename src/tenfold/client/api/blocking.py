@@ -183,6 +183,9 @@ class GridPath(_Twin[path.GridPath]):
     set_attributes = _blocking(path.GridPath.set_attributes)
     remove = _blocking(path.GridPath.remove)
     unshare = _blocking(path.GridPath.unshare)
+    trash = _blocking(path.GridPath.trash)
+    restore = _blocking(path.GridPath.restore)
+    empty_trash = _blocking(path.GridPath.empty_trash)
 
     def __truediv__(self, names: str) -> "GridPath":
         return GridPath(self.thread, self.twin / names)

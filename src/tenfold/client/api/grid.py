@@ -17,6 +17,7 @@ from tenfold.client.directory.chores import Chores
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.guesses import Guesses
+from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
@@ -42,6 +43,7 @@ class Grid:
         self.chores = Chores()
         self.guesses = Guesses()
         self.secret = secret
+        self.trash = MemberTrash(self)
         self.cache = DeviceCache(folder)
         peers.groups.recall_with(self.cache.views.recall)
         self._announcer = Announcer(peers)
@@ -73,11 +75,16 @@ class Grid:
         return await self.path(cap).file()
 
     async def usage(self) -> Usage:
-        """What this member stores, and may store. Every server is asked."""
-        return await own_usage(self.peers)
+        """What this member stores, and may store. Every server is asked, and the member's trees are walked."""
+        trash_bytes = await self.trash.charged_bytes(self.peers.identity.admission.key)
+        usage = await own_usage(self.peers)
+        return usage._replace(trash_bytes=min(trash_bytes, usage.used_bytes))
 
     def path(self, place: str | Cap) -> GridPath:
-        return GridPath(self, *parse_location(place))
+        root, names = parse_location(place)
+        if isinstance(root, WriteCap) and root.directory:
+            self.trash.roots.add(root)
+        return GridPath(self, root, names)
 
     def directory(self, cap: Cap) -> Directory:
         return Directory(self, cap)
@@ -122,8 +129,10 @@ async def connect(
             keep_roster(device.path, roster, raw)
 
     grid.peers.groups.on_roster = keep
+    expiring = asyncio.create_task(grid.trash.keep_expiring())
     try:
         yield grid
         add_checksum(device.path)
     finally:
+        expiring.cancel()
         await grid.close()

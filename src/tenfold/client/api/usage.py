@@ -21,6 +21,8 @@ class Usage(NamedTuple):
     used_bytes: int
     """The files' sizes, each rounded up to 4 KiB and with 6 kB more for its header."""
     quota_bytes: int
+    trash_bytes: int = 0
+    """The part of `used_bytes` that is in the trash, and gives way to saves."""
 
     @property
     def free_bytes(self) -> int:

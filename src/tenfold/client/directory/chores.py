@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 
 from tenfold.base.tasks import stop
 from tenfold.client.directory.asides import Asides
+from tenfold.client.directory.births import Births
 from tenfold.client.directory.entry import Entry, State
 from tenfold.errors import TenfoldError
 from tenfold.format.caps import Cap
@@ -69,6 +70,9 @@ class Chores:
         self.pointing: dict[tuple[Cap | None, int], Chore] = {}
         """By the file and the turn, until its entry says that this is done."""
         self.asides = Asides()
+        self.births = Births()
+        self.unfiled: dict[Cap, list[Entry]] = {}
+        """By directory, the rows that its next chore takes to the trash."""
         self._work: dict[Cap, _Work] = {}
         self._closing = False
 

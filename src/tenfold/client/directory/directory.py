@@ -1,7 +1,8 @@
 """The operations on one directory, by name. Every front end goes through these.
 
-Each takes effect at one save, and may be cut off at any moment. What loses its name is freed in the background. With
-`wait`, the operation returns only after that; and a file for which `in_use` is true is kept until `Chores.release`.
+Each takes effect at one save, and may be cut off at any moment. What is removed goes to the trash. What is replaced
+or removed for good is freed in the background. With `wait`, the operation returns only after that; and a file for which
+`in_use` is true is kept until `Chores.release`.
 """
 
 import asyncio
@@ -23,11 +24,13 @@ from tenfold.client.directory.errors import (
     preparing,
 )
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
-from tenfold.client.directory.removing import PASSES, Removal, change_log_cap
-from tenfold.client.directory.rows import Arrival, Rows
+from tenfold.client.directory.removing import PASSES, Removal
+from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
 from tenfold.client.directory.session import new_token
+from tenfold.client.directory.trashed import closing, trash_cap
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
@@ -259,6 +262,7 @@ class Directory(Upkeep):
         name: str,
         *,
         recursive: bool = False,
+        final: bool = False,
         seen: Entry | None = None,
         in_use: InUse = _unused,
         program: Hashable = None,
@@ -266,6 +270,7 @@ class Directory(Upkeep):
     ) -> Entry:
         """Removes the name, if it still leads to what was `seen`. A directory with another name is never entered.
 
+        It goes to the trash, unless the removal is `final` or it has lived only moments.
         If the `program` had moved the file aside, its caps go to the file that has been given its former name.
         """
 
@@ -282,21 +287,24 @@ class Directory(Upkeep):
                 await rows.set(heir.name, heir := heir.but(mover=0) if heir.turning else heir)
             else:
                 heir = None
-            if rest:
+            if not (final or heir) and await self._is_worth_keeping(entry):
+                await rows.trash(entry)
+            elif rest:
                 await rows.discard(rest, hold=entry.kind is Kind.FILE and in_use(rest))
             return entry, heir
 
         self.cap.write_cap()
         freeing: list[Chore] = []
+        whole = recursive and not final
         try:
-            if seen and seen.kind is Kind.DIRECTORY:
+            if seen and seen.kind is Kind.DIRECTORY and not whole:
                 raise _FoundDirectory(seen)
-            removed, heir = await self.edit(partial(unlink, any_kind=False), freeing=freeing)
+            removed, heir = await self.edit(partial(unlink, any_kind=whole), freeing=freeing)
             if heir:
                 await moving.await_pointers(self, heir)
         except _FoundDirectory as found:
             seen = removed = found.entry
-            if not await self._remove_directory(seen, recursive=recursive):
+            if not await self._remove_directory(seen, recursive=recursive, final=final):
                 await self.edit(partial(unlink, any_kind=True), freeing=freeing)
         self._release(removed, in_use)
         with finishing(f"{name!r} is removed, and its space will be freed later"):
@@ -325,7 +333,13 @@ class Directory(Upkeep):
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
         return await has_other_names(self.session, entry)
 
-    async def _remove_directory(self, entry: Entry, *, recursive: bool) -> bool:
+    async def _is_worth_keeping(self, entry: Entry) -> bool:
+        """A directory may hold older things, however young it is."""
+        if entry.kind is not Kind.DIRECTORY and self._chores.births.is_recent(entry, self._now_ns() // 1000):
+            return False
+        return entry.state is State.NAMED or await presence(self.session.file(entry.write_cap)) is Presence.EXISTS
+
+    async def _remove_directory(self, entry: Entry, *, recursive: bool, final: bool) -> bool:
         """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
         assert entry.cap
         label, above = f"the directory {entry.name!r}", frozenset([self.cap])
@@ -341,22 +355,34 @@ class Directory(Upkeep):
             for _ in range(PASSES):
                 with preparing():
                     version = await Removal(self.session).empty(entry.cap, label, above, recursive=False)
-                if await self._close(entry, version):
+                    if final:
+                        await Removal(self.session).empty_trash(entry.write_cap, above)
+                if await self._close(entry, version, final=final):
                     return True
             raise NotEmptyError(f"{label} is not empty")
         return False
 
-    async def _close(self, entry: Entry, version: str) -> bool:
+    async def _close(self, entry: Entry, version: str, *, final: bool) -> bool:
         """Deletes an empty directory, which takes its name too. Returns False if something was added meanwhile."""
+
+        now_us = max(0, self._now_ns() // 1000)
+        if not final and self._chores.births.is_recent(entry, now_us):
+            with preparing():
+                final = await presence(self.session.file(trash_cap(entry.write_cap))) is Presence.ABSENT
+        closed = closing(entry, now_us, final=final)
 
         async def mark(rows: Rows) -> None:
             now = await rows.found(entry.name, entry)
             if now.register != entry.register:
                 raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
-            await rows.set(now.name, now.but(state=State.CLOSING))
+            await rows.set(now.name, closing(now, now_us, final=final))
 
-        def ended(new: Entry | None, old: Entry | None) -> Entry | None:
-            return new if old == entry.but(state=State.CLOSING) else old
+        async def finish(rows: Rows) -> None:
+            """A session of 0.3.0 may have dropped the entry already, knowing nothing of its trash."""
+            now = await rows.row(fold(entry.name))
+            if now and now.cap == entry.cap:
+                await (rows.remove(now) if now.register or now.next_cap else rows.set(now.name, None))
+            await rows.keep_trash_of(closed)
 
         with preparing():
             await self.edit(mark)
@@ -364,16 +390,12 @@ class Directory(Upkeep):
             await self.session.file(entry.write_cap).delete(if_version=version)
         except TenfoldError as error:
             if not isinstance(error, OutcomeUnknownError | NotFoundError):
-                self.later(entry.name, partial(ended, entry))
+                self.later(entry.name, lambda old: entry if old == closed else old)
             if isinstance(error, ConflictError):
                 return False
             raise
-        if entry.register or entry.next_cap:
-            await self.get(entry.name)  # Finding it gone starts the chore that frees the register.
-        else:
-            self.later(entry.name, partial(ended, None))
-        log = change_log_cap(entry.write_cap)
-        self._chores.start(self.cap, entry.name, partial(Removal(self.session).delete_if_made, log))
+        self._chores.start(self.cap, entry.name, partial(self.edit, finish))
+        self._chores.start(self.cap, entry.name, partial(Removal(self.session).delete_companions, entry.write_cap))
         return True
 
     async def _take_holds(self, child: Cap) -> None:
@@ -409,6 +431,8 @@ class Directory(Upkeep):
 async def _put(entry: Entry, replace: bool, rows: Rows) -> None:
     if displaced := await rows.put(entry, replace=replace):
         await rows.discard(displaced)
+    else:
+        rows.session.chores.births.note(entry, rows.session.peers.host.wall_us())
 
 
 async def _ended(chores: list[Chore], wait: bool) -> list[TenfoldError | None]:

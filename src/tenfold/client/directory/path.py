@@ -9,6 +9,7 @@ from typing import IO, Protocol
 
 from tenfold.base.waiting import abandon
 from tenfold.client.api.file import File
+from tenfold.client.directory import trash
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import Entry, Kind, State
@@ -26,6 +27,7 @@ from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.trash import Trashed
 from tenfold.client.directory.unsharing import Name, Unsharing, own_aliases
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
@@ -308,11 +310,14 @@ class GridPath:
             top = await own_aliases(aliases, self.root, entry.write_cap)
         await Unsharing(self.grid).run(top, aliases)
 
-    async def remove(self, *, recursive: bool = False) -> Entry:
-        """Removes the entry, and deletes its file if that has no other name. A bare cap's file is always deleted."""
+    async def remove(self, *, recursive: bool = False, final: bool = False) -> Entry:
+        """Moves the entry to the trash. If `final`, its file is deleted unless it has another name.
+
+        A bare cap's file is always deleted.
+        """
         if self.names:
             try:
-                return await (await self.holder()).remove(self.name, recursive=recursive, wait=True)
+                return await (await self.holder()).remove(self.name, recursive=recursive, final=final, wait=True)
             except NoSuchEntryError:
                 raise NoSuchEntryError(f"{self} does not exist") from None
         if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
@@ -324,6 +329,29 @@ class GridPath:
         else:
             await removal.delete_file(cap, missing_ok=False)
         return Entry.for_cap("", cap)
+
+    # ---- The trash ----
+
+    async def trash(self) -> list[Trashed]:
+        """What has been removed from this directory and from under it, oldest first."""
+        return await trash.contents(self.grid, (await self._directory()).cap.write_cap())
+
+    async def restore(self) -> None:
+        """Puts back what last had this path, and the directories that lead to it. It replaces nothing."""
+
+        async def target() -> Directory:
+            return Directory(self.grid, await self.parent.mkdir(parents=True, exist_ok=True))
+
+        trail = await self.parent.known_trail()
+        self._directory_of(trail[-1], len(trail) - 1).cap.write_cap()
+        item = await trash.find(self.grid, [entry.cap for entry in trail], self.names)
+        if not item:
+            raise NoSuchEntryError(f"{self} is not in the trash; 'tenfold trash list' shows what is")
+        await trash.Restoring(self.grid, item).run(target)
+
+    async def empty_trash(self) -> None:
+        """Deletes for good all that `trash` lists."""
+        await trash.empty(self.grid, (await self._directory()).cap.write_cap())
 
     # ---- Internals ----
 

@@ -58,6 +58,21 @@ class Register:
         if not await self.file.create(raw := msgspec.msgpack.encode(tokens), None, new_key=False):
             await self.file.update(lambda _: raw)
 
+    async def remove_unless_last(self) -> bool:
+        """Stops counting this entry's name, if another counts. Returns whether one does."""
+
+        def remove(raw: bytes) -> bytes:
+            left = [token for token in _decode(raw) if token != self._entry.token]
+            if all(token < 0 for token in left):
+                raise NotFoundError
+            return msgspec.msgpack.encode(left)
+
+        try:
+            await self.file.update(remove)
+        except NotFoundError:
+            return False
+        return True
+
     async def remove(self) -> bool:
         """Stops counting this entry's name. Returns whether the file is then to be deleted."""
 

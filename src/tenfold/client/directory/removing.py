@@ -14,11 +14,13 @@ from tenfold.base.waiting import together
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, State
 from tenfold.client.directory.errors import NotEmptyError
+from tenfold.client.directory.filing import file_rows
 from tenfold.client.directory.nesting import ring_of
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.errors import ConflictError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -67,7 +69,7 @@ class Removal:
                     await self.delete_directory(cap, "a directory", above, recursive=True)
                 except NotFoundError:
                     await self._delete(cap, missing_ok=True)
-                    await self.delete_if_made(change_log_cap(cap))
+                    await self.delete_companions(cap)
             else:
                 await self.delete_file(cap, missing_ok=True)
             if register:
@@ -89,9 +91,25 @@ class Removal:
         for _ in range(PASSES):
             with suppress(ConflictError):
                 version = await self.empty(cap, name, above, recursive=recursive)
+                await self.empty_trash(cap.write_cap(), above)
                 await self._session.file(cap).delete(if_version=version)
-                return await self.delete_if_made(change_log_cap(cap.write_cap()))
+                return await self.delete_companions(cap.write_cap())
         raise NotEmptyError(f"{name} is not empty")
+
+    async def empty_trash(self, directory: WriteCap, above: frozenset[Cap]) -> None:
+        with suppress(NotFoundError):
+            await self.empty(trash_cap(directory), "the trash", above | {directory}, recursive=True)
+
+    async def delete_companions(self, directory: WriteCap) -> None:
+        """Of a deleted directory. A trash that still holds something has an entry in another, or will expire."""
+        await together([self.delete_if_made(change_log_cap(directory)), self.delete_if_empty(trash_cap(directory))], 2)
+
+    async def delete_if_empty(self, trash: WriteCap) -> None:
+        with suppress(NotFoundError, ConflictError):
+            version, entries, hidden = await Table(self._session, trash).listing()
+            if not entries and all(row.state is State.DISCARDED for row in hidden):
+                await self._free_each(hidden, frozenset([trash]))
+                await self._session.file(trash).delete(if_version=version)
 
     async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> str:
         """Frees all that a directory holds. Returns a version of it with nothing left to free."""
@@ -103,6 +121,12 @@ class Removal:
                 for entry in entries:
                     if entry.state is not State.CLOSING or await self._exists(entry):
                         raise NotEmptyError(f"{name} is not empty")
+                # Its trash outlives it, and so does that of a directory in it whose removal is not quite finished.
+                if any(entry.until_s for entry in entries):
+                    await table.edit(partial(_settle, entries))
+                    continue
+                await file_rows(self._session, cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
+                hidden = [row for row in hidden if not is_bound_for_trash(row)]
             if not entries and all(row.state is State.DISCARDED for row in hidden):
                 await self._free_each(hidden, above)
                 return version
@@ -130,6 +154,11 @@ class Removal:
         with suppress(*[NotFoundError] * missing_ok):
             await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok)
         self._session.chores.progress += 1
+
+
+async def _settle(closed: list[Entry], rows: Rows) -> None:
+    for entry in closed:
+        await rows.get(entry.name)
 
 
 async def _discard(seen: list[Entry], freed: list[Entry], rows: Rows) -> list[Entry]:

@@ -11,6 +11,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
 from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, NoSuchEntryError, NotDirectoryError
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.trashed import Label, closed_row, row_for
 from tenfold.errors import DeletedError, NotFoundError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
@@ -78,6 +79,7 @@ class Rows:
         closing = entry and entry.state is State.CLOSING
         if entry and closing and await presence(self.session.file(entry.write_cap)) is Presence.DELETED:
             await self.remove(entry)
+            await self.keep_trash_of(entry)
             return None
         return entry
 
@@ -94,11 +96,12 @@ class Rows:
 
     async def set(self, name: str, entry: Entry | None) -> None:
         """Frees nothing: an entry that loses its name must be given another, or discarded."""
+        old = None if HIDDEN in name else await self.row(fold(name))
         if entry:
-            entry = entry.but(name=name if entry.hidden else clean_name(name))
+            entry = entry.but(name=name if entry.hidden or old else clean_name(name))
             self.written.append(entry)
         if HIDDEN not in name:
-            self.names_changed |= _shown(await self.row(fold(name))) != _shown(entry)
+            self.names_changed |= _shown(old) != _shown(entry)
         await self._tree.set(fold(name), entry.pack(self._cap) if entry else None)
 
     async def swap(self, key: str, change: Change) -> Entry | None:
@@ -125,6 +128,23 @@ class Rows:
     async def remove(self, entry: Entry, *, hold: bool = False) -> Entry | None:
         await self.set(entry.name, None)
         return await self.discard(entry, hold=hold)
+
+    async def trash(self, entry: Entry) -> None:
+        """Has an entry that lost its name go to the trash. See `filing.py`."""
+        host = self.session.peers.host
+        row = row_for(entry, Label(max(0, host.wall_us()), host.random.getrandbits(16)), self._cap)
+        await self.set(row.name, row)
+
+    async def keep_trash_of(self, closed: Entry) -> None:
+        """What was removed from a directory that is now deleted can still be restored, and the directory with it."""
+        if closed.until_s:
+            row = closed_row(closed, self._cap)
+            await self.set(row.name, row)
+
+    async def admit(self, entry: Entry) -> None:
+        """Adds an entry to a trash, once. Its label may make its name longer than a name can be."""
+        if not await self._tree.get(fold(entry.name)):
+            await self._tree.set(fold(entry.name), entry.pack(self._cap))
 
     async def supersede(self, entry: Entry) -> Entry:
         """Gives the name to the copy of a file that has been closed."""

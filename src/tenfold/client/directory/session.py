@@ -4,13 +4,27 @@ from typing import Protocol
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.chores import Chores
-from tenfold.format.caps import Cap
+from tenfold.errors import RefusedError
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.peers.peers import Peers
+
+
+class Trash(Protocol):
+    """See `member_trash.py`."""
+
+    async def note(self, directory: WriteCap) -> None: ...
+
+    def expire_soon(self) -> None: ...
+
+    async def make_room(self, refusal: RefusedError, member: bytes = b"") -> bool: ...
 
 
 class Session(Protocol):
     peers: Peers
     chores: Chores
+
+    @property
+    def trash(self) -> Trash: ...
 
     def file(self, cap: Cap) -> File: ...
 

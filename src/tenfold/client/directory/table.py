@@ -6,12 +6,14 @@ from typing import NamedTuple, TypeVar
 
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.draft import Draft
+from tenfold.errors import DeletedError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
@@ -71,6 +73,21 @@ class Table:
             return result, rows.written, self._hidden(tree.loaded())
 
         return await overdrawing(lambda sections: self.file.edit(partial(edit, sections)))
+
+    async def make_and_edit(self, function: Callable[[Rows], Awaitable[object]]) -> None:
+        """For a directory whose key follows from another, and which is made when it is first needed."""
+
+        async def make(sections: Sections) -> None:
+            with preparing():
+                await self.file.create(b"", None, new_key=False, sections=sections)
+
+        try:
+            await self.edit(function)
+        except DeletedError:
+            raise
+        except NotFoundError:
+            await overdrawing(make)
+            await self.edit(function)
 
     def _entry(self, key: str, raw: bytes) -> Entry:
         entry = Entry.parse(key, raw, self.cap)

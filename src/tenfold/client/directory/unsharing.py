@@ -8,6 +8,7 @@
 
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
+A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
 """
 
 import asyncio
@@ -23,11 +24,15 @@ from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
+from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.mending import copy_content
+from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.register import Register
-from tenfold.client.directory.rows import Rows, is_superseded
+from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, DeletedError, NotFoundError
@@ -89,7 +94,8 @@ class Unsharing:
             if left := [names[0].entry.name for names in waiting.values()]:
                 raise PathError(
                     f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
-                    " other names that 'ln' gave; remove those, or unshare a directory that has them all"
+                    " other names that 'ln' gave; remove those, also from the trash, or unshare a directory that has"
+                    " them all"
                 )
 
     async def _are_all(self, names: list[Name]) -> bool:
@@ -122,8 +128,16 @@ class Unsharing:
         if recorded and inside:
             names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
             return await self._move(names, inside=True, former=former)
-        below = Directory(self._session, new)
-        return [Name(below, child) for child in await below.entries() if child.cap] if new.directory else []
+        return await self._names_in(new) if new.directory else []
+
+    async def _names_in(self, cap: WriteCap) -> list[Name]:
+        below, trash = Directory(self._session, cap), Directory(self._session, trash_cap(cap))
+        hidden = (await Table(self._session, cap).listing()).hidden
+        await file_and_drop(self._session, cap, list(filter(is_bound_for_trash, hidden)))
+        names = [Name(below, child) for child in await below.entries()]
+        with suppress(NotFoundError):
+            names += [Name(trash, child) for child in await trash.entries()]
+        return [name for name in names if name.entry.cap]
 
     async def _is_dangling(self, name: Name) -> bool:
         """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""
@@ -197,8 +211,14 @@ class _Copy:
     async def _copy_rows(self, version: Snapshot, draft: Draft) -> None:
         await draft.truncate(0)
         tree = BTree(draft)
-        for key, raw in await scan(version):
-            await tree.set(key, Entry.parse(key, raw, self._old.cap).pack(self._cap))
+        session, old = self._session, self._entry.write_cap
+        rows = [Entry.parse(key, raw, old) for key, raw in await scan(version)]
+        await file_rows(session, old, list(filter(is_bound_for_trash, rows)))
+        rows = [row for row in rows if not is_bound_for_trash(row)]
+        if await presence(session.file(trash_cap(old))) is Presence.EXISTS:
+            rows.append(earlier_row(old, self._cap, max(0, session.peers.host.wall_us())))
+        for row in rows:
+            await tree.set(fold(row.name), row.pack(self._cap))
         await tree.flush(draft)
         draft.modified_us = version.header.modified_us
 

@@ -5,6 +5,7 @@
 | `NEW` | Make the file, and clear the state |
 | `CLOSING`, and deleted | Drop the row |
 | `EXPECTED`, `HELD` | Its own session renews it. Once that has stopped, discard it |
+| `HELD`, with a label | File it in the trash, and then drop the row |
 | `DISCARDED` | Free the file, and then drop the row |
 | `turning` | Have its pointers lead to its file, and clear the mark |
 | `next_cap`, and its file is closed | Give the copy the name, and discard the old file |
@@ -25,6 +26,7 @@ from tenfold.client.directory.chores import FREEING_AT_ONCE, Chore, Hold, Rider
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.removing import Removal, given_up
 from tenfold.client.directory.rows import (
@@ -40,8 +42,9 @@ from tenfold.client.directory.rows import (
 )
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.local.source import Data
-from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 
 T = TypeVar("T")
@@ -105,6 +108,10 @@ class Upkeep:
             elif row.state is State.DISCARDED:
                 chore = self._chores.start(self.cap, row.name, partial(self._free, row))
                 if freeing is not None:
+                    freeing.append(chore)
+            elif is_bound_for_trash(row):
+                chore = self._file_after(row, 0 if row.register else RIDE_S)
+                if freeing is not None and row.register:  # Its other names must show the new count.
                     freeing.append(chore)
             elif row.hidden and row.name not in self._chores.holds:
                 self._hold(row)
@@ -213,7 +220,8 @@ class Upkeep:
 
         _, entries, hidden = await self._table.listing()
         if hidden:
-            await each(hidden, tidy, FREEING_AT_ONCE)
+            await file_and_drop(self.session, self.cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
+            await each([row for row in hidden if not is_bound_for_trash(row)], tidy, FREEING_AT_ONCE)
             _, entries, _ = await self._table.listing()  # An expected file may have got its name meanwhile.
         if isinstance(self.cap, WriteCap) and any(map(_is_unfinished, entries)):
             await each([entry for entry in entries if entry.turning], self._take_over_pointing)
@@ -333,8 +341,41 @@ class Upkeep:
 
     def _watch_each(self, hidden: list[Entry]) -> None:
         for row in hidden:
-            if not self._chores.has(self.cap, row.name):
+            if self._chores.has(self.cap, row.name):
+                continue
+            if is_bound_for_trash(row):
+                self._file_after(row, HOLD_S[State.DISCARDED])
+            else:
                 self._chores.start(self.cap, row.name, partial(self._watch, row, self._left_s(row)))
+
+    def _file_after(self, row: Entry, delay_s: float) -> Chore:
+        """Names that are removed at about the same time go to the trash in one save."""
+
+        async def file() -> None:
+            await chores.pause(self.cap, delay_s)
+            async with chores.making.setdefault(trash_cap(self.cap.write_cap()), asyncio.Lock()):
+                if rows := chores.unfiled.pop(self.cap, []):
+                    self.session.trash.expire_soon()
+                    await self._file(rows)
+
+        chores = self._chores
+        chores.unfiled.setdefault(self.cap, []).append(row)
+        return chores.start(self.cap, row.name, file)
+
+    async def _file(self, rows: list[Entry]) -> None:
+        """A member who is far over quota has no room for a trash, and must still be able to free space."""
+        while True:
+            try:
+                await file_rows(self.session, self.cap.write_cap(), rows)
+                break
+            except RefusedError as refusal:
+                if not refusal.short_bytes:
+                    raise
+                if not await self.session.trash.make_room(refusal):
+                    await each(rows, lambda row: self._discard(row, partial(_given_up_if, row)))
+                    return
+        for row in rows:
+            self.later(row.name, dropped)
 
     async def _watch(self, row: Entry, delay_s: float) -> None:
         """A session that is about to end cannot wait for the row's time, but a discarded row needs no waiting."""

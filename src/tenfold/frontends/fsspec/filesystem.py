@@ -23,7 +23,7 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from tenfold.client.api import blocking
-from tenfold.client.api.usage import Usage, own_usage
+from tenfold.client.api.usage import Usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotDirectoryError
@@ -154,7 +154,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     def usage(self) -> Usage:
         """What the member stores on the whole grid, and may store."""
-        return self.grid.thread.run(lambda: own_usage(self.grid.twin.peers))
+        return self.grid.usage()
 
     def size(self, path: str) -> int:
         """DuckDB opens a file and then asks its size here, by name. If the file that this thread has just opened is

@@ -21,6 +21,7 @@ from tenfold.base import system
 from tenfold.base.waiting import together
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
@@ -161,11 +162,11 @@ class Steps:
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
             self._check_place(step)
-            if last:
-                # Removing the name would free the file whatever its version. This is refused if it has a newer one.
-                await self._grid.file(entry.write_cap).delete(if_version=step.remote.content.decode())
-            with suppress(FileNotFoundError):  # Any device removes the name of a deleted file.
-                await holder.remove(entry.name, seen=entry)
+            with suppress(FileNotFoundError):  # Another device has removed it too.
+                if last:
+                    await remove_unless_changed(holder, entry, step.remote.content.decode())
+                else:
+                    await holder.remove(entry.name, seen=entry)
         self._record.put({step.path: None})
 
     async def _move_remote(self, step: Step) -> None:
@@ -181,7 +182,8 @@ class Steps:
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
             if new and new.names_same(entry) and await source.has_other_names(old):
-                await source.remove(entry.name, seen=old)  # An earlier move was cut off before its last step.
+                # An earlier move was cut off before its last step.
+                await source.remove(entry.name, seen=old, final=True)
             else:
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
         self._record.move(step.path, step.to)

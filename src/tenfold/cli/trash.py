@@ -1,0 +1,45 @@
+"""`tenfold trash`: what has been removed in the last 30 days."""
+
+import argparse
+import json
+import time
+
+from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.client.api.grid import Grid
+from tenfold.client.directory.entry import Kind
+from tenfold.errors import BadInputError
+
+
+def add_trash(parser: argparse.ArgumentParser) -> None:
+    verbs = parser.add_subparsers(metavar="VERB", required=True)
+    listing = verbs.add_parser("list", help="show what has been removed from a directory and from under it")
+    restore = verbs.add_parser("restore", help="put back what last had a path")
+    empty = verbs.add_parser("empty", help="delete for good all that 'list' shows")
+    for verb in (listing, empty):
+        verb.add_argument("path", metavar="DIR", help=PLACE)
+    listing.add_argument("--json", action="store_true", help="print one JSON list")
+    restore.add_argument("paths", metavar="PATH", nargs="+", help="CAP/name or alias:name, as it was")
+    for verb, command in ((listing, _list), (restore, _restore), (empty, _empty)):
+        on_grid(verb, command)
+
+
+async def _list(grid: Grid, arguments: argparse.Namespace) -> None:
+    found = await grid.path(arguments.path).trash()
+    if arguments.json:
+        print(json.dumps([{**vars(one), "kind": one.kind.name.lower()} for one in found]))
+        return
+    for one in found:
+        when = time.strftime("%Y-%m-%d %H:%M", time.localtime(one.removed_ns // 10**9))
+        print(f"{when} {one.size:>10} {shown(one.path)}{'/' * (one.kind is Kind.DIRECTORY)}")
+
+
+async def _restore(grid: Grid, arguments: argparse.Namespace) -> None:
+    paths = list(dict.fromkeys(map(grid.path, arguments.paths)))
+    if not all(path.names for path in paths):
+        raise BadInputError("the path must end in the name of what is to be restored")
+    for path in paths:
+        await path.restore()
+
+
+async def _empty(grid: Grid, arguments: argparse.Namespace) -> None:
+    await grid.path(arguments.path).empty_trash()

@@ -1,0 +1,61 @@
+"""Moving removed names from their hidden rows into the directory's trash. Any session may do it, and more than once.
+
+The row is dropped only after that, so the key is always somewhere. A name is filed only by an edit that finds its row
+still there, and the row is dropped before the name is restored. So a late session cannot file what is in use again.
+"""
+
+from contextlib import suppress
+from functools import partial
+
+from tenfold.base.waiting import together
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.rows import Rows
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import entry_for, is_bound_for_trash, trash_cap
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import WriteCap
+
+ROWS_AT_ONCE = 256
+
+
+async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) -> None:
+    """Afterwards the rows may be dropped."""
+
+    async def add(batch: list[Entry], trash: Rows) -> None:
+        with suppress(NotFoundError):  # Whoever deleted the directory has seen to its rows.
+            found, _ = await Table(session, directory).get_each([row.name for row in batch])
+            for row in found:
+                if row and is_bound_for_trash(row):
+                    await trash.admit(entry_for(row, directory))
+
+    async def add_all() -> None:
+        for start in range(0, len(kept), ROWS_AT_ONCE):
+            await Table(session, trash_cap(directory)).make_and_edit(partial(add, kept[start : start + ROWS_AT_ONCE]))
+            session.chores.progress += 1
+
+    kept = [row for row in await each(rows, partial(_unless_spare, session)) if row]
+    if kept:
+        await together([add_all(), session.trash.note(directory)], 2)
+
+
+async def file_and_drop(session: Session, directory: WriteCap, rows: list[Entry]) -> None:
+    async def drop(table: Rows) -> None:
+        for row in rows:
+            await table.swap(row.name, dropped)
+
+    if rows:
+        await file_rows(session, directory, rows)
+        await Table(session, directory).edit(drop)
+
+
+def dropped(row: Entry | None) -> Entry | None:
+    return None if row and is_bound_for_trash(row) else row
+
+
+async def _unless_spare(session: Session, row: Entry) -> Entry | None:
+    """A file that has another name has not been lost. One from an unfinished move may yet be taken back, though."""
+    needed = row.mover or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
+    return None if row.register and not needed and await Register(session, row).remove_unless_last() else row
