@@ -1,146 +1,181 @@
 """Two copies of one device use the same claim. Run it with `python -m model.twins`.
 
-Each signs a version under the same number, and one signs a third that follows its own. The rules are those of
-`protocol/file/twins.py`. The search first finds every state that an honest holder can reach. It then tries all that
-seven to ten holders could tell the next reader or writer, who must not drop a version that was confirmed.
+Unlike the other models, this one has no rules of its own. It finds every state that `protocol/file/accept.py` and
+`protocol/membership/adoption.py` let one holder reach. It then gives `reading.choose` and `twins.losers` everything
+that seven to ten holders could answer, and checks the outcome against each save that fits those answers.
 
-`fast_path.py` shows that no rule can always decide rightly among liars. So the rule waits, and the search shows that it
-goes wrong only if a holder lies, and the wait ends with no notice heard.
+`fast_path.py` shows that no rule can always decide rightly among liars. So the search demands only this:
+
+- With no liar and up to three lost disks, a confirmed twin is never dropped.
+- With three liars, nothing older than a confirmed twin is chosen. A higher twin displaces it only if its notice is
+  overdue and missing, and it is then among those that the writer keeps.
+- Ten honest holders always decide. Once they have recorded that, any seven give a reader the winner with no wait.
 """
 
 from collections import Counter
-from itertools import combinations_with_replacement, product
+from itertools import combinations, combinations_with_replacement
 from typing import NamedTuple
 
-HOLDERS, QUORUM = 10, 7
-VETO = HOLDERS - QUORUM + 1
-BASE, LOW, HIGH, FOLLOWER = range(4)
-"""The versions, in their order. LOW and HIGH have the same number."""
-WAIT = None
+from msgspec.structs import replace
 
-RULES = {
-    "first-come": "a holder acknowledges no twin of a version that it knows",
-    "followers": "a version is also the twin of those that its unconfirmed ancestors are twins of",
-    "notice": "a twin of a saved version is passed over",
-    "wait": "four answers decide only when the others, and the notice, are overdue",
-    "own-loser": "a writer skips that wait only to give up its own attempt",
-    "count": "a twin that four holders took first stands against a higher one",
-}
+from tenfold.format.crypto import Signer
+from tenfold.format.deed import DEED_BYTES
+from tenfold.format.statements import Header
+from tenfold.protocol.file import accept, reading, twins
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.membership import adoption
+
+HOLDERS, QUORUM, FAULTS = 10, 7, 3
 
 
-class Setup(NamedTuple):
-    followed: int
-    """The follower's parent."""
-    liars: int
-    without: str = ""
+def _signed(sequence, *tags, **fields):
+    editors = {bytes([tag]) * 8: mark for mark, tag in enumerate(tags, 1)}
+    fixed = {"size": 0, "root": bytes(32), "deed": bytes(DEED_BYTES), "session": bytes(8)}
+    return Header.sign(Signer(bytes(32)), sequence=sequence, editors=editors, **fixed, **fields)
 
 
-class Chooser(NamedTuple):
-    overdue: bool = False
-    saved: int = BASE
-    """What a notice in the answers names."""
-    own: frozenset = frozenset()
-    """Its own attempts, which it knows to be unconfirmed."""
+BASE = _signed(1, 1)
+LOW, HIGH = sorted((_signed(2, tag, parent=BASE.id, saved=BASE.version) for tag in (2, 3)), key=lambda h: h.id)
+FOLLOWER = _signed(3, 4, 5, parent=bytes([1]) * 32, saved=BASE.version)
+"""The other kind of higher twin: it follows a version that has the lower one's number."""
+START = accept.with_notice(accept.with_copy(FileState(), Copy(BASE, 0, 0)), LOW)
 
 
-def lineage(setup, version):
-    return {BASE, version, *([setup.followed] if version == FOLLOWER else [])}
+class Holder(NamedTuple):
+    state: FileState
+    acknowledged: frozenset = frozenset()
+    lost_disk: bool = False
 
 
-def are_twins(setup, lower, higher):
-    if higher == FOLLOWER and setup.without == "followers":
-        return False
-    return BASE < lower < higher and lower not in lineage(setup, higher)
+def repaired(state, header):
+    return state if accept.is_stale(state, header) else accept.with_copy(state, Copy(header, 0, 0))
 
 
-def honest_states(setup):
-    """Each is the versions that a holder has, and those that it has acknowledged. Repair brings any newer version."""
-    states = [(frozenset(), frozenset())]
-    for held, acknowledged in states:
-        for version in range(max(held, default=BASE) + 1, FOLLOWER + 1):
-            after = [(held | {version}, acknowledged)]
-            if setup.without == "first-come" or not any(are_twins(setup, other, version) for other in held):
-                after.append((held | {version}, acknowledged | {version}))
-            states += [state for state in after if state not in states]
-    return states
+def adopted(state, headers):
+    return adoption.adopt(state, BASE.index, [FileState(doubts=tuple(headers))], all_verified=True)
 
 
-def confirms_both(setup):
-    """Liars acknowledge both twins, which is enough only if an honest holder does too."""
-    honest, needed = HOLDERS - setup.liars, QUORUM - setup.liars
-    return 2 * needed <= honest or any({LOW, HIGH} <= acknowledged for _, acknowledged in honest_states(setup))
+def steps(holder, pair):
+    """A joining server adopts at least all that may have been saved, and so all that its slot has acknowledged."""
+    state, acknowledged, _ = holder
+    for header in pair:
+        taken = repaired(state, header)
+        yield holder._replace(state=taken)
+        if accept.acknowledges(taken, header, 0):
+            yield holder._replace(state=taken, acknowledged=acknowledged | {header})
+    for told in *combinations(pair, 1), pair:
+        yield holder._replace(state=adopted(FileState.decode(state.encode()), told))
+        if acknowledged <= set(told):
+            for early in BASE, *pair:  # Repair may get there before the join ends.
+                yield Holder(accept.without_votes(adopted(repaired(START, early), told)), acknowledged, True)
 
 
-def choose(setup, answers, chooser):
-    """The version to read or build on. An answer is the set of versions that a holder has."""
-    holders = Counter(version for answer in answers for version in answer)
-    possible = [v for v in (FOLLOWER, HIGH, LOW) if holders[v] and len(answers) - holders[v] < QUORUM]
-    for version in possible:
-        if version == chooser.saved:
-            break
-        lower = [twin for twin in {*possible, chooser.saved} if are_twins(setup, twin, version)]
-        verdicts = {_stands(setup, version, twin, holders[twin], len(answers), chooser) for twin in lower}
-        if False not in verdicts:
-            return WAIT if WAIT in verdicts else version
-    return chooser.saved
+def reachable(pair):
+    holders = [Holder(START)]
+    for holder in holders:
+        for after in steps(holder, pair):
+            if after not in holders:
+                holders.append(after)
+    return holders
 
 
-def _stands(setup, version, twin, holders, answers, chooser):
-    if (twin == chooser.saved and setup.without != "notice") or holders >= QUORUM:
-        return False
-    if setup.without == "count" and chooser.overdue:
-        return True
-    hasty = chooser.overdue or setup.without == "wait" or (setup.without == "own-loser" and chooser.own)
-    if holders >= VETO and version in chooser.own:
-        return False
-    if answers - holders >= VETO and (hasty or twin in chooser.own):
-        return True
-    return False if holders >= VETO and hasty else WAIT
+def answer(state, share, saved=BASE):
+    copies = [(copy.header, share) for copy in state.copies]
+    known = {header.version: header for header in state.headers()}
+    return reading.Answer(bytes([share]), True, copies, known, saved.version, 0, slot=share, votes=state.twin_votes())
 
 
-def all_answers():
-    kinds = [frozenset(v for v, has in enumerate(bits, LOW) if has) for bits in product((False, True), repeat=3)]
-    for count in range(QUORUM, HOLDERS + 1):
-        yield from combinations_with_replacement(kinds, count)
+def answers_of(states, saved=BASE):
+    return [answer(state, share, saved) for share, state in enumerate(states)]
 
 
-def drop(setup, *, overdue, noticed):
-    """A confirmed version, answers, and a chooser that drops it on hearing them. None if there are none."""
-    states = honest_states(setup)
-    fitting = {v: {held for held, acknowledged in states if v in acknowledged} for v in (LOW, HIGH, FOLLOWER)}
-    for answers in all_answers():
-        # Three honest holders may have missed a version. Any further answer that does not fit it is a lie.
-        unfit = {version: sum(answer not in fit for answer in answers) for version, fit in fitting.items()}
-        for confirmed in fitting:
-            line = lineage(setup, confirmed)
-            if all(unfit[version] < VETO + setup.liars for version in line - {BASE}):
-                losers = frozenset(v for v in fitting if confirmed not in lineage(setup, v) and v not in line)
-                for own in frozenset(), losers:
-                    chooser = Chooser(overdue, confirmed if noticed else BASE, own)
-                    chosen = choose(setup, answers, chooser)
-                    if chosen is not WAIT and confirmed not in lineage(setup, chosen):
-                        return confirmed, [sorted(answer) for answer in answers], chooser
-    return None
+def choice(answers, *, overdue, writing=True, own=()):
+    """The version that is read or built on, or None for a wait."""
+    chosen = reading.choose(answers, more=not overdue, overdue=overdue, writing=writing, unconfirmed=own)
+    return chosen.header if chosen.verdict is reading.Verdict.FOUND else None
 
 
-def failure(without=""):
-    for followed in LOW, HIGH:
-        lying, honest = Setup(followed, 3, without), Setup(followed, 0, without)
-        if confirms_both(lying):
+class Search:
+    def __init__(self, pair):
+        self.pair = pair
+        self.holders = reachable(pair)
+        # A doubt differs from a copy only in its share, so one with shares for all that it knows stands for the rest.
+        fullest = sorted((holder.state for holder in self.holders), key=lambda state: len(state.copies))
+        self.kinds = list({self.kind(state): state for state in fullest}.values())
+
+    @staticmethod
+    def kind(state):
+        return frozenset(state.headers()), frozenset(state.twin_votes().against)
+
+    def fitting(self, confirmed, lost_disk):
+        holders = (h for h in self.holders if confirmed in h.acknowledged and h.lost_disk <= lost_disk)
+        return {self.kind(holder.state) for holder in holders}
+
+    def failure(self):
+        if any(len(holder.acknowledged) > 1 for holder in self.holders):
             return "both twins are confirmed"
-        if drop(honest, overdue=True, noticed=False):
+        fits = {header: (self.fitting(header, False), self.fitting(header, True)) for header in self.pair}
+        for count in range(QUORUM, HOLDERS + 1):
+            for states in combinations_with_replacement(self.kinds, count):
+                kinds = Counter(map(self.kind, states))
+                for confirmed, (intact, emptied) in fits.items():
+                    # Three holders may have missed the save. Any further answer that does not fit it takes a fault.
+                    faults = max(0, sum(n for kind, n in kinds.items() if kind not in intact) - FAULTS)
+                    lies = sum(n for kind, n in kinds.items() if kind not in emptied) > FAULTS
+                    if faults <= FAULTS and (failure := self.drops(states, confirmed, lies)):
+                        return failure
+                if count == HOLDERS and (failure := self.stays_open(states)):
+                    return failure
+        return ""
+
+    def drops(self, states, confirmed, lies):
+        [rival] = set(self.pair) - {confirmed}
+        answers, safe = answers_of(states), (confirmed, None)
+        chosen = choice(answers, overdue=True)
+        if chosen not in safe and not lies:
             return "dropped among honest holders"
-        if drop(lying, overdue=True, noticed=True):
+        if chosen and chosen.version < confirmed.version:
+            return "an older version is chosen"
+        if confirmed.version > rival.version and confirmed.version in (self.losers(answers) or ()):
+            return "an older version is chosen"
+        if chosen not in safe and len(states) == HOLDERS and not twins.displaced(chosen, answers, BASE.version):
+            return "dropped and not kept"
+        if choice(answers_of(states, confirmed), overdue=True) not in safe:
             return "dropped in spite of its notice"
-        if drop(lying, overdue=False, noticed=False):
+        if any(choice(answers, overdue=False, own=own) not in safe for own in ((), [rival.id])):
             return "dropped before its notice was overdue"
-        if any(choose(honest, answers, Chooser(overdue=True)) is WAIT for answers in all_answers()):
+        forged = [replace(one, votes=replace(one.votes, lost=(confirmed.version,))) for one in answers[:FAULTS]]
+        if choice(forged + answers[FAULTS:], overdue=False) not in safe:
+            return "dropped on the word of three"
+        return ""
+
+    def losers(self, answers):
+        known = {header for one in answers for header in one.known.values()}
+        return twins.losers(twins.twinned(known, BASE.version), answers)
+
+    def stays_open(self, states):
+        """Ten honest answers. A holder that knows neither twin is given the one that is chosen."""
+        winner = choice(answers_of(states), overdue=True)
+        if not winner:
             return "waits for ever"
-    return ""
+        if winner == BASE or not all(any(header in state.headers() for state in states) for header in self.pair):
+            return ""
+        states = [state if len(list(state.headers())) > 1 else repaired(state, winner) for state in states]
+        lost = self.losers(answers_of(states))
+        if not lost or winner.version in lost:
+            return "the holders do not record the winner"
+        healed = [repaired(accept.with_losers(state, lost), winner) for state in states]
+        if not all(state.find(winner.id, 0) for state in healed):
+            return "the winner lacks shares"
+        for some in healed[:QUORUM], healed[-QUORUM:], healed[::3] + healed[1::3]:
+            if choice(answers_of(some), overdue=False, writing=False) != winner:
+                return "a read of the winner waits"
+        return ""
+
+
+def failure():
+    return Search((LOW, HIGH)).failure() or Search((LOW, FOLLOWER)).failure()
 
 
 if __name__ == "__main__":
-    print("with all rules:", failure() or "ok")
-    for rule in RULES:
-        print(f"without {rule:12}", failure(rule) or "nothing breaks")
-    print("one liar, and no notice in time:", drop(Setup(LOW, 1), overdue=True, noticed=False))
+    print(failure() or "ok")

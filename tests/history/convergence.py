@@ -1,10 +1,14 @@
 """What must come true, unaided, once the faults have stopped."""
 
 import asyncio
+import contextlib
+import itertools
 from collections import defaultdict
 
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
+from tenfold.format.statements import Header
+from tenfold.protocol.file.twins import are_twins
 from tests.history.chunks import chunks_in
 from tests.history.record import Violation, short
 from tests.history.recorder import version_of
@@ -13,16 +17,17 @@ CALM_S = 40.0
 """How long each step may take: the time that a repair is allowed."""
 
 
-def places_of_newest(states, rotten=None):
+def places_of_newest(states, rotten=None, read=None):
     """The newest version of which every chunk is recoverable, and each (server, share number) that has all of it.
 
     `rotten` has the chunks that are no help, by (server, version, share number). Until its server knows of them, such
-    a share still counts as held, because scrubbing takes days.
+    a share still counts as held, because scrubbing takes days. The twins of the header that was `read` have lost.
     """
     places = defaultdict(dict)
     for server, state in states.items():
         for copy in state.copies:
-            places[copy.header.version][server, copy.share] = chunks_in(copy.missing)
+            if not (read and are_twins(read, copy.header)):
+                places[copy.header.version][server, copy.share] = chunks_in(copy.missing)
 
     def is_recoverable(version):
         lost = {
@@ -67,7 +72,12 @@ async def converge(file, look, rotten=None, limit_s=CALM_S):
     def ten_shares(on_servers):
         async def attempt():
             states = await look(file.cap.index)
-            version, places = places_of_newest(states, rotten)
+            read = None
+            held = {copy.header for state in states.values() for copy in state.copies}
+            if any(are_twins(*pair) for pair in itertools.combinations(held, 2)):
+                with contextlib.suppress(TenfoldError):
+                    read = Header.parse((await file.stat()).header)
+            version, places = places_of_newest(states, rotten, read)
             if len({share for _, share in places}) == TOTAL_SHARES and len({at for at, _ in places}) >= on_servers:
                 return None
             held = {

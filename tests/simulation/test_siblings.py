@@ -77,12 +77,9 @@ async def test_every_mixture_stays_readable_and_converges(world, part):
     world.network.heal()
     for file, headers, pattern in zip(files, wanted, patterns, strict=True):
 
-        async def behind(file=file, headers=headers, pattern=pattern):
-            """If all ten have the winner, none can take another share of a loser that seven have acknowledged."""
-            stuck = first_on(pattern, "l") >= 7 and all("w" in got for got in pattern)
-            shares = first_on(pattern, "l") if stuck else 10
+        async def behind(file=file, headers=headers):
             copies = [copy for state in (await world.states(file.cap.index)).values() for copy in state.copies]
-            whole = [h for h in headers if len({c.share for c in copies if c.header == h and not c.missing}) == shares]
+            whole = [h for h in headers if len({c.share for c in copies if c.header == h and not c.missing}) == 10]
             return not whole or (await (await reader.open(file.cap)).stat()).version not in [h.id.hex() for h in whole]
 
         assert not await eventually(behind), "/".join(pattern)

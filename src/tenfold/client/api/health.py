@@ -155,7 +155,8 @@ class _Inspection:
         offered = [(self.header, share) for server, share in self.offers if self.header and server == key]
         copies = [*self.inquiry.answers[key].copies, *offered]
         counted = {server: share for share, server in recovery.placed(self.offers).items()}.get(key)
-        copies.sort(key=lambda copy: (copy[0].version, copy[1] == counted), reverse=True)
+        # Between twins of one number, the winner is the newer.
+        copies.sort(key=lambda c: (c[0].sequence, c[0] == self.header, c[0].id, c[1] == counted), reverse=True)
         newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
         for header, share in newest:
             if await self._gaps(key, header, share) == [] or offered:

@@ -34,23 +34,20 @@ their word holds only once a poll of the council shows that none was: `needs_pol
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from functools import partial
 
 import msgspec
 
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Statement, Version
-from tenfold.protocol.file import accept
+from tenfold.protocol.file import accept, twins
+from tenfold.protocol.file.quorums import LIARS as LIARS
+from tenfold.protocol.file.quorums import READ_QUORUM as READ_QUORUM
+from tenfold.protocol.file.quorums import WRITE_QUORUM as WRITE_QUORUM
 from tenfold.protocol.file.state import Receipt
-from tenfold.protocol.file.twins import are_twins, has_twin
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.messages import Report
-
-WRITE_QUORUM = 7
-LIARS = TOTAL_SHARES - WRITE_QUORUM
-"""How many of a file's holders may lie, refuse or be away without harm. One more can block a save."""
-READ_QUORUM = LIARS + 1
 
 Source = tuple[bytes, int]
 """A server's key and a share number that it offers."""
@@ -73,6 +70,7 @@ class Answer(msgspec.Struct, gc=False):
     """The server had answered before. This answer may be from after later saves."""
     late: Collection[bytes] = ()
     """The ids of the versions that it heard of only after it had granted a higher claim."""
+    votes: twins.Votes = twins.NO_VOTES
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -87,9 +85,9 @@ class Answer(msgspec.Struct, gc=False):
         claim = verified(report.claim) if report.claim else None
         claimed = claim.sequence if isinstance(claim, Claim) else 0
         floor = max(floors, default=NO_VERSION)
-        return cls(
-            server, counts, copies, known, floor, claimed, report.receipt, report.standing.stamp, report.standing.slot
-        )
+        stamp, slot = report.standing.stamp, report.standing.slot
+        votes = report.votes or twins.votes_by_order([header for header, _ in copies])
+        return cls(server, counts, copies, known, floor, claimed, report.receipt, stamp, slot, votes=votes)
 
     def own_copies(self) -> list[Header]:
         """Spare copies may repeat another holder's share, so they never count toward seven."""
@@ -184,9 +182,7 @@ def _choose(
     floor = max(floor, *[answer.floor for answer in first])
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
     saved = {floor, *[answer.floor for answer in answers]}
-    stands = partial(
-        stands_against_twins, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed
-    )
+    stands = partial(twins.stands, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed)
 
     def late(version: Version) -> set[bytes]:
         """Nothing is left below a floor that was forced, so the version with its number has to do."""
@@ -206,7 +202,7 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        waited = overdue or least == returned
+        waited = overdue or least == returned or twins.has_won(header, witnesses)
         if writing or _stays(answers, least, late(least), len(witnesses), more, waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
@@ -251,37 +247,6 @@ def _stays(answers: Sequence[Answer], version: Version, late: set[bytes], heard:
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
 
 
-def stands_against_twins(
-    version: Version,
-    *,
-    known: Mapping[Version, Header],
-    witnesses: Sequence[Answer],
-    saved: Collection[Version],
-    overdue: bool,
-    own: Container[bytes] = (),
-) -> bool | None:
-    """False if a twin puts this version out of the running. None if the answers do not show that yet."""
-    if any(has_twin(known[version], (), floor) for floor in saved):
-        return False
-    stands: bool | None = True
-    twins = [other for other, header in known.items() if are_twins(header, known[version])]
-    lacking = sum(version not in witness.known for witness in witnesses)
-    if twins and lacking >= READ_QUORUM and not is_spread(sources(witnesses, version)):
-        if overdue:  # Many copies may each have reached one or two holders, and would block each other.
-            return False
-        stands = None
-    for twin in (twin for twin in twins if twin < version):
-        denials = sum(twin not in witness.known for witness in witnesses)
-        holders = len({server for server, _ in sources(witnesses, twin)})
-        if twin in saved or holders >= WRITE_QUORUM or (holders >= READ_QUORUM and version.id in own):
-            return False
-        if denials < (READ_QUORUM if overdue or twin.id in own else WRITE_QUORUM):
-            if holders >= READ_QUORUM and overdue:
-                return False
-            stands = None
-    return stands
-
-
 def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
     """Whether seven witnesses would have acknowledged this version when they answered, which is as good as a save.
 
@@ -293,7 +258,7 @@ def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
         if (
             answer.highest() == header.sequence
             and answer.own_copies()[-1:] == [header]
-            and not has_twin(header, answer.known.values(), answer.floor)
+            and not twins.has_twin(header, answer.known.values(), answer.floor)
         ):
             now.add(answer.server)
             by_stamp[answer.stamp].add(answer.server)

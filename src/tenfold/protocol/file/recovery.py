@@ -7,9 +7,10 @@ from tenfold.format import tree
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.format.tree import Span
+from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import is_floor
-from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources, stands_against_twins
-from tenfold.protocol.file.twins import are_twins
+from tenfold.protocol.file.reading import LIARS, Answer, Source, distinct_shares, sources
+from tenfold.protocol.membership.view import NO_SLOT
 
 
 def floor_of(answers: Sequence[Answer]) -> Version:
@@ -20,8 +21,14 @@ def candidates(answers: Sequence[Answer]) -> list[Header]:
     """The versions that a read could still return, newest first."""
     floor = floor_of(answers)
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
-    stands = partial(stands_against_twins, known=known, witnesses=answers, saved=[floor], overdue=True)
+    holders = [answer for answer in answers if answer.slot != NO_SLOT]
+    stands = partial(twins.stands, known=known, witnesses=holders, saved=[floor], overdue=True)
     return [known[version] for version in sorted(known, reverse=True) if stands(version) is not False]
+
+
+def twinned(answers: Sequence[Answer], own: Iterable[Header] = ()) -> list[Header]:
+    known = {header for answer in answers for header in answer.known.values()}.union(own)
+    return twins.twinned(known, floor_of(answers))
 
 
 def saved_header(answers: Sequence[Answer]) -> Header | None:
@@ -52,8 +59,10 @@ def is_sound(answers: Sequence[Answer], header: Header) -> bool:
 
 
 def can_keep(answer: Answer | None, header: Header) -> bool:
-    """A server that has a newer version must refuse this one."""
-    return answer is not None and all(held.version <= header.version for held, _ in answer.copies)
+    """A server that has a newer version must refuse this one, unless that is a twin which has lost."""
+    return answer is not None and all(
+        held.version <= header.version or twins.are_twins(held, header) for held, _ in answer.copies
+    )
 
 
 def placed(offers: Iterable[Source]) -> dict[int, bytes]:
@@ -89,7 +98,7 @@ def replacement(header: Header, share: int, holder: Answer, is_acknowledged: Cal
     One that is only newer than a saved one will not do. It may yet fail, and lack chunks that the saved one has.
     """
     for held, number in reversed(holder.copies):
-        saved = is_floor(held, holder.floor) or (not are_twins(header, held) and is_acknowledged(held))
+        saved = is_floor(held, holder.floor) or (not twins.are_twins(header, held) and is_acknowledged(held))
         if number == share and (held.id == header.id or (header.version < held.version and saved)):
             return held
     return None

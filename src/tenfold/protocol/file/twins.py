@@ -52,8 +52,10 @@ class Votes(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Witness(Protocol):
     """One holder's answer."""
 
+    counts: bool
     copies: list[tuple[Header, int]]
     known: dict[Version, Header]
+    late: Collection[bytes]
     votes: Votes
 
 
@@ -82,7 +84,8 @@ def has_twin(header: Header, known: Iterable[Header], floor: Version) -> bool:
 
 def twinned(known: Collection[Header], floor: Version) -> list[Header]:
     """Those that have a twin, where no notice has decided between the two. Highest first."""
-    open_ = [header for header in known if header.version > floor]
+    saved = [header for header in known if header.version == floor]
+    open_ = [header for header in known if header.version > floor and not has_twin(header, saved, floor)]
     return sorted((h for h in open_ if any(are_twins(h, other) for other in open_)), key=_version, reverse=True)
 
 
@@ -90,17 +93,23 @@ def _version(header: Header) -> Version:
     return header.version
 
 
-_NO_VOTES = Votes()
+NO_VOTES = Votes()
 
 
 def votes_by_order(held: Sequence[Header]) -> Votes:
     """For a holder that has recorded none. Release 0.3.0 did not, but it took versions only in ascending order."""
     against = [h.version for at, h in enumerate(held) if at and any(are_twins(h, first) for first in held[:at])]
-    return Votes(tuple(against)) if against else _NO_VOTES
+    return Votes(tuple(against)) if against else NO_VOTES
 
 
 def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
     return sum(version not in witness.known or version in witness.votes.against for witness in witnesses)
+
+
+def _is_passed_over(version: Version, witnesses: Sequence[Witness]) -> bool:
+    """Seven denials, as a reader counts them. It goes on to the lower twin, so all others must too."""
+    in_time = [witness for witness in witnesses if version.id not in witness.late]
+    return len(witnesses) - len(in_time) + _denials(version, in_time) >= WRITE_QUORUM
 
 
 def _holders(version: Version, witnesses: Sequence[Witness]) -> int:
@@ -118,7 +127,7 @@ def _beats(
     against_higher, against_lower = _denials(higher, witnesses), _denials(lower, witnesses)
     if against_lower >= WRITE_QUORUM:
         return True
-    if against_higher >= WRITE_QUORUM or _verdicts(lower, higher, witnesses) >= READ_QUORUM:
+    if _is_passed_over(higher, witnesses) or _verdicts(lower, higher, witnesses) >= READ_QUORUM:
         return False
     if _verdicts(higher, lower, witnesses) >= READ_QUORUM:
         return True
@@ -185,20 +194,18 @@ def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
     return sum(header.version not in lost for lost in near) >= READ_QUORUM
 
 
-def displaced(base: Header, witnesses: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
-    """The twins that a save on `base` would drop although they may have been saved, and that have three shares.
+def at_risk(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
+    """The twins that a save on `base` would drop although they may have been saved."""
+    witnesses = [answer for answer in answers if answer.counts]
+    known = {version: header for answer in answers for version, header in answer.known.items()}
+    below = (known[version] for version in sorted(known) if floor < version < base.version and version.id not in own)
+    return [h for h in below if are_twins(h, base) and _denials(h.version, witnesses) < WRITE_QUORUM]
 
-    One that was saved has four on honest holders. Where a twin follows another, it has that one's edits too.
+
+def displaced(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
+    """Those to keep, once every holder has had time to answer. A saved one has shares on four that are honest.
+
+    Where one follows another, it has that one's edits too.
     """
-    known = {version: header for witness in witnesses for version, header in witness.known.items()}
-    dropped = [
-        header
-        for version, header in known.items()
-        if floor < version < base.version
-        and are_twins(header, base)
-        and version.id not in own
-        and _denials(version, witnesses) < WRITE_QUORUM
-        and _holders(version, witnesses) >= NEEDED_SHARES
-    ]
-    last = (one for one in dropped if all(are_twins(one, other) for other in dropped if other.version > one.version))
-    return sorted(last, key=_version)
+    kept = [h for h in at_risk(base, answers, floor, own) if _holders(h.version, answers) >= NEEDED_SHARES]
+    return [one for at, one in enumerate(kept) if all(are_twins(one, later) for later in kept[at + 1 :])]

@@ -13,10 +13,12 @@ from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.file.state import FileState
+from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
 from tenfold.server.membership import Membership
 from tenfold.server.repair.filler import Filler
 from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
+from tenfold.server.repair.judging import judge
 from tenfold.server.repair.miscoded import condemning, is_miscoded
 from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Patch
@@ -72,6 +74,11 @@ class Mender:
                 unread = await self._filler.verify(job, unread)
             inquiry = await self._inquiry(job)
             failure = await self._update(job, inquiry)
+            try:
+                if await judge(self._shares, job, inquiry):
+                    continue
+            except Refusal as undecided:
+                failure = failure or undecided
             if window := self._filler.window(job, start):
                 failure = await self._keep_up_while(job, self._filler.fill(job, inquiry, window), failure)
                 start = sum(window[-1])
@@ -134,10 +141,10 @@ class Mender:
         Three servers may list a version whose shares have rotted, or that they will not give. That must not cost
         the versions below it a share, even if this server has it.
         """
-        await self._shares.learn(job.index, inquiry.taught)
+        state = await self._shares.learn(job.index, inquiry.taught)
         heard, failures = inquiry.heard, []
         for header in recovery.candidates(heard):
-            if not await self._is_target(inquiry, header):
+            if accept.has_lost(state, header) or not await self._is_target(inquiry, header):
                 continue
             sound = recovery.is_sound(heard, header)
             try:
@@ -164,7 +171,8 @@ class Mender:
         if (job.spare or refused_here) and job.share in {share for _, share in inquiry.sources(header)}:
             return False
         if refused_here:
-            if not job.spare:
+            # Beneath a twin it will fit here too, if it wins.
+            if not (job.spare or (state.head and are_twins(header, state.head))):
                 await self._place_spare(job, inquiry, header)
             return False
         if not job.is_awaited(self._now()) and self._writes.uploads.quiet_s(header, job.share) < _UPLOAD_QUIET_S:
@@ -177,7 +185,8 @@ class Mender:
     async def _inquiry(self, job: Job) -> Inquiry:
         """Ask the holders, and others too if those cannot supply the newest version that they know of."""
         inquiry, seat = Inquiry(self._peers, job.index), self._membership.seat(job.index)
-        base = (await self._store.load(job.index)).held(job.share)
+        state = await self._store.load(job.index)
+        base = state.held(job.share)
 
         def newest_is_recoverable() -> bool:
             heard = inquiry.heard
@@ -196,8 +205,11 @@ class Mender:
             job.failing_since = max(job.failing_since, self._now() - _UNHEARD_S)
         if job.spare or job.failures or not (job.is_awaited(self._now()) or newest_is_recoverable()):
             await inquiry.take(self._others([*seat.former, *seat.stand_ins]), lambda: enough() and not job.spare)
-        if job.spare or not (enough() and newest_is_recoverable()):
+        has_twins = bool(recovery.twinned(inquiry.heard, state.headers()))
+        if job.spare or has_twins or not (enough() and newest_is_recoverable()):
             await inquiry.take([self._key], lambda: self._key in inquiry.replies)
+        if has_twins and not job.is_awaited(self._now()):
+            await inquiry.take(())  # Every holder's vote may matter.
         return inquiry
 
     def _others(self, keys: Sequence[bytes]) -> list[bytes]:
@@ -234,7 +246,8 @@ class Mender:
         """
         base = state.held(job.share)
         version = base.version if base else NO_VERSION
-        newer = [header for header in (*recovery.candidates(inquiry.heard), *state.doubts) if header.version > version]
+        known = (*recovery.candidates(inquiry.heard), *state.doubts)
+        newer = [header for header in known if header.version > version and not accept.has_lost(state, header)]
         if newer and all(is_miscoded(self._store, header) for header in newer):
             return
         floor: Version = max(state.floor(), recovery.floor_of(inquiry.heard))

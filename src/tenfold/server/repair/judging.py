@@ -1,0 +1,31 @@
+"""Finding out which of a file's twins has won, when their writers have not said. `protocol/file/twins.py` has the rule.
+
+The outcome lets this server take the winner beneath a higher twin, and spares readers the wait for a notice.
+"""
+
+from functools import partial
+
+from tenfold.format.refusal import Reason, Refusal
+from tenfold.peers.inquiry import Inquiry
+from tenfold.peers.timing import LATE_S
+from tenfold.protocol.file import accept, recovery, twins
+from tenfold.server.repair.jobs import Job
+from tenfold.server.serving.shares import Shares
+
+
+async def judge(shares: Shares, job: Job, inquiry: Inquiry) -> bool:
+    """Whether this server has come to a new outcome. Raises a refusal while it has none."""
+    rivals = recovery.twinned(inquiry.heard)
+    state = await shares.store.load(job.index)
+    if job.spare or not (rivals and (state.copies or state.doubts)):
+        return False
+    job.twins_since = min(job.twins_since, inquiry.started_at)
+    recorded = state.twin_votes().lost
+    if not recorded and inquiry.started_at < job.twins_since + LATE_S:
+        raise Refusal(Reason.BUSY, "two copies of a device have saved, and a notice may yet say which was confirmed")
+    lost = twins.losers(rivals, [inquiry.answers[key] for key in inquiry.counted])
+    if lost:
+        state = await shares.learn(job.index, partial(accept.with_losers, lost=lost))
+    elif not recorded:
+        raise Refusal(Reason.NOT_HELD, "two copies of a device have saved, and it takes more holders to choose")
+    return state.twin_votes().lost != recorded
