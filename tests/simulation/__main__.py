@@ -11,13 +11,13 @@ import time
 import traceback
 
 from tests.history.record import EDITS, Violation
-from tests.simulation import commuting, schedule
+from tests.simulation import commuting, copies, schedule
 from tests.simulation.planted import BUGS
 
 
 def run_schedule(seed):
-    """A seed that ends in 99 has volunteers who come and go. Such a schedule takes as long as about ten others."""
-    return (commuting if seed % 100 == 99 else schedule).run_schedule(seed)
+    """A seed that ends in 7 has copied devices. One that ends in 99 has volunteers who come and go, and is slow."""
+    return (commuting if seed % 100 == 99 else copies if seed % 10 == 7 else schedule).run_schedule(seed)
 
 
 def summarise(seed):
@@ -57,13 +57,14 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("count", type=int, nargs="?", default=1000)
     parser.add_argument("--first", type=int, default=0, help="the first seed")
+    parser.add_argument("--step", type=int, default=1, help="between seeds")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--seed", type=int)
     parser.add_argument("--plant", choices=BUGS, help="run with this bug in the product")
     args = parser.parse_args()
     with BUGS[args.plant]() if args.plant else contextlib.nullcontext():
         if args.seed is None:
-            return bool(run_many(range(args.first, args.first + args.count), args.jobs))
+            return bool(run_many(range(args.first, args.first + args.count * args.step, args.step), args.jobs))
         world, violations = run_schedule(args.seed)
     print(world.story(), f"trace {world.network.trace.hexdigest()}", *violations, sep="\n")
     return bool(violations)

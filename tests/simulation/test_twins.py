@@ -1,13 +1,16 @@
 """Promise 5 with copies of a device, which all have the same standing claim."""
 
 import asyncio
-import copy
 
 import pytest
 
-from tenfold.errors import DeletedError
+from tenfold.client.api.health import check
+from tenfold.errors import DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap
-from tenfold.protocol.wire.messages import Announce, Commit, Part, Propose, Write
+from tenfold.format.statements import Header
+from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Refused, Stored, Write
+from tests.history.convergence import eventually
+from tests.simulation.copies import Turncoat, copy_of, follow, note_conflicts
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
 from tests.simulation.planted import edit, swap
@@ -17,32 +20,11 @@ LARGE = 257 * 4096
 """Too much for one message."""
 
 
-async def copy_of(world, file):
-    """The same file, open on a snapshot of its device."""
-    world.history.siblings = True
-    sessions, device = file.device.grid.cache.sessions, world.device()
-    session = sessions.take(file.cap.index)
-    sessions.put_back(file.cap.index, session)
-    device.grid.cache.sessions.put_back(file.cap.index, copy.copy(session))
-    twin = await device.open(file.cap)
-    await twin.read()
-    return twin
-
-
 async def pair(world):
     file = await world.device().create(b"_")
     await file.append(b"_")
     await asyncio.sleep(1)
     return file, await copy_of(world, file)
-
-
-async def follow(file, *letters):
-    """Appends, each sent before the one ahead is confirmed."""
-    saves = []
-    for letter in letters:
-        saves.append(file.append(letter))
-        await asyncio.sleep(file.device.latency_s / 4)
-    await asyncio.gather(*saves)
 
 
 SAVES = {
@@ -127,6 +109,149 @@ async def test_a_twin_on_three_holders_does_not_replace_the_confirmed_one(world,
     await lose_to_three(world, kind, notice=notice, liars=liars, survives=survives)
 
 
+async def split(world, first, *, higher, notice=False, liars=0, both=False):
+    """The first so many holders take one copy's append, and the rest the other's. Then both copies die.
+
+    The first appends A, and its version is the `higher` or the lower. With `both`, each write then reaches the other
+    holders too. Returns the cap, the holders, and a rule that keeps them from repairing.
+    """
+    while True:
+        files = await pair(world)
+        holders = world.holders(files[0])
+        rules = [world.hold(Write, sources=[file.device], targets=[server]) for file in files for server in holders]
+        saves = [
+            asyncio.ensure_future(outcome(file.append(data))) for file, data in zip(files, (b"A", b"B"), strict=True)
+        ]
+        await asyncio.sleep(0.01)
+        ids = [Header.parse(rules[at].caught[0][2].header).id for at in (0, 10)]
+        if (ids[0] > ids[1]) == higher:
+            break
+        for rule in rules:
+            rule.release()
+        await asyncio.gather(*saves)
+    starved = world.hold(Look, sources=holders)
+    mute = world.hold(Propose, *[Announce] * (not notice), sources=[file.device for file in files])
+    for server in holders[first - liars : first]:
+        Turncoat(server, world.random)
+    for rule in *rules[:first], *rules[10 + first :]:
+        rule.release()
+    await asyncio.sleep(0.1)
+    assert saves[0].done() == (first >= 7)
+    deaf = world.hold(Stored, Refused, targets=[file.device for file in files])
+    for rule in rules * both:
+        rule.release()
+    await asyncio.sleep(0.1)
+    for file in files:
+        file.device.kill()
+    await asyncio.gather(*saves)
+    for rule in *rules, mute, deaf:
+        rule.lift()
+    return files[0].cap, holders, starved
+
+
+async def quick_read(world, cap):
+    started_s = world.clock()
+    content = await (await world.device().open(cap)).read()
+    assert world.clock() - started_s < 0.5
+    return content
+
+
+@pytest.mark.parametrize("both", [False, True])
+@pytest.mark.parametrize(
+    ("first", "higher", "notice", "content"),
+    [
+        (8, False, True, b"__A"),
+        (8, False, False, b"__A"),
+        (7, False, True, b"__A"),
+        (7, False, False, b"__A"),
+        (7, True, False, b"__A"),
+        (6, False, False, b"__B"),
+        (6, True, False, b"__A"),
+        (5, True, False, b"__A"),
+    ],
+)
+@simulated(seeds=range(2))
+async def test_the_winner_gets_ten_shares_and_is_then_read_at_once(world, first, higher, notice, content, both):
+    cap, holders, starved = await split(world, first, higher=higher, notice=notice, both=both)
+    starved.release()
+    await asyncio.sleep(20)
+    judge = await world.device().open(cap)
+    health, stat = await judge.device.run(check(judge.device.grid.peers, cap.index)), await judge.stat()
+    assert (health.shares, {holding.version for holding in health.servers}) == (10, {stat.version})
+    assert await quick_read(world, cap) == content
+    for server in holders:
+        server.kill(power=True)
+        server.start()
+    await asyncio.sleep(20)
+    for server in world.random.sample(holders, 3):
+        server.kill()
+    assert await quick_read(world, cap) == content
+    await judge.append(b"T")
+    assert await judge.read() == content + b"T"
+
+
+@pytest.mark.parametrize("higher", [False, True])
+@simulated(seeds=range(4))
+async def test_an_emptied_disk_gets_no_vote_from_repair(world, higher):
+    """Seven confirm one twin, and its notice is lost. One of them loses its disk, and repairs from the other three."""
+    cap, holders, starved = await split(world, 7, higher=higher)
+    emptied, away = holders[0], holders[1:4]
+    emptied.wipe()
+    emptied.start()
+    await world.until(lambda: emptied.server and emptied.server.membership.ready)
+    far = world.hold(Look, sources=[emptied], targets=holders[1:7])
+    starved.lift()
+    others = world.hold(Look, sources=holders[1:])
+
+    async def has_no_twin():
+        return all(copy.header.sequence < 3 for copy in (await emptied.state(cap.index)).copies)
+
+    assert not await eventually(has_no_twin)
+    for server in away:
+        server.pause()
+    third = await world.device().open(cap)
+    early = await outcome(third.append(b"T"))
+    for server in away:
+        server.resume()
+    for rule in far, others, starved:
+        rule.release()
+    await asyncio.sleep(30)
+    assert await third.read() == b"__A" + b"T" * (not isinstance(early, UnavailableError))
+
+
+async def conflicts_of(file):
+    grid = file.device.grid
+    caps = await file.device.run(file.recorded.file.conflicts())
+    return [await file.device.run(grid.file(cap).read()) for cap in caps]
+
+
+@pytest.mark.parametrize("healed", [False, True])
+@pytest.mark.parametrize("liars", [1, 3])
+@simulated(seeds=range(2))
+async def test_a_confirmed_twin_that_liars_displace_is_kept_as_a_conflict(world, liars, healed):
+    cap, _, starved = await split(world, 7, higher=False, liars=liars)
+    starved.release()
+    await asyncio.sleep(30 * healed)
+    third = await world.device().open(cap)
+
+    async def claim_ahead():
+        third.recorded.file.expect_edit()
+
+    await third.device.run(claim_ahead())
+    await third.append(b"T")
+    assert (await third.read(), await conflicts_of(third)) == (b"__BT", [b"__A"])
+    await note_conflicts(world, cap)
+
+
+@pytest.mark.parametrize(("first", "higher", "notice"), [(7, True, False), (7, False, False), (7, False, True)])
+@simulated()
+async def test_a_twin_that_cannot_have_been_saved_is_no_conflict(world, first, higher, notice):
+    cap, _, _ = await split(world, first, higher=higher, notice=notice)
+    third = await world.device().open(cap)
+    await third.append(b"T")
+    assert (await third.read(), await conflicts_of(third)) == (b"__AT", [])
+
+
 async def race(world, copies, liars=0, silent=0):
     first = await world.device().create(b"_")
     await first.append(b"_")
@@ -158,7 +283,7 @@ async def test_copies_that_save_at_once_each_have_their_edits_applied_once(world
 BUGS = {
     "take-a-second-twin": swap("protocol.file.accept.has_twin", lambda *_: False),
     "the-higher-twin-wins": edit(
-        "protocol.file.reading.stands_against_twins", "    if any(", "    return True\n    if any("
+        "protocol.file.twins.stands", "    if any(has_twin", "    return True\n    if any(has_twin"
     ),
     "followers-are-no-twins": edit("protocol.file.twins.are_twins", "tag is not None and", "False and"),
 }

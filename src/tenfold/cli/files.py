@@ -70,6 +70,12 @@ async def _get(grid: Grid, arguments: argparse.Namespace) -> None:
         else:
             parts = file.stream(arguments.offset, arguments.length, progress=None if out.isatty() else progress)
         await (_while_read(out, pour(parts, out)) if arguments.follow else pour(parts, out))
+    _tell_of_conflicts(file.last_seen)
+
+
+def _tell_of_conflicts(stat: Stat | None) -> None:
+    if stat and stat.conflicts:
+        print("tenfold: this file has conflicts; 'tenfold conflicts' lists them, given its write cap", file=sys.stderr)
 
 
 async def _while_read(out: BinaryIO, pouring: Coroutine[object, object, None]) -> None:
@@ -156,7 +162,9 @@ def add_stat(parser: argparse.ArgumentParser) -> None:
 async def _stat(grid: Grid, arguments: argparse.Namespace) -> None:
     import json
 
-    fields = _fields(await (await grid.open(arguments.cap)).stat())
+    stat = await (await grid.open(arguments.cap)).stat()
+    _tell_of_conflicts(stat)
+    fields = _fields(stat)
     print(json.dumps(fields) if arguments.json else "\n".join(f"{name:9}{value}" for name, value in fields.items()))
 
 

@@ -26,6 +26,7 @@ class Tag(IntEnum):
     REVIVAL = 130
     UNCHANGED = 131
     ONCE = 132
+    CONFLICTS = 133
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -10,6 +10,7 @@ from typing import Self, TypeVar, cast
 
 from msgspec import structs
 
+from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.entry import check_time
 from tenfold.client.directory.errors import IsDirectoryError
 from tenfold.client.local.source import Data, Progress, Source, check_size
@@ -33,6 +34,7 @@ from tenfold.errors import (
 )
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.conflicts import names_in
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
 from tenfold.peers.gathering import FetchError, RottenError
@@ -162,11 +164,17 @@ class File(Reader):
 
         async def apply(draft: Draft) -> None:
             await draft.truncate(0)
-            draft.deleted, draft.sections = True, {}
+            draft.deleted, draft.sections = True, _only_conflicts(draft)
 
         await self._in_turn()
         with contextlib.suppress(*[DeletedError] * missing_ok):
-            return await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
+            stat = await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
+            if stat.conflicts:
+                header = Header.parse(stat.header)
+                deleted = self if header.index == self.cap.index else self._last
+                with contextlib.suppress(TenfoldError):  # The file itself is deleted, whatever becomes of these.
+                    await deleted._conflicts.free(names_in(header.section(Tag.CONFLICTS)))
+            return stat
         return self.last_seen or Stat(0, 0, "")
 
     async def point(self, section: Callable[[Draft], Awaitable[bytes]]) -> None:
@@ -175,7 +183,7 @@ class File(Reader):
         async def apply(draft: Draft) -> None:
             pointer = await section(draft)
             await draft.truncate(0)
-            draft.sections = {Tag.SUCCESSOR: pointer}  # Others might leave it no room.
+            draft.sections = {Tag.SUCCESSOR: pointer, **_only_conflicts(draft)}  # Others might leave it no room.
 
         await self._in_turn()
         await self._apply(Edit(apply, alone=True, itself=True))
@@ -303,11 +311,42 @@ class File(Reader):
                 return False
         return True
 
+    async def conflicts(self) -> list[Cap]:
+        """The versions that may have been saved, but lost to one from a copy of their device. Each is a file now."""
+        file, names = await self._conflict_names()
+        return await file._conflicts.caps(names)
+
+    async def clear_conflicts(self) -> None:
+        """Delete those files."""
+        file, names = await self._conflict_names()
+
+        async def apply(draft: Draft) -> None:
+            listed = names_in(draft.sections.get(Tag.CONFLICTS, b""))
+            draft.sections[Tag.CONFLICTS] = b"".join(name for name in listed if name not in names)
+
+        if names:
+            await file._conflicts.free(names)
+            with contextlib.suppress(DeletedError):
+                await file._apply(Edit(apply, itself=True))
+
     # ---- Internals ----
+
+    async def _conflict_names(self) -> tuple[Self, list[bytes]]:
+        """And the file that lists them. The twin that won may have been a deletion."""
+        self.cap.write_cap()
+        try:
+            header, file = (await self._current()).header, self._last
+        except DeletedError:
+            header, file = (await self._finder.find())[0].header, self
+        return file, names_in(header.section(Tag.CONFLICTS))
+
+    @property
+    def _conflicts(self) -> Conflicts:
+        return Conflicts(self.cap, self._open)
 
     @cached_property
     def _saver(self) -> Saver:
-        return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch)
+        return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch, self._conflicts.keep)
 
     async def _in_turn(self, data: Data = b"") -> Source:
         async with self._calls:
@@ -378,6 +417,11 @@ class File(Reader):
             return saved
         except TenfoldError as error:
             raise OutcomeUnknownError(f"the edit was saved, but part of the file has rotted: {error}") from error
+
+
+def _only_conflicts(draft: Draft) -> dict[int, bytes]:
+    """They are freed once the file has been deleted."""
+    return {tag: section for tag, section in draft.sections.items() if tag == Tag.CONFLICTS}
 
 
 def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:

@@ -5,12 +5,10 @@ entry. Such a file can be read through its entry, but not by its own cap. So it 
 the other key is dropped. So is the plain hash of the content that `cp` left in an entry.
 """
 
-from contextlib import aclosing
-
 from tenfold.client.directory.entry import DIGEST_BYTES, Entry
 from tenfold.client.directory.rows import Change
 from tenfold.client.directory.session import Session
-from tenfold.client.read.snapshot import Snapshot
+from tenfold.client.write.copying import copy_content as copy_content
 from tenfold.client.write.draft import Draft
 
 
@@ -37,12 +35,3 @@ async def mended(session: Session, entry: Entry) -> Change:
         session.peers.borrowed_keys[entry.write_cap.index] = entry.borrowed_key
     saved = await session.file(entry.write_cap).commit(write_again) if entry.borrowed_key else None
     return mend
-
-
-async def copy_content(version: Snapshot, draft: Draft) -> None:
-    """The draft gets the version's bytes and time, and seals them afresh. Long runs of zeros stay holes."""
-    await draft.truncate(0)
-    async with aclosing(version.stream()) as parts:
-        async for part in parts:
-            await (draft.write(draft.size, part) if part.strip(b"\0") else draft.truncate(draft.size + len(part)))
-    draft.modified_us = version.header.modified_us

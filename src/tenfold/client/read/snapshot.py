@@ -12,13 +12,16 @@ from tenfold.client.read.readahead import ReadAhead
 from tenfold.errors import BadInputError, TenfoldError
 from tenfold.format import chunks, tree, validate
 from tenfold.format.chunks import CHUNK_BYTES, NEEDED_SHARES, RECORD_BYTES, SEALED_BYTES, chunk_count
+from tenfold.format.conflicts import NAME_BYTES
 from tenfold.format.extents import Layout, Place, Stretch, spans_under
 from tenfold.format.refusal import Refusal
 from tenfold.format.sections import Tag
-from tenfold.format.statements import Header
+from tenfold.format.statements import WITH_SECTIONS, Header
 from tenfold.peers.fetch import INLINE_CHUNKS, Fetcher, compute
 from tenfold.peers.survey import Hint
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Records
+
+_WITH_SECTIONS = bytes([WITH_SECTIONS])
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,6 +36,12 @@ class Stat:
     """From an append: where its bytes landed."""
     repeated: bool = field(default=False, compare=False)
     """From an edit with `once`: an earlier call had applied it."""
+
+    @property
+    def conflicts(self) -> int:
+        """How many `File.conflicts` lists."""
+        has_sections = self.header[:1] == _WITH_SECTIONS
+        return len(Header.parse(self.header).section(Tag.CONFLICTS)) // NAME_BYTES if has_sections else 0
 
     @classmethod
     def of(cls, header: Header) -> "Stat":

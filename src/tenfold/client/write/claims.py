@@ -7,18 +7,21 @@ from collections.abc import Callable, Container
 
 from msgspec.structs import replace
 
+from tenfold.client.cache.contents import Contents
 from tenfold.client.read.finder import TOO_FEW_SHARES, Finder, absent_error, check_exists
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.edits import Edit
 from tenfold.errors import BygoneError, OverloadedError, UnavailableError
 from tenfold.format.crypto import Signer
-from tenfold.format.statements import Claim, Version
+from tenfold.format.statements import Claim, Header, Version
 from tenfold.peers import timing
+from tenfold.peers.fetch import Fetcher
 from tenfold.peers.round import TOO_MANY_SHED
 from tenfold.peers.survey import NO_HINT, Hint, Survey
+from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
-from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor
+from tenfold.protocol.file.reading import WRITE_QUORUM, Answer, Verdict, forced_floor
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Propose, Report, Withdraw
 
@@ -42,6 +45,11 @@ class Proposal(Survey):
     """It went along with a write, and is answered only by the servers at which that was overtaken."""
     thorough = False
     """It follows a refused attempt. If three holders kept that, only all seven others' denials can pass it over."""
+    displaced: tuple[Snapshot, ...] = ()
+    """The twins of its base that must be kept as conflicts before a save."""
+
+    def first_answers(self) -> list[Answer]:
+        return [answer for answer in self._heard() if not answer.again]
 
     def expects_more(self) -> bool:
         return bool(self.pending)
@@ -135,7 +143,8 @@ class Claims:
     async def claim_ahead(self, session: bytes) -> tuple[Snapshot | None, int]:
         """The same, for an edit that may never come. Servers refuse it if another session seems to be at work."""
         proposal = self.prepare(session, NO_HINT, 0, 0, ahead=True)
-        return await self._ask(proposal), proposal.claim.sequence
+        base = await self._ask(proposal)
+        return None if proposal.displaced else base, proposal.claim.sequence
 
     def begin(self) -> bool:
         """A save begins. Whether the last one's turn has gone to a rival, and so its standing claim too."""
@@ -185,7 +194,21 @@ class Claims:
             return None
         if not proposal.is_settled(header):
             finder.note_saved(forced_floor(list(proposal.answers.values()), header))
+        if proposal.choice.floor < header.version:
+            await self._find_displaced(proposal, header)
         return await finder.snapshot_of(proposal, header, offered=header.id != proposal.have)
+
+    async def _find_displaced(self, proposal: Proposal, base: Header) -> None:
+        """The holders that have yet to answer may have a twin's shares, or the denials that rule it out."""
+        floor, own = proposal.choice.floor, self.unconfirmed
+
+        def is_known() -> bool:
+            return not (twins.at_risk(base, proposal.first_answers(), floor, own) and proposal.pending)
+
+        await proposal.signal.until(is_known, timing.LATE_S - proposal.elapsed_s())
+        for twin in twins.displaced(base, proposal.first_answers(), floor, own):
+            fetcher = Fetcher(self._peers, twin, proposal.sources(twin))
+            proposal.displaced += (Snapshot(fetcher, Contents(self._finder.read_key)),)
 
     def _setback(self, proposal: Proposal) -> Exception:
         if refusal := proposal.lasting_refusal():

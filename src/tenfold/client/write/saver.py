@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import math
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -47,6 +48,10 @@ _PAUSE_S = 0.1
 """In less time than this after a save, hardly any rival gets a claim in."""
 
 
+Keep = Callable[[Snapshot, Draft], Awaitable[None]]
+"""Copies a displaced twin to a file of its own, and lists that in the draft."""
+
+
 class _Attempt(Struct, eq=False):
     """One try at saving a batch, under one number."""
 
@@ -56,6 +61,7 @@ class _Attempt(Struct, eq=False):
     """With one, no server was asked for the base, so it may be out of date."""
     started_at: float
     results: Results = field(default_factory=list)
+    displaced: tuple[Snapshot, ...] = ()
     upload: Upload | None = None
     stat: Stat = Stat(0, 0, "")
 
@@ -87,7 +93,8 @@ class _Save(Struct, eq=False):
 
 
 class Saver:
-    def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None) -> None:
+    def __init__(self, finder: Finder, signer: Signer, announcer: Announcer, scratch: Path | None, keep: Keep) -> None:
+        self._keep = keep
         self._finder = finder
         self._peers = finder.peers
         self._host = finder.peers.host
@@ -240,7 +247,7 @@ class Saver:
         proposal = proposal or self._claims.prepare(self._name, edit.hint, save.losses, save.work_s)
         proposal.thorough = bool(save.refusal)
         base = await self._claims.claim(proposal, edit)
-        save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now())
+        save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now(), displaced=proposal.displaced)
         if base:
             save.session.note_base(base.header, self._host.now())
             self._batcher.fetch_ahead(base)
@@ -261,6 +268,8 @@ class Saver:
                 if self._may_end_unsaved(save):
                     return Event.NO_CHANGE
                 draft.stand_for_base(attempt.sequence)
+            for twin in () if draft.deleted else attempt.displaced:
+                await self._keep_twin(save, twin, draft)
             if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:
                 await self._finder.check_readable(base)  # Perhaps the servers that lack it could not get it.
                 save.patience.excuse(self._host.now() - attempt.started_at)
@@ -275,6 +284,17 @@ class Saver:
                 return Event.OVERTAKEN
             raise
         return Event.DONE
+
+    async def _keep_twin(self, save: _Save, twin: Snapshot, draft: Draft) -> None:
+        began_at = self._host.now()
+        try:
+            await self._keep(twin, draft)
+        except FetchError:
+            self._finder.note_failure(twin)  # If too few others have it, the next attempt goes on without.
+            if twin.fetcher.let_down and not save.losses:
+                raise Overtaken from None
+            raise
+        save.patience.excuse(self._host.now() - began_at)
 
     async def _enter_line(self, save: _Save, length: int) -> None:
         asked_at = self._host.now()
