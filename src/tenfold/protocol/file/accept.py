@@ -25,6 +25,7 @@ from tenfold.format import tree
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Statement, Version
 from tenfold.format.tree import Span
+from tenfold.protocol.file import grants
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.twins import Votes, are_twins, has_twin
 from tenfold.protocol.membership.view import Standing
@@ -249,7 +250,8 @@ def pruned(state: FileState) -> FileState:
     votes = state.votes and state.votes.since(floor)
     if votes == Votes() and not any(has_twin(c.header, (c.header for c in copies), NO_VERSION) for c in copies):
         votes = None
-    return FileState(copies, doubts, claim, notice, state.high, state.receipt if claim else None, votes)
+    receipt, grant = (state.receipt, state.grant) if claim else (None, None)
+    return FileState(copies, doubts, claim, notice, state.high, receipt, votes, grant)
 
 
 def highest(state: FileState, besides: Header | None = None) -> Statement | None:
@@ -280,7 +282,8 @@ def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
     head = state.head
     if head and standing.witness and acknowledges(state, head, standing.slot):
         state = replace(state, receipt=(head.id, standing.stamp))
-    return with_claim(state, claim)
+    grant = grants.noted(state.grant, claim.sequence, state.headers(), state.floor(), standing)
+    return with_claim(replace(state, grant=grant), claim)
 
 
 def acknowledges(state: FileState, header: Header, share: int) -> bool:

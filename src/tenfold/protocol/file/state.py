@@ -9,6 +9,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import owner_of
 from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, Version, parse_statement
 from tenfold.format.tree import Span
+from tenfold.protocol.file.grants import Grant
 from tenfold.protocol.file.twins import Votes, votes_by_order
 
 FILE_OVERHEAD_BYTES = 2048
@@ -43,6 +44,7 @@ class _Stored(msgspec.Struct, array_like=True):
     missing: list[tuple[Span, ...]] = []
     """For each copy. Empty if all are complete."""
     votes: Votes | None = None
+    grant: Grant | None = None
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -63,6 +65,8 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     """What this server acknowledged until it granted a claim, which may never be used."""
     votes: Votes | None = None
     """None unless it has met twins."""
+    grant: Grant | None = None
+    """Which versions it knew in time, for as long as it holds a claim."""
 
     @property
     def head(self) -> Header | None:
@@ -152,7 +156,7 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
         claim, notice = self.claim.raw if self.claim else b"", self.notice.raw if self.notice else b""
         doubts = [header.raw for header in self.doubts] if self.doubts else []
         gaps = missing if any(missing) else []
-        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes))
+        return _encode(_Stored(copies, doubts, claim, notice, self.high, self.receipt, gaps, self.votes, self.grant))
 
     @classmethod
     def decode(cls, raw: bytes) -> "FileState":
@@ -185,4 +189,5 @@ def _restored(stored: _Stored, header_of: Callable[[bytes, int], Header | None])
         stored.high,
         stored.receipt,
         stored.votes,
+        stored.grant,
     )

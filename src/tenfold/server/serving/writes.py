@@ -10,7 +10,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, parse_statement
 from tenfold.format.tree import Node, Span
 from tenfold.peers.fetch import compute
-from tenfold.protocol.file import accept
+from tenfold.protocol.file import accept, grants
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.messages import (
     MAX_RUN_CHUNKS,
@@ -86,7 +86,7 @@ class Writes:
 
         def grant(state: FileState) -> FileState:
             if granted and accept.may_grant(state, claim):
-                return accept.with_grant(state, claim, self._standing(index, request.stamp))
+                return accept.with_grant(state, claim, self._standing(index, grants.WITH_VIEW))
             return state
 
         async def answer(before: FileState, _: FileState) -> Report:

@@ -1,0 +1,54 @@
+"""What a holder remembers of the claims that it has granted: which versions it knew in time, and which only late.
+
+A version is *late* at a holder that granted a higher claim before it heard of it. The grant denied the version, and the
+claim has barred an acknowledgement ever since. A copy that comes by repair looks the same afterwards as one that was
+acknowledged, so only this record tells them apart. `reading.py` decides by it.
+
+The record holds for one tenure. It survives restarts, but a stand-in that had the slot meanwhile may have acknowledged
+what this server could not.
+"""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from tenfold.format.statements import Header, Version
+from tenfold.protocol.membership.view import Standing
+
+WITH_VIEW = 0
+"""No view has this stamp, so the standing that answers it has the view, which the functions here need."""
+
+
+class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    slot: int
+    tenure: int
+    sequence: int
+    """The highest number that it has granted as a witness in this tenure."""
+    in_time: tuple[bytes, ...]
+    """The ids of the unconfirmed versions that it knew then, and that were not late."""
+
+
+def noted(
+    last: Grant | None, sequence: int, known: Iterable[Header], floor: Version, standing: Standing
+) -> Grant | None:
+    """The record after granting a claim."""
+    if not (tenure := _tenure(standing)):
+        return last
+    unconfirmed = [header for header in known if header.version > floor]
+    left_out = set(late(last, unconfirmed, floor, standing))
+    return Grant(*tenure, sequence, tuple(header.id for header in unconfirmed if header.id not in left_out))
+
+
+def late(grant: Grant | None, known: Iterable[Header], floor: Version, standing: Standing) -> list[bytes]:
+    """The ids of the late ones among the versions that a holder knows."""
+    if not grant or (grant.slot, grant.tenure) != _tenure(standing):
+        return []
+    below = (header for header in known if floor < header.version and header.sequence < grant.sequence)
+    return [header.id for header in below if header.id not in grant.in_time]
+
+
+def _tenure(standing: Standing) -> tuple[int, int] | None:
+    """A server that has yet to catch up counts for no claim, and does not know what its slot has acknowledged."""
+    if standing.witness and standing.view:
+        return standing.slot, standing.view.bids[standing.slot].tenure.number
+    return None
