@@ -85,3 +85,37 @@ but a new device has no quick sample to compare with. The case is narrowed and n
 The first form of that rule also applied with four holders down, and to `watch`. An independent reading showed that it made a confirmed save unreadable on a slow line if its notice was lost. It now
 applies only where seven are in reach, or four are overloaded. With that, none of 22 runs had such a read. But more saves failed in them than in the first 16: 13% in the middle run, where
 there had been almost none. The hosts were busier, and the reads that ask again also add load. The two were not told apart.
+
+## In time or late
+
+Both prices came due. With ten honest servers, one device asleep in mid-save and another dead in mid-append, `get` showed a line after its 3 s
+that vanished when the sleeper woke. And one server that falsely pleaded overload made such a version unreadable. Repair makes it worse: it
+spreads a version that three hold to all ten, after which the holders look just as they would after a save whose notice was lost.
+
+| Option | Outcome |
+|---|---|
+| Wait longer, or read more signs of slowness | Still a guess. A lid can stay closed for a week |
+| The reader finishes the save, as in Paxos | It has no key to claim or sign with |
+| Holders refuse the sleeper's version once the other has been shown | Eight must refuse even to store it, or the next writer builds on it. Readers could then stop writers |
+| Mark each copy as it arrives | It touches the write's path, repair and joining, and says nothing of a version known only by its header |
+| At each grant, record the versions that the holder knew. Chosen | It touches only claims. Whatever is not on the list came late, by whichever way |
+
+The record names the holder's tenure, and is void in another, because a stand-in may have acknowledged the version meanwhile. The
+view's stamp, which receipts use, would not do: every restart of any holder changes it. Nothing has to be cleared at a join, as I had thought above.
+
+`tests/protocol/test_staying_model.py` runs `accept.py` and `reading.py` on every multiset of ten holders' histories. Without the record it finds
+a version that is shown and dropped, and with it none. Ten holders always decide, and three liars cannot make a read pass over a save.
+
+Three things that the proposal did not foresee:
+
+- A holder that has no record (a new tenure, a lost disk, 0.3.0) is a third kind. Counting it as late could return an older version. Counting it
+  as neither leaves a file unreadable with all ten up. It counts as in time, but only after 3 s.
+- A writer gave up its own unconfirmed version on four denials among the first seven answers, while a reader could have found four in time among the ten.
+  It now waits for the rest. With those out of its reach it must still give up, or three absent holders would block it.
+- Writers still build on a late version, which spares an overtaken writer a second upload. A reader that passes it over would then name
+  the wrong version in `if_version` for ever. So an edit that fails on an unconfirmed base saves that base first.
+
+Four in time are taken at once only where seven cannot be had, since seven also outvote liars, lost disks and a twin that is yet to be signed.
+
+A read also used to settle for six answers as soon as the seventh holder's dial had failed once, and then took any version with three shares. It now asks
+the missing holders again after 50 ms, which is what a read with four or more holders down pays, and goes on asking for 3 s if the version is undecided.

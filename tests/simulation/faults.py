@@ -27,6 +27,7 @@ from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
 from tests.simulation.liars import Hoarders, flip
+from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.taps import kind_of
 
 _OF_DEVICES = {"kill_device": 3, "pause_device": 1, "step_clock": 0.5, "probe": 2}
@@ -52,6 +53,8 @@ _OF_THE_GRID = {
     "miss_a_save": 1.5,
     "replace_holders": 2,
     "miss_edits_in_turn": 1.5,
+    "plead_overload": 1,
+    "leave_undecided": 2,
     "run_out_of_room": 1,
 }
 _MILD = ("kill", "kill_while_writing", "pause", "hang_disk", "fill_disk", "partition", "old_disk", "empty_disk", "rot")
@@ -159,6 +162,9 @@ class Faults:
         for server in (servers := self._pick("suspend" if suspend else "pause")):
             server.pause(suspend=suspend)
         return lambda: [server.resume() for server in servers]
+
+    async def plead_overload(self):
+        return FalseOverload(self.world, self._pick("plead overload on", counts=(1, 1, 2, 3))).stop
 
     async def hang_disk(self):
         until_s = self.world.scheduler.now + self.random.random() * 2 * self.long_s
@@ -320,6 +326,19 @@ class Faults:
         heal = await self.probe()
         starved.release()
         return heal
+
+    async def leave_undecided(self):
+        """One writer dies in mid-append and another sleeps in mid-save. Readers come before and after it wakes."""
+        world, rng, cap = self.world, self.random, self.files[0].cap
+        wake = await sleep_and_die(world, cap, self.holders, self._pick("reach only", self.holders, (2, 3, 3, 3, 4, 5)))
+        if rng.random() < 0.4:
+            undo = await rng.choice((self.plead_overload, self.kill, self.reset))()
+            world.loop.call_later(rng.choice((0.01, 1, 6)), undo or list)
+        await asyncio.sleep(rng.choice((0, 0.5, 4)))
+        await read_afresh(world, cap)
+        wake()
+        await asyncio.sleep(1)
+        await read_afresh(world, cap)
 
     async def miss_edits_in_turn(self):
         """Different holders miss each of some edits and cannot catch up, so ever more of them have only changes."""

@@ -65,6 +65,7 @@ BUGS = {
     "quorum-of-six": swap("protocol.file.witnesses.WRITE_QUORUM", 6),
     "read-from-three": together(swap("protocol.file.reading.READ_QUORUM", 3), _NO_POLL),
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
+    "no-record-of-grants": swap("protocol.file.grants.noted", nothing),
     "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
     "prune-early": edit(
         "protocol.file.accept.pruned",

@@ -14,6 +14,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
 from tests.simulation.network import settle_at_home
+from tests.simulation.staying import StayWatch
 from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
 
@@ -58,6 +59,7 @@ class Schedule:
     async def run(self):
         world, rng = self.world, self.random
         StormWatch(world)
+        shown = StayWatch(world)
         world.network.jitter_s = min(self.trip_s / 2, 0.02)
         if cramped := not self.mild and rng.random() < CRAMPED:
             cramp(world)
@@ -104,6 +106,7 @@ class Schedule:
             world.found += needless_failures(world.history, {server.name for server in liars or faults.forgetful})
         await world.converge()
         await self._check_watchers()
+        world.found += shown.violations()
 
     def _go_home(self, devices):
         for server in self.world.servers:

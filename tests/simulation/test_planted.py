@@ -12,6 +12,7 @@ CAUGHT_BY = {
     "quorum-of-six": ("confirmed by too few", None),
     "read-from-three": ("stale read", "miss_a_save"),
     "read-from-first-four": ("stale read", "outvote"),
+    "no-record-of-grants": ("shown and dropped", "leave_undecided"),
     "acknowledge-before-fsync": ("acknowledged but lost", None),
     "prune-early": ("pruned early", None),
     "free-for-incomplete": ("a saved chunk given up", "miss_edits_in_turn"),

@@ -207,6 +207,8 @@ class Report(Message):
     """The last of `copies` lacks some chunks, so other servers are likelier to have what is needed."""
     votes: Votes | None = None
     """If it has met twins."""
+    late: list[Hash] = msgspec.field(default_factory=list)
+    """The ids of the versions that it heard of only after it had granted a higher claim: see `grants.py`."""
 
 
 class Refused(Message):

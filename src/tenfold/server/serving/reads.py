@@ -6,6 +6,7 @@ from collections.abc import Callable
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.fetch import INLINE_CHUNKS
+from tenfold.protocol.file import grants
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import (
@@ -61,6 +62,9 @@ class Reads:
             incomplete=bool(state.copies and state.copies[-1].missing),
             votes=state.votes,
         )
+        if state.grant:
+            standing = self._standing(index, grants.WITH_VIEW)
+            report.late = grants.late(state.grant, state.headers(), state.floor(), standing)
         wanted = request.count and (granted or isinstance(request, Look))
         if wanted and state.copies and state.copies[-1].header.id != request.have:
             head = state.copies[-1]

@@ -1,0 +1,119 @@
+"""Every way in which ten holders can have met an unfinished save and a rival's claims, judged by the product's rules.
+
+Holders differ only in their histories, so a case is a multiset of those. A history is a string of events:
+
+    v  the version arrives, from its writer or by repair     c, C  a rival's claim, and a later one, is granted
+    r  the server restarts, which changes the stamp          t     a new tenure begins, after a stand-in's
+"""
+
+import functools
+from itertools import combinations_with_replacement
+
+import pytest
+from msgspec.structs import replace
+
+from tenfold.format.statements import parse_statement
+from tenfold.protocol.file import accept, grants
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM, Answer, Verdict, choose
+from tenfold.protocol.file.state import Copy, FileState
+from tenfold.protocol.membership.view import Standing, Tenure, Term, View
+from tenfold.protocol.wire.messages import Report
+from tests.protocol.versions import claim, version
+
+BASE = version(1)
+UNFINISHED = version(20, saved=BASE, parent=BASE.id)
+CLAIMS = {"c": claim(40), "C": claim(60)}
+HISTORIES = ("", "v", "c", "vc", "cv", "vcrC", "cvrC")
+SILENT = None
+
+
+def standing(slot, history):
+    holders = tuple(Tenure(history.count("t"), bytes(32)) for _ in range(10))
+    return Standing(slot, True, history.count("r"), view=View(tuple(map(Term, holders)), holders, ()))
+
+
+@functools.cache
+def state_after(slot, history):
+    if not history:
+        return accept.with_copy(FileState(), Copy(BASE, slot, 0))
+    state, event = state_after(slot, history[:-1]), history[-1]
+    if event in CLAIMS:
+        return accept.with_grant(state, CLAIMS[event], standing(slot, history))
+    return accept.with_copy(state, Copy(UNFINISHED, slot, 0)) if event == "v" else state
+
+
+@functools.cache
+def answer(slot, history, *, recorded=True):
+    state, now = state_after(slot, history), standing(slot, history)
+    copies, claimed = [(copy.header.raw, slot) for copy in state.copies], state.claim.raw if state.claim else b""
+    late = grants.late(state.grant, state.headers(), state.floor(), now) if recorded else []
+    report = Report(now, copies, [], claimed, b"", 0, receipt=state.receipt, late=late)
+    return replace(Answer.of(bytes([slot]), True, report, parse_statement), late=late)
+
+
+def read(case, *, overdue, more=False, recorded=True):
+    heard = [answer(slot, history, recorded=recorded) for slot, history in enumerate(case) if history is not SILENT]
+    choice = choose(heard, more=more, overdue=overdue, floor=BASE.version)
+    return choice.header if choice.verdict is Verdict.FOUND else None
+
+
+def rival_can_drop(case):
+    """It wakes, gets the grants that it lacks, and hears the seven that knew least when they granted its claim."""
+    granted = [answer(slot, (history or "").partition("c")[0]) for slot, history in enumerate(case)]
+    seven = sorted(granted, key=lambda grant: len(grant.known))[:WRITE_QUORUM]
+    return choose(seven, more=False, overdue=True, floor=BASE.version, writing=True).header == BASE
+
+
+def cases(*histories):
+    return combinations_with_replacement(histories, 10)
+
+
+def dropped(case, **options):
+    return any(read(case, overdue=overdue, **options) == UNFINISHED for overdue in (False, True)) and rival_can_drop(
+        case
+    )
+
+
+def test_what_a_read_returns_stays_if_it_hears_seven_honest_holders():
+    assert not any(dropped(case) for case in cases(*HISTORIES, SILENT) if case.count(SILENT) <= LIARS)
+
+
+def test_ten_honest_holders_always_decide():
+    for case in cases(*HISTORIES):
+        in_time = sum(history.startswith("v") for history in case)
+        assert read(case, overdue=True) == (UNFINISHED if in_time > LIARS else BASE), case
+
+
+def test_they_decide_at_once_when_a_rival_has_claimed_everywhere():
+    assert all(read(case, overdue=False) for case in cases("c", "vc", "cv", "cvrC"))
+
+
+@pytest.mark.parametrize("lie", ["", "cv"])
+def test_three_liars_cannot_make_a_read_pass_over_a_save(lie):
+    """They acknowledged it, as did four honest holders, whose slots may since have changed hands."""
+    for acknowledged in combinations_with_replacement(("v", "vc", "vcrC", "vctC", SILENT), 4):
+        for others in combinations_with_replacement(("", "c", "cv", SILENT), 3):
+            case = (*acknowledged, *others, *[lie] * LIARS)
+            if case.count(SILENT) <= LIARS:
+                assert all(read(case, overdue=overdue) != BASE for overdue in (False, True)), case
+
+
+def test_a_holder_does_not_say_late_of_what_its_stand_in_may_have_acknowledged():
+    assert answer(0, "cv").late == answer(0, "cvrC").late == [UNFINISHED.id]
+    assert answer(0, "ctv").late == answer(0, "cvtC").late == []
+
+
+def test_a_server_that_has_yet_to_catch_up_records_no_grant():
+    joining = replace(standing(0, ""), witness=False)
+    assert accept.with_grant(state_after(0, ""), CLAIMS["c"], joining).grant is None
+
+
+def test_the_search_finds_a_dropped_version_where_holders_keep_no_record():
+    assert any(dropped(case, recorded=False) for case in cases(*HISTORIES))
+    assert dropped(("vc",) * 3 + ("cv",) * 6 + ("cvt",))
+
+
+def test_the_record_is_stored_and_goes_once_a_later_version_is_saved():
+    state = state_after(0, "vc")
+    assert FileState.decode(state.encode()).grant == state.grant == grants.Grant(0, 0, 40, (UNFINISHED.id,))
+    assert accept.with_notice(state, version(42, saved=version(41))).grant is None

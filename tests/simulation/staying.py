@@ -1,0 +1,147 @@
+"""Checking that what a read has shown stays, and the plot that tests it hardest.
+
+The history of calls does not say how many holders a read heard, and so which reads had that promise. So this
+looks on as devices choose versions. The exceptions are those of docs/reading.md.
+"""
+
+import asyncio
+import contextlib
+from typing import NamedTuple
+from unittest import mock
+
+from tenfold.errors import TenfoldError
+from tenfold.format.refusal import Reason
+from tenfold.format.statements import Header
+from tenfold.peers.survey import Survey
+from tenfold.protocol.wire import messages
+from tenfold.protocol.wire.messages import Look, Refused, Report, Write
+from tests.history.record import Violation, short
+from tests.history.recorder import version_of
+from tests.simulation.machines import SimDevice
+from tests.simulation.taps import kind_of
+
+QUORUM = 7
+OVERDUE_S = 3.0
+
+
+class Shown(NamedTuple):
+    header: Header
+    start_s: float
+    end_s: float
+    heard: int
+
+
+class StayWatch:
+    def __init__(self, world):
+        self._world = world
+        self._shown = []
+        self._excused = set()
+        """The ids of the versions to which an exception applied."""
+        decide = Survey.decide
+
+        async def watched(survey, *arguments, **options):
+            start_s = world.clock()
+            header = await decide(survey, *arguments, **options)
+            if survey.writing:
+                self._note_given_up(survey, header, options.get("unconfirmed", ()))
+            elif header:
+                self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)))
+            return header
+
+        world.patches.enter_context(mock.patch.object(Survey, "decide", watched))
+
+    def _note_shown(self, survey, shown):
+        self._shown.append(shown)
+        changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
+        overdue = shown.end_s - shown.start_s > OVERDUE_S - 0.5
+        if overdue and (shown.heard < QUORUM or changed_hands) and shown.header.version != survey.choice.floor:
+            self._excused.add(shown.header.id)
+
+    def _note_given_up(self, survey, base, own):
+        """A writer that cannot fetch its own unfinished version makes the edit again."""
+        for header in filter(None, map(self._world.headers.get, own)):
+            denials = sum(header.version not in answer.known for answer in survey.answers.values() if answer.counts)
+            if (not base or base.version < header.version) and denials < QUORUM:
+                self._excused.add(header.id)
+
+    def violations(self):
+        world, history = self._world, self._world.history
+        if history.liars or history.siblings or any(server.disks for server in world.servers):
+            return
+        floors = {holding.floor for holding in history.holdings}
+        saved = [header for header in world.headers.values() if version_of(header.version) in floors]
+        lines = {header.id: set(self._ancestors(header)) for header in saved}
+        for shown in (shown for shown in self._shown if shown.header.id not in self._excused):
+            header, what = shown.header, f"{short(version_of(shown.header.version))}, shown at {shown.end_s:.4f}"
+            for later in saved:
+                if later.index == header.index and later.version > header.version and header.id not in lines[later.id]:
+                    yield Violation("shown and dropped", f"{short(version_of(later.version))} lacks {what}")
+                    return
+            for second in self._shown:
+                follows = second.header.index == header.index and second.start_s > shown.end_s
+                if follows and second.heard >= QUORUM and second.header.version < header.version:
+                    yield Violation("shown and dropped", f"a read at {second.start_s:.4f} went below {what}")
+                    return
+
+    def _ancestors(self, header):
+        while header:
+            yield header.parent
+            header = self._world.headers.get(header.parent)
+
+
+class FalseOverload:
+    """Servers that tell every reading device that they are overloaded."""
+
+    def __init__(self, world, servers):
+        self._servers, self._taps = servers, world.network.taps
+        self._taps.append(self)
+
+    def stop(self):
+        if self in self._taps:
+            self._taps.remove(self)
+
+    def __call__(self, end, number, body):
+        if end.remote in self._servers and isinstance(end.local, SimDevice) and kind_of(body) == Look.__name__:
+            end.peer.inject(number, messages.encode(Refused(Reason.OVERLOADED)))
+            return None
+        return body
+
+
+async def sleep_and_die(world, cap, holders, reached):
+    """One device dies when its append has `reached` some holders. Another claims without hearing the first three of
+    those, and falls asleep before its own write arrives. Then the first write reaches the rest.
+
+    Returns a function that wakes the sleeper.
+    """
+    dying, sleeper = world.device(timeout_s=1), world.device()
+    late = world.hold(Write, sources=[dying], targets=[server for server in holders if server not in reached])
+    unheard, unsent = world.hold(Report, sources=reached[:3], targets=[sleeper]), world.hold(Write, sources=[sleeper])
+    for device, rule in (dying, late), (sleeper, unsent):
+        saving = (await device.open(cap)).append(world.random.randbytes(8))
+        saving.add_done_callback(lambda done: done.cancelled() or done.exception())
+        for _ in range(20):
+            await asyncio.sleep(0.05)
+            if rule.caught:
+                break
+        await asyncio.sleep(0.1)
+        device.pause(suspend=True)
+    late.release()
+    await asyncio.sleep(0.1)
+    dying.kill()
+
+    def wake():
+        unheard.release()
+        unsent.release()
+        sleeper.resume()
+
+    return wake
+
+
+async def read_afresh(world, cap):
+    """What a new device with the read cap gets, or None."""
+    device = world.device(timeout_s=4)
+    try:
+        with contextlib.suppress(TenfoldError):
+            return await (await device.open(cap.read_cap())).read()
+    finally:
+        device.kill()

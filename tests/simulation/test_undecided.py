@@ -1,0 +1,72 @@
+"""One writer dies in mid-append and another sleeps in mid-save. What a read then returns, and that it stays."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import ConflictError
+from tests.simulation.machines import outcome
+from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
+from tests.simulation.world import simulated
+
+
+async def left_undecided(world, reached):
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    wake = await sleep_and_die(world, file.cap, holders, holders[:reached])
+    return file, holders, wake
+
+
+async def timed_read(world, file):
+    began_s = world.clock()
+    return await read_afresh(world, file.cap), world.clock() - began_s
+
+
+@pytest.mark.parametrize("restart", [False, True])
+@pytest.mark.parametrize("reached", range(1, 8))
+@simulated()
+async def test_ten_honest_holders_decide_and_the_sleeper_drops_nothing_that_was_shown(world, reached, restart):
+    file, holders, wake = await left_undecided(world, reached)
+    for server in holders if restart else ():
+        server.kill(power=True)
+        server.start()
+    await asyncio.sleep(10 * restart)
+    shown, took_s = await timed_read(world, file)
+    assert len(shown) == (9 if reached > 3 else 1)
+    assert restart or took_s < 1
+    wake()
+    await asyncio.sleep(20)
+    after = await read_afresh(world, file.cap)
+    assert after.startswith(shown) and len(after) > len(shown)
+
+
+@pytest.mark.parametrize("reached", [2, 4, 6])
+@simulated()
+async def test_one_false_overload_does_not_make_it_unreadable(world, reached):
+    file, holders, wake = await left_undecided(world, reached)
+    FalseOverload(world, holders[9:])
+    shown, took_s = await timed_read(world, file)
+    assert len(shown) == (9 if reached > 3 else 1) and took_s < 1
+    wake()
+
+
+@simulated()
+async def test_it_is_unavailable_while_the_holder_that_would_decide_is_away(world):
+    file, holders, wake = await left_undecided(world, 3)
+    holders[9].kill()
+    assert await read_afresh(world, file.cap) is None
+    holders[9].start()
+    await asyncio.sleep(5)
+    assert await read_afresh(world, file.cap) == b"_"
+    wake()
+
+
+@simulated()
+async def test_a_conditional_edit_gets_past_a_version_that_readers_pass_over_and_its_writer_does_not(world):
+    file, holders, _ = await left_undecided(world, 3)
+    for server in holders[3:6]:
+        server.latency_s = 0.3
+    other = await world.device().open(file.cap)
+    assert isinstance(await outcome(other.append(b"!", await other.snapshot())), ConflictError)
+    await other.append(b"!", await other.snapshot())
