@@ -101,8 +101,9 @@ async def test_cancelling_one_does_not_harm_the_others_or_reuse_a_number(world, 
 
 @simulated()
 async def test_those_that_follow_a_refused_version_are_refused_too_and_not_left_in_doubt(world):
-    def over_quota(*_):
-        raise Refusal(Reason.OVER_QUOTA)
+    def over_quota(state, header, added_chunks, staged_chunks):
+        if added_chunks:  # As with a real quota, a version that changes nothing passes.
+            raise Refusal(Reason.OVER_QUOTA)
 
     file = await world.device().create(b"_")
     with contextlib.ExitStack() as stack:
