@@ -30,3 +30,9 @@ def test_each_editing_command_takes_once(cli, fails):
     assert "job:5" in fails(4, "append", cap, "-", "--once", "job:6")
     assert "till:17" in fails(2, "append", cap, "-", "--once", "job")
     assert "CAP" in fails(2, "put", "-", "--once", "job:1")
+
+
+def test_so_does_the_blocking_api(grid):
+    file = grid.create(b"")
+    stats = [file.commit(lambda draft: draft.write(draft.size, b"x"), once="job:1") for _ in range(2)]
+    assert ([stat.repeated for stat in stats], file.read()) == ([False, True], b"x")

@@ -152,9 +152,11 @@ class File(_Twin[file.File]):
         with self._on_helper(function, Draft) as apply:
             return self.thread.run(lambda: self.twin.edit(apply))
 
-    def commit(self, function: Callable[[Draft], object], near: tuple[int, int] | None = None) -> Stat:
+    def commit(
+        self, function: Callable[[Draft], object], near: tuple[int, int] | None = None, *, once: str | None = None
+    ) -> Stat:
         with self._on_helper(function, Draft) as apply:
-            return self.thread.run(lambda: self.twin.commit(apply, near))
+            return self.thread.run(lambda: self.twin.commit(apply, near, once=once))
 
     def replace_in(self, changes: Draft, data: Data) -> None:
         self.thread.run(lambda: self.twin.replace_in(changes.twin, data))
