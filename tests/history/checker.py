@@ -5,7 +5,7 @@ from collections import defaultdict
 import msgspec
 from msgspec.structs import replace
 
-from tests.history.chunks import check_chunks
+from tests.history.chunks import breadth, check_chunks
 from tests.history.lineage import check_lineage
 from tests.history.record import EDITS, NO_VERSION, Outcome, Violation, short
 
@@ -157,9 +157,10 @@ def _with_acknowledged_floors(holdings, needed):
     """A version is saved once enough servers have had it as their newest under no higher claim, told or not."""
     acknowledging, saved = defaultdict(set), NO_VERSION
     for holding in holdings:
-        if holding.claimed <= holding.known[0] and holding.known in dict(holding.shares):
-            acknowledging[holding.known].add(holding.server)
-            if len(acknowledging[holding.known]) >= needed:
+        if holding.claimed <= holding.known[0] and holding.known > saved:
+            places = acknowledging[holding.known]
+            places.update((holding.server, share) for version, share in holding.shares if version == holding.known)
+            if breadth(places) >= needed:
                 saved = max(saved, holding.known)
         yield replace(holding, floor=max(holding.floor, saved))
 

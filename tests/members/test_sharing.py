@@ -5,12 +5,17 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
+from unittest import mock
 
 import pytest
 
 import tenfold
+from tenfold.client.write.announcer import Announcer
 from tenfold.format import pointer, sections
 from tenfold.format.caps import ReadCap, WriteCap
+from tenfold.protocol.wire.messages import Look
+from tests.cluster.raw import raw_member
+from tests.history.recorder import state_in
 from tests.spec.validator import hash_of
 
 
@@ -149,6 +154,21 @@ def test_a_file_that_was_deleted_by_its_cap_does_not_stop_the_rest_from_being_un
     cap = (root / "tree/b").create(b"b").cap
     (root / "tree").unshare()
     assert is_gone(grid, cap) and (root / "tree/b").open().read() == b"b"
+
+
+def test_a_deletion_whose_notice_was_held_back_is_made_final(grid, root, shared_grid):
+    """Otherwise the deleter could bring the file back afterwards, still under its name."""
+
+    async def reports():
+        with raw_member(shared_grid) as raw:
+            return [await raw.ask(file.cap, share, Look(0, file.cap.index)) for share in range(10)]
+
+    (root / "tree").mkdir()
+    file = (root / "tree/a").create(b"a")
+    with mock.patch.object(Announcer, "saved"), mock.patch.object(Announcer, "make_final"):
+        file.delete()
+    (root / "tree").unshare()
+    assert sum(bool(state_in(report).final_deletion()) for report in asyncio.run(reports())) >= 7
 
 
 def test_a_writer_cannot_choose_the_key_that_a_tree_is_unshared_to(grid, root):

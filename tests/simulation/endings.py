@@ -1,10 +1,16 @@
 """What a deletion or a save must leave behind when its notice is lost, and who may undo it."""
 
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+from tenfold.errors import TenfoldError
 from tenfold.format.statements import Notice
 from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.messages import Announce
 from tests.history.convergence import eventually
 from tests.history.record import Outcome, Violation
+from tests.simulation.by_hand import Hand
 
 
 def black_out(world):
@@ -17,7 +23,7 @@ def black_out(world):
 async def save_over(hand, base, servers, **fields):
     """A holder of the write cap ignores a deletion. Returns its version, and how many acknowledged that."""
     draft = hand.sign(base, b"back again", base.sequence + 10**9, **fields)
-    replies = [await hand.send(draft, server) for server in servers]
+    replies = await asyncio.gather(*(hand.send(draft, server) for server in servers))
     return draft.header, sum(getattr(reply, "acknowledged", False) for reply in replies)
 
 
@@ -26,14 +32,45 @@ async def announce(hand, version, servers):
         await hand.ask(server, Announce(Notice.sign(hand.cap.signer, version).raw))
 
 
+async def lose_a_notice(world, cap):
+    """A writer dies straight after a save or a deletion, and its notice with it."""
+    device = world.device(timeout_s=1)
+    lost = world.hold(Announce, sources=[device])
+    with contextlib.suppress(TenfoldError):
+        if world.random.random() < 0.3:
+            await (await device.create(world.random.randbytes(9000))).delete()
+        else:
+            await (await device.open(cap)).write(0, world.random.randbytes(8))
+    device.kill()
+    lost.lift()
+
+
+async def defy_a_deletion(world, *, blackout):
+    """A changed client saves over a deletion that has returned. The checker knows that no read may show that."""
+    device = world.device(timeout_s=1)
+    with contextlib.suppress(TenfoldError):
+        file = await device.create(b"shared")
+        hand = Hand(world, file, device) if _are_seated(world) else None
+        await file.delete()
+        deletion = file.recorded.file.latest.header
+        if blackout:
+            black_out(world)
+            await asyncio.sleep(world.random.choice((0.5, 5)))
+        if hand:
+            await save_over(hand, deletion, hand.holders)
+        await (await world.device(timeout_s=1).open(file.cap)).read()
+    device.kill()
+
+
 async def leftovers(world):
     """Violations of: with no further save, holders free what a deletion, or a version that all ten have, replaced."""
     deleted = {call.file for call in world.history.calls if call.kind == "delete" and call.outcome is Outcome.DONE}
 
     async def complaint():
-        for cap in world.caps:
-            states = await world.states(cap.index)
-            states = {server: states[server] for server in world.holders(_Named(cap)) if server in states}
+        if not _are_seated(world):
+            return Violation("stuck", "no server is ready")
+        for cap, holders in [(cap, world.holders(SimpleNamespace(cap=cap))) for cap in world.caps]:
+            states = {server: state for server, state in (await world.states(cap.index)).items() if server in holders}
             if cap.index.hex() in deleted and (charged := [at for at, state in states.items() if state.charges()]):
                 return Violation("a deleted file is charged", f"{cap.index.hex()[:6]} on {charged}")
             if len(states) == 10 and (kept := _keeping_replaced(states)):
@@ -42,9 +79,8 @@ async def leftovers(world):
     return filter(None, [await eventually(complaint)])
 
 
-class _Named:
-    def __init__(self, cap):
-        self.cap = cap
+def _are_seated(world):
+    return any(server.server and server.server.membership.ready for server in world.servers)
 
 
 def _keeping_replaced(states):

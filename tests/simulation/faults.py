@@ -26,6 +26,7 @@ from tenfold.protocol.wire.messages import (
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed, Digests, States
 from tests.history.record import NO_VERSION
+from tests.simulation import endings
 from tests.simulation.liars import Hoarders, flip
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.taps import kind_of
@@ -51,6 +52,8 @@ _OF_THE_GRID = {
     "bury": 1,
     "delay_one_kind": 4,
     "miss_a_save": 1.5,
+    "lose_a_notice": 1,
+    "defy_a_deletion": 0.5,
     "replace_holders": 2,
     "miss_edits_in_turn": 1.5,
     "plead_overload": 1,
@@ -92,7 +95,9 @@ class Faults:
         """How long a long wait is: enough for stand-ins to take over, where there are any."""
         self._liars = liars
         # Leaving some kinds out of each schedule makes runs of the others likelier.
-        kinds = _OF_DEVICES | ({"outvote": 2, "run_out_of_room": 2} if liars else _OF_THE_GRID)
+        kinds = _OF_DEVICES | (
+            {"outvote": 2, "lose_a_notice": 1, "defy_a_deletion": 0.5, "run_out_of_room": 2} if liars else _OF_THE_GRID
+        )
         if mild:
             kinds = {kind: kinds[kind] for kind in (*_MILD, "kill_device", "step_clock") if kind in kinds}
         self._mild = mild
@@ -309,6 +314,16 @@ class Faults:
         device.kill()
         self._just_forgot = []
         return world.network.heal
+
+    async def lose_a_notice(self):
+        self.world.note("lose a notice")
+        await endings.lose_a_notice(self.world, self.files[0].cap)
+        if not self._liars and self.random.random() < 0.5:
+            return await self.power_cut()
+
+    async def defy_a_deletion(self):
+        self.world.note("save over a deletion")
+        await endings.defy_a_deletion(self.world, blackout=not self._liars and self.random.random() < 0.5)
 
     async def miss_a_save(self):
         """Three holders miss a save, and others forget it."""

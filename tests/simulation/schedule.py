@@ -10,6 +10,7 @@ from tests.history.convergence import CALM_S, eventually
 from tests.history.record import EDITS, Violation
 from tests.history.workload import Workload
 from tests.simulation.cramped import cramp
+from tests.simulation.endings import leftovers
 from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
@@ -104,6 +105,7 @@ class Schedule:
             task.result()
         if self.mild:
             world.found += needless_failures(world.history, {server.name for server in liars or faults.forgetful})
+        world.found += await leftovers(world)
         await world.converge()
         await self._check_watchers()
         world.found += shown.violations()

@@ -158,7 +158,7 @@ class File(Reader):
     async def delete(self, *, if_version: str | None = None, missing_ok: bool = False, itself: bool = False) -> Stat:
         """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was.
 
-        It may then also be deleted already, and the notice on which servers free it is sent again.
+        It may then also be deleted already. Once this returns, no holder of a cap can bring the file back.
         With `itself`, a file that has been replaced is deleted, and not its successor.
         """
 
@@ -167,15 +167,15 @@ class File(Reader):
             draft.deleted, draft.sections = True, _only_conflicts(draft)
 
         await self._in_turn()
+        stat = None
         with contextlib.suppress(*[DeletedError] * missing_ok):
             stat = await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
-            if stat.conflicts:
-                header = Header.parse(stat.header)
-                deleted = self if header.index == self.cap.index else self._last
+        for file in dict.fromkeys((self, self._last)):
+            if (end := file._finder.latest) and end.header.deleted and end.header.version == file._finder.floor:
+                await self._announcer.make_final(file.cap.write_cap().signer, end.header)
                 with contextlib.suppress(TenfoldError):  # The file itself is deleted, whatever becomes of these.
-                    await deleted._conflicts.free(names_in(header.section(Tag.CONFLICTS)))
-            return stat
-        return self.last_seen or Stat(0, 0, "")
+                    await file._conflicts.free(names_in(end.header.section(Tag.CONFLICTS)))
+        return stat or self.last_seen or Stat(0, 0, "")
 
     async def point(self, section: Callable[[Draft], Awaitable[bytes]]) -> None:
         """Give up the content, and become a pointer with this section. `format/pointer.py` makes those."""

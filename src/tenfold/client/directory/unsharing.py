@@ -141,9 +141,13 @@ class Unsharing:
 
     async def _is_dangling(self, name: Name) -> bool:
         """Whether someone has deleted the file by its cap, and so left no cap that works. A pointer can come back."""
+        file = self._session.file(name.entry.write_cap)
         with suppress(NotFoundError):
-            await self._session.file(name.entry.write_cap).own_header()
-            return False
+            try:
+                await file.own_header()
+                return False
+            except DeletedError:
+                await file.delete(missing_ok=True, itself=True)  # The deleter may have held back what makes it final.
         now = await name.holder.get(name.entry.name)
         return bool(now and now.names_same(name.entry))
 
