@@ -48,7 +48,7 @@ def answer(slot, history, *, recorded=True):
     copies, claimed = [(copy.header.raw, slot) for copy in state.copies], state.claim.raw if state.claim else b""
     late = grants.late(state.grant, state.headers(), state.floor(), now) if recorded else []
     report = Report(now, copies, [], claimed, b"", 0, receipt=state.receipt, late=late)
-    return replace(Answer.of(bytes([slot]), True, report, parse_statement), late=late)
+    return Answer.of(bytes([slot]), True, report, parse_statement)
 
 
 def read(case, *, overdue, more=False, recorded=True):

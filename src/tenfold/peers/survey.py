@@ -215,7 +215,6 @@ class Survey(Round):
             if refusal.reason == Reason.UNKNOWN_FORMAT:
                 self._too_new.add(key)
             return None
-        answer.late = report.late
         if self._let_down:
             self.passed_over += [header for header, _ in answer.copies if (key, header.id) in self._let_down]
             answer.copies = [copy for copy in answer.copies if (key, copy[0].id) not in self._let_down]

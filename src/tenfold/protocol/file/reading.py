@@ -18,7 +18,8 @@ decides is whether each holder knew the version *in time*, before it granted a h
 - If four knew it in time, no rival has had seven denials or will get them. So it stays, unless some of the four lie.
 - A holder that got it late has never acknowledged it. So a reader counts that as a denial in step 1.
 
-Of ten holders, either four knew it in time or seven did not. `tests/protocol/test_staying_model.py` checks all this.
+Of ten holders, either four knew it in time or seven did not. `grants.py` has their records, `_stays` what is done where
+those fall short, and `tests/protocol/test_staying_model.py` checks both.
 
 Most often a version fails 2 or 3 only because it is still on its way to the holders, and so they are asked again.
 Later answers can show that a version stays or who has it. Only first answers can lack a version, since what matters is
@@ -85,9 +86,9 @@ class Answer(msgspec.Struct, gc=False):
         claim = verified(report.claim) if report.claim else None
         claimed = claim.sequence if isinstance(claim, Claim) else 0
         floor = max(floors, default=NO_VERSION)
-        stamp, slot = report.standing.stamp, report.standing.slot
+        stamp, slot, late = report.standing.stamp, report.standing.slot, report.late
         votes = report.votes or twins.votes_by_order([header for header, _ in copies])
-        return cls(server, counts, copies, known, floor, claimed, report.receipt, stamp, slot, votes=votes)
+        return cls(server, counts, copies, known, floor, claimed, report.receipt, stamp, slot, late=late, votes=votes)
 
     def own_copies(self) -> list[Header]:
         """Spare copies may repeat another holder's share, so they never count toward seven."""
@@ -270,8 +271,8 @@ def is_acknowledged(answers: Sequence[Answer], header: Header) -> bool:
 def forced_floor(answers: Sequence[Answer], base: Header) -> Version:
     """A floor that makes room, once versions have piled up so far that servers would refuse every save.
 
-    No reader can pass over a version that seven hold, so nothing needs the older ones. But a delayed rival may still
-    replace it, so the floor has only its number, and names no version as saved.
+    No reader passes over a version that seven hold and that has the floor's number, so nothing needs the older ones.
+    But a delayed rival may still replace it, so the floor has only its number, and names no version as saved.
     """
     piled = max(sum(len(header.raw) for header in answer.known.values()) for answer in answers)
     if 2 * piled <= accept.MAX_HEADERS_BYTES:
