@@ -67,9 +67,8 @@ sending it would cost 2 GB of disk for a 2 GB file; hashing each block twice pro
 
 ## Libraries
 
-`watchfiles` and `watchdog` both have wheels for the three platforms. `watchfiles` has the waiting for quiet and the asyncio
-interface built in, so it was taken; the two were not measured against each other. `pathspec` gives git's patterns. It is
-about half of a scan after a restart, so its answers are cached.
+`watchfiles` was taken for its asyncio interface, and `pathspec` for git's patterns. Both were later replaced: see
+[left-out.md](left-out.md) and [folder-status.md](folder-status.md).
 
 ## Syncthing in the field
 

@@ -101,6 +101,14 @@ def test_saving_through_a_name_that_is_left_out_is_an_edit(a, on_grid, name):
     assert on_grid() == {LIST: b"*.part\n*.tmp\n", "y": b"new", "download": b"whole"}
 
 
+def test_a_left_out_directory_that_takes_a_synced_ones_name_stays_out(a, on_grid):
+    a.write({LIST: b"/private", "private/pay": SECRET, "docs/x": b"x", "y": b"y"})
+    sync(a)
+    shutil.rmtree(a / "docs"), (a / "private").rename(a / "docs")
+    sync(a)
+    assert SECRET not in on_grid().values() and list(a.status()["kept_out"]) == ["docs"]
+
+
 @pytest.mark.parametrize(
     "bad", [b"*.[a-Z]", b"build\\", b"*a" * 60 + b"*b", b"caf\xe9", b"[", b"!"], ids=lambda bad: repr(bad[:8])
 )

@@ -1,4 +1,4 @@
-/* The one function of this Windows 10 library that Rust programs need, such as cryptography and watchfiles. Wine 8 lacks it. */
+/* The one function of this Windows 10 library that Rust programs need, such as cryptography. Wine 8 lacks it. */
 
 #include <windows.h>
 #include <ntsecapi.h>

@@ -53,8 +53,8 @@ class Engine:
         self._woken = asyncio.Event()
         self._status = Status(files=-1)
         self._began_s, self._planning_since = time.time(), -math.inf
-        self._unwritable = ""
-        """Why the last pass could not be recorded or shown, if it could not."""
+        self._unrecorded = self._unshown = ""
+        """Why the last pass could not be recorded, or its status be written."""
         self._missing: set[str] = set()
         self._deleting_at = self._worked_at = -math.inf
         self._tries: Counter[str] | None = None
@@ -108,7 +108,7 @@ class Engine:
                 steps = await self._plan()
             except UnwritableError as error:
                 log.warning("%s", error)
-                self._unwritable = str(error)
+                self._unrecorded = str(error)
                 self._workers.give([])
                 await asyncio.sleep(RETRY_S)
                 continue
@@ -176,22 +176,23 @@ class Engine:
             for news in sorted(warnings_of(status) - warnings_of(self._status)):
                 log.warning("%s", news)
         is_due, self._status, self._planning_since = status != self._status, status, math.inf
-        if is_due or self._unwritable:
+        self._unrecorded = ""
+        if is_due:
             self._write_status()
         self._beat()
 
     def _write_status(self) -> None:
         try:
             write_status(self._folder.top, self._status)
-            self._unwritable = ""
+            self._unshown = ""
         except OSError as error:
-            self._unwritable = f"the folder's disk cannot be written: {error.strerror}"
+            self._unshown = f"the folder's disk cannot be written: {error.strerror}"
 
     def _beat(self) -> None:
         failed = (failure.error for failure in self._workers.failures.values() if not failure.is_overtaken)
         refusal = next((error for error in failed if isinstance(error, RefusedError)), None)
         slow = LOOKING if system.now() > self._planning_since + SLOW_S else ""
-        behind = self._unwritable or self._watcher.fault or slow
+        behind = self._unrecorded or self._unshown or self._watcher.fault or slow
         self._pulse.beat(self.remote.failures.get(identity_of(self.remote.top), refusal), behind, self.local.scanned_s)
 
     # ---- Between passes ----
@@ -223,6 +224,8 @@ class Engine:
     async def _keep_beating(self) -> None:
         while True:
             await asyncio.sleep(1)
+            if self._unshown:
+                self._write_status()
             self._beat()
 
     async def _keep_house(self) -> None:
@@ -231,7 +234,7 @@ class Engine:
             self._folder.check_present()
             with suppress(OSError, UnwritableError):
                 await self._clear_replaced()
-            if self._unwritable or self.local.exclusions.requests():
+            if self.local.exclusions.requests():
                 self._woken.set()
 
 

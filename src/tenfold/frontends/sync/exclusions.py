@@ -4,7 +4,7 @@ Colleagues can change the list, and rename the directories that its lines name. 
 back. So each thing that a list leaves out is noted in a file, before any step is taken, and is known again:
 
 - by its path, however it is saved or made anew;
-- by its identity, wherever it is moved, unless it takes a name that is synced, which is how programs save;
+- by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save;
 - by the path that it had before a directory above it was renamed.
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
@@ -19,8 +19,8 @@ from pathlib import Path
 
 import msgspec
 
+from tenfold.base import system
 from tenfold.client.directory.entry import Kind
-from tenfold.config.private import write_private
 from tenfold.errors import TenfoldError
 from tenfold.frontends.sync.ignoring import IGNORE_FILE, OWN_FOLDER, Rules, is_list, is_temporary, read_lists
 from tenfold.frontends.sync.record import UnwritableError
@@ -47,7 +47,17 @@ class _Stored(msgspec.Struct):
 
 def ask_to_release(top: Path, path: str) -> None:
     """The process that syncs the folder takes this up, now or when it starts."""
-    write_private(top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex()), os.fsencode(path))
+    _write(top / OWN_FOLDER / _RELEASES.replace("*", os.urandom(8).hex()), os.fsencode(path))
+
+
+def _write(file: Path, data: bytes) -> None:
+    """In one step, and durably. It sets no mode, which some disks refuse."""
+    with open(new := file.with_name(f"new-{file.name}"), "wb") as out:
+        out.write(data)
+        out.flush()
+        os.fsync(out.fileno())
+    system.replace(new, file)
+    system.sync_folder(file.parent)
 
 
 class Exclusions:
@@ -113,7 +123,11 @@ class Exclusions:
                 return True
         elif path not in self._released and not is_list(path):
             was_there = changed_ns < self._changed_ns or (path in nodes and nodes[path].skip == LEFT_OUT)
-            rule = self._earlier_rule(path, before, known, is_directory, was_there)
+            was = self._synced.get(path)
+            is_shared = was and (was.local.identity == identity or (was.local.kind is Kind.FILE and not is_directory))
+            names = (path,) if is_shared else (path, before, known)
+            rule = next((self._noted[at].rule for at in names if at in self._noted), "")
+            rule = rule or self._rule_until_now(path, before, is_directory, was_there)
         self._elsewhere.update({known} - {path})
         if rule:
             self._note(path, Exclusion(identity, nodes[parent].identity, is_directory, rule))
@@ -123,10 +137,7 @@ class Exclusions:
             self._places[identity] = path
         return bool(rule)
 
-    def _earlier_rule(self, path: str, before: str, known: str, is_directory: bool, was_there: bool) -> str:
-        for at in (path,) if path in self._synced else (path, before, known):
-            if at in self._noted:
-                return self._noted[at].rule
+    def _rule_until_now(self, path: str, before: str, is_directory: bool, was_there: bool) -> str:
         if path in self._synced or before in self._synced or (before == path and not self._former):
             return ""
         if self._former and was_there and not is_within(path, self._released):
@@ -150,7 +161,7 @@ class Exclusions:
             if self._unsaved:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
                 stored = _Stored(lists, {os.fsencode(path): one for path, one in self._noted.items()})
-                write_private(self._file, msgspec.msgpack.encode(stored))
+                _write(self._file, msgspec.msgpack.encode(stored))
                 self._unsaved = False
             while self._requests:
                 self._requests.pop().unlink(missing_ok=True)
