@@ -298,6 +298,11 @@ class Device(Disk):
         self.mine(step).executable = step.remote.executable
         self.put({step.path: Synced(replace(step.local, executable=step.remote.executable), step.remote)})
 
+    def move_aside(self, step):
+        self.move(step.to, f"{step.to}!{next(self.world.numbers)}")
+        self.put({})
+        self.forget_under(step.path)
+
     def set_aside(self, step):
         self.mine(step)
         self.forget_under(step.path)

@@ -268,6 +268,8 @@ class Saver:
                 if self._may_end_unsaved(save):
                     return Event.NO_CHANGE
                 draft.stand_for_base(attempt.sequence)
+            elif earlier and base:
+                draft.modified_us = base.header.modified_us  # It has the edits already, with their time.
             for twin in () if draft.deleted else attempt.displaced:
                 await self._keep_twin(save, twin, draft)
             if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:

@@ -182,7 +182,7 @@ def conflict_name(name: str, number: int = 1) -> str:
         user = getpass.getuser()
     who = re.sub(r"[^\w -]", "_", f"{user[:20]} on {socket.gethostname().partition('.')[0][:20]}")
     stem, ending = os.path.splitext(name)
-    stem, ending = (stem, ending) if len(ending) <= 16 else (name, "")
+    stem, ending = (stem, ending) if len(ending) <= 16 and ")" not in ending else (name, "")
     tail = f" (conflict from {who} {time.strftime('%Y-%m-%d %H.%M.%S')}{f' {number}' * (number > 1)}){ending}"
     return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail
 

@@ -9,6 +9,7 @@ A side has *changed* a path if its node differs from the one that it had when th
 | removed it | did not change it | Remove it from the grid, on the same condition |
 | removed it | changed it | Fetch it: an edit beats a deletion |
 | moved it | still has it in the old place | Move it on the grid |
+| moved it | moved it elsewhere | The grid's name holds, and the folder's copy gets a conflict name |
 | has one kind of thing | has another | Remove the unchanged one, or else give the folder's a conflict name |
 
 The rules for removing and moving also hold with the sides swapped. A directory is removed only once it is empty, and
@@ -34,6 +35,7 @@ from msgspec.structs import replace
 from tenfold.client.directory.entry import Kind
 from tenfold.frontends.sync.trees import (
     LEFT_OUT,
+    MOUNTED,
     TOP,
     UNKNOWN,
     Attempt,
@@ -54,7 +56,7 @@ class Do(enum.Enum):
     RECORD = "record"
     FORGET = "forget"
     REFILL = "fetch everything again, because the folder was emptied"
-    MERGE = "compare it afresh, because it was revived"
+    MERGE = "compare it afresh, because it was revived or unmounted"
     SEND = "send the change"
     CONFIRM = "check whether the last change arrived"
     FETCH = "fetch"
@@ -65,6 +67,7 @@ class Do(enum.Enum):
     MOVE_REMOTE = "move on the grid"
     MOVE_LOCAL = "move in the folder"
     MOVE_RECORD = "note that both sides have moved it"
+    MOVE_ASIDE = "give it a conflict name, because both sides have renamed it"
     MODE_REMOTE = "set the mode on the grid"
     MODE_LOCAL = "set the mode in the folder"
     SET_ASIDE = "give it a conflict name"
@@ -84,8 +87,8 @@ def plan(
     local: Mapping[str, Local], remote: Mapping[str, Remote], synced: Mapping[str, Synced], attempts: Attempts
 ) -> list[Step]:
     planning = _Planning(local, remote, synced, attempts)
-    if revived := planning.revived():
-        return [Step(Do.MERGE, path) for path in revived]
+    if lost := planning.revived() + planning.unmounted():
+        return [Step(Do.MERGE, path) for path in lost]
     if planning.is_emptied():
         return [Step(Do.REFILL, TOP)]
     # Moves can wait for each other, as when each side has moved one directory into the other. Then they become copies.
@@ -171,6 +174,13 @@ class _Planning:
         """What these lack on the grid was lost with its disks. Nobody has deleted it, and it may be only here."""
         pairs = ((path, self._remote[path], self._synced.get(path)) for path in self._there.unlike)
         return [path for path, node, was in pairs if was and not node.skip and is_revived(node, was.remote)]
+
+    def unmounted(self) -> list[str]:
+        """Mounts that have gone with their mount points. Nobody has deleted their files."""
+        here = self._here
+        mounts = {path for path in here.gone if here.was[path].identity.endswith(MOUNTED)}
+        moved = {source for source, _ in here.moves()} if mounts else set()
+        return sorted(path for path in mounts - moved if not is_within(path, self._skipped))
 
     def is_emptied(self) -> bool:
         """Whether every synced file is gone from the folder. Hidden ones do not count, since `rm -r *` leaves them."""
@@ -260,14 +270,21 @@ class _Planning:
             if any(is_within(path, self._skipped) or is_within(path, moving) for path in (source, to)):
                 held |= {source, to}
             elif not (to_do or _is_same(new, was)):
-                unmatched.append((source, to))
+                unmatched.append((source, to, side))
             elif other.is_directory(parent_of(to)):
                 steps.append(self._step(side.move_there if to_do else Do.MOVE_RECORD, source, to))
                 moving |= {source, to}
             elif patient:
                 held |= {source, to}
         held |= moving
-        held.update([to for source, to in unmatched if is_within(source, held)])
+        theirs = {source: to for source, to, side in unmatched if side is self._there}
+        for source, to, side in unmatched:
+            if side is self._here and source in theirs:
+                # While another move or a skipped path is in the way, the two may yet turn out to be one name.
+                if not any(is_within(path, held) for path in (source, to, theirs[source])):
+                    steps.append(self._step(Do.MOVE_ASIDE, source, to))
+                held |= {source}
+        held.update([to for source, to, _ in unmatched if is_within(source, held)])
         return steps
 
     def _decide(self, path: str) -> Do | None:

@@ -182,6 +182,11 @@ class LocalTree:
                 return Local(kind, identity=identity, skip=LEFT_OUT)
             if self.rules.fault and path not in self._synced and not is_list(path):
                 raise BadInputError(f"it is new, and waits until {IGNORE_FILE} can be used")
+            if self._is_remounted(path, identity):
+                raise BadInputError(
+                    "what is mounted here has changed, so nothing in it is synced or deleted until that is undone;"
+                    " to have its files fetched instead, remove this name"
+                )
             if known:
                 return known
             clean_name(name_of(path))
@@ -192,6 +197,15 @@ class LocalTree:
             return Local(kind, identity=identity, skip=str(error))
         except OSError as error:
             return Local(kind, identity=identity, skip=_unreadable(error))
+
+    def _is_remounted(self, path: str, identity: str) -> bool:
+        """Whether a mount has come or gone, and so hides what was synced here."""
+        if not (was := self._synced.get(path)):
+            return False
+        (inode, mounted), (old_inode, was_mounted) = footing_of(identity), footing_of(was.local.identity)
+        if inode == old_inode or not (mounted or was_mounted):
+            return False
+        return was.local.kind is Kind.FILE or any(parent_of(at) == path for at in list(self._synced))
 
     def _read(self, place: str, found: os.stat_result, kind: Kind, identity: str) -> Local:
         if kind is Kind.SYMLINK:

@@ -33,7 +33,7 @@ from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
-from tenfold.frontends.sync.trees import UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
 from tenfold.frontends.sync.workers import paths_of
 
 log = logging.getLogger(__name__)
@@ -58,6 +58,7 @@ class Steps:
             Do.MOVE_REMOTE: self._move_remote,
             Do.MOVE_LOCAL: self._move_local,
             Do.MOVE_RECORD: self._move_record,
+            Do.MOVE_ASIDE: self._move_aside,
             Do.MODE_REMOTE: self._mode_remote,
             Do.MODE_LOCAL: self._mode_local,
             Do.SET_ASIDE: self._set_aside,
@@ -76,9 +77,14 @@ class Steps:
         self._folder.check_present()
         for path in paths_of(step):
             parent = self._local.nodes.get(parent_of(path))
-            is_reached = parent and parent.kind is Kind.DIRECTORY
-            if self._local.replaced_above(path) or not (is_reached or step.do is Do.REMOVE_REMOTE):
+            is_gone = path == step.path and step.do in (Do.REMOVE_REMOTE, Do.MOVE_ASIDE)
+            if self._local.replaced_above(path) or not (is_gone or (parent and parent.kind is Kind.DIRECTORY)):
                 raise ChangedError
+
+    def _check_unmounted(self, path: str) -> None:
+        """Files are swapped through the folder's own directory, and no rename crosses a mount."""
+        if any(node.identity.endswith(MOUNTED) for node in map(self._local.nodes.get, (path, *above(path))) if node):
+            raise PathError("a mount inside the folder only sends its changes; sync it as a folder of its own")
 
     async def _check_around(self, step: Step, path: str) -> None:
         """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
@@ -305,6 +311,7 @@ class Steps:
         if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
+        self._check_unmounted(step.path)
         if mine and step.synced and not has_changed(mine, was):
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
                 self._folder.replace(place, mine, incoming, theirs.content)
@@ -312,6 +319,7 @@ class Steps:
             return self._agree(step, theirs, remote)
         if mine:
             await self._set_aside(step)
+            theirs = replace(theirs, executable=_set_execute(incoming, remote.executable))
         with self._forgetting(step, Synced(theirs, remote)):
             self._folder.add(incoming, place)
         await _make_durable(place)
@@ -339,6 +347,7 @@ class Steps:
         await self._check_around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
+            self._check_unmounted(step.path)
             self._folder.replace(place, step.local)
         elif step.local.kind is Kind.DIRECTORY:
             os.rmdir(place)
@@ -367,11 +376,9 @@ class Steps:
         assert step.local and step.remote
         self._check_place(step)
         place = self._local.on_disk(step.path)
-        if stamp_of(found := os.lstat(place)) != step.local.stamp:
+        if stamp_of(os.lstat(place)) != step.local.stamp:
             raise ChangedError
-        with suppress(PermissionError):  # FAT keeps no modes.
-            os.chmod(place, _with_execute(stat.S_IMODE(found.st_mode), step.remote.executable))
-        executable = bool(os.lstat(place).st_mode & stat.S_IXUSR)
+        executable = _set_execute(place, step.remote.executable)
         self._record.put({step.path: Synced(replace(step.local, executable=executable, settled=False), step.remote)})
 
     async def _set_aside(self, step: Step) -> None:
@@ -384,6 +391,14 @@ class Steps:
         with self._forgetting(step):
             kept = os.path.basename(self._folder.set_aside(place))
         log.warning("%r was changed on both sides; this device's is now %r", step.path, kept)
+
+    async def _move_aside(self, step: Step) -> None:
+        await self._check_around(step, TOP)
+        self._folder.check_no_database_in_use(place := self._local.on_disk(step.to))
+        self._local.check_movable(place)
+        await _make_durable(kept := self._folder.set_aside(place))
+        self._record.move(step.path, None)
+        log.warning("%r was renamed on both sides; this device's is now %r", step.path, os.path.basename(kept))
 
     # ---- Changing only the record ----
 
@@ -451,6 +466,13 @@ def _taken(kind: Kind | None) -> OSError:
 
 def _with_execute(mode: int, executable: bool) -> int:
     return mode | stat.S_IXUSR | (mode & 0o044) >> 2 if executable else mode & ~0o111
+
+
+def _set_execute(place: str, executable: bool) -> bool:
+    """Returns what the disk has made of it."""
+    with suppress(PermissionError):  # FAT keeps no modes.
+        os.chmod(place, _with_execute(stat.S_IMODE(os.lstat(place).st_mode), executable))
+    return bool(os.lstat(place).st_mode & stat.S_IXUSR)
 
 
 def _creating(mode: int) -> Callable[[str, int], int]:

@@ -1,0 +1,110 @@
+"""SQLite databases arrive whole, whoever has them open, in a folder or on a mount."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tests.live_grid import wait_for
+from tests.mount.conftest import start_mount  # noqa: F401
+from tests.mount.mounting import needs_fuse
+
+ROWS = [(bytes([1]) * 3000,)] * 100
+
+
+def connect(path, mode):
+    database = sqlite3.connect(path, isolation_level=None, timeout=30)
+    database.executescript(f"PRAGMA journal_mode = {mode}; PRAGMA cache_size = 1")
+    return closing(database)
+
+
+def rows(path):
+    with closing(sqlite3.connect(path)) as database:
+        assert database.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+        return [row for (row,) in database.execute("SELECT x FROM t")]
+
+
+def make(device, mode):
+    with connect(device / "db", mode) as database:
+        database.executescript("CREATE TABLE t(x); INSERT INTO t VALUES ('first')")
+    device.once()
+
+
+@pytest.mark.parametrize("mode", ["MEMORY", "OFF"])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_rows_that_are_not_committed_are_not_sent(a, b, on_grid, mode, is_new):
+    if not is_new:
+        make(a, mode)
+    before = on_grid()
+    with connect(a / "db", mode) as database:
+        database.executescript("BEGIN; CREATE TABLE IF NOT EXISTS t(x)")
+        database.executemany("INSERT INTO t VALUES (?)", ROWS)
+        assert "SQLite database in use" in a.once(code=1) and on_grid() == before
+        database.execute("COMMIT")
+        a.once(), b.once()
+    assert len(rows(b / "db")) == len(ROWS) + (not is_new)
+
+
+def test_a_database_is_not_replaced_under_a_reader(a, b):
+    make(a, "WAL"), b.once()
+    with closing(sqlite3.connect(f"file:{b / 'db'}?mode=ro", uri=True)) as reader:
+        reader.execute("SELECT * FROM t").fetchall()
+        with connect(a / "db", "WAL") as database:
+            database.execute("INSERT INTO t VALUES ('second')")
+        a.once()
+        assert "SQLite database in use" in b.once(code=1)
+    b.once()
+    assert rows(b / "db") == ["first", "second"]
+
+
+def test_side_files_stay_out_both_ways_even_without_their_database(a, b, root, on_grid, tmp_path):
+    diary = {"travel": b"", "travel-journal": b"dear diary"}
+    with connect(tmp_path / "db", "WAL") as database:
+        database.execute("CREATE TABLE t(x)")
+        for ending in "-wal", "-shm":
+            (root / f"theirs{ending}").put(content := (tmp_path / f"db{ending}").read_bytes())
+            a.write({f"mine{ending}": content} | diary)
+    a.once(), b.once()
+    assert b.files() == diary and on_grid().keys() == {*diary, "theirs-wal", "theirs-shm"}
+
+
+def test_nothing_is_renamed_into_a_side_file(a, root):
+    make(a, "DELETE")
+    (root / "other").put(b"anything"), a.once()
+    (root / "other").rename(root / "db-journal"), (root / "db-wal").symlink("db")
+    a.once()
+    assert not list(a.top.glob("db-*"))
+
+
+@needs_fuse
+class TestWithAMount:
+    @pytest.fixture
+    def mount(self, start_mount, live, root):  # noqa: F811
+        return start_mount(live.home, root.cap())
+
+    @pytest.mark.parametrize("bob_writes", [False, True])
+    def test_a_row_that_is_committed_here_while_it_is_open_there_is_kept(self, a, mount, bob_writes):
+        make(a, "WAL")
+        with connect(mount / "db", "WAL") as bob:
+            bob.execute("INSERT INTO t VALUES ('bob')" if bob_writes else "SELECT * FROM t").fetchall()
+            a.once()
+            assert a.files().keys() == {"db"}
+            with connect(a / "db", "WAL") as ann:
+                ann.execute("INSERT INTO t VALUES ('ann')")
+            assert "on another device" in a.once(code=1)
+        mount.stop(), a.once()
+        found = sorted(rows(a / name) for name in a.files())
+        assert found == [["first", "ann"], ["first", "bob"]][: 1 + bob_writes]
+
+    @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
+    def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, mode):
+        make(a, mode)
+        with connect(mount / "db", mode) as bob:
+            bob.execute("BEGIN")
+            bob.executemany("INSERT INTO t VALUES (?)", ROWS)
+            wait_for(lambda: (root / "db").info().size > (a / "db").stat().st_size)
+            assert "on another device" in a.once(code=1)
+            assert a.files().keys() == {"db"} and rows(a / "db") == ["first"]
+            bob.execute("COMMIT")
+        mount.stop(), a.once()
+        assert len(rows(a / "db")) == len(ROWS) + 1
