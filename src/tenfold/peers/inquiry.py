@@ -23,7 +23,7 @@ class Inquiry(Survey):
     @property
     def heard(self) -> list[Answer]:
         """Without whatever a final deletion overrules."""
-        answers, end = list(self.answers.values()), self._final_deletion()
+        answers, end = list(self.answers.values()), reading.final_deletion(self.answers.values())
         return [_ended_by(end, answer) for answer in answers] if end else answers
 
     async def take(self, servers: Iterable[bytes], enough: Callable[[], object] = bool) -> None:
@@ -84,16 +84,12 @@ class Inquiry(Survey):
         proofs = {statement.saved: statement for statement in statements if not isinstance(statement, Claim)}
         if not (proofs and (state.copies or state.doubts)):
             return state
-        if (end := self._final_deletion()) and end.version in proofs:
+        if (end := reading.final_deletion(self.answers.values())) and end.version in proofs:
             return deletion.with_final(state, end, proofs[end.version])
         return accept.with_notice(state, proofs[max(proofs)])
 
     def fetcher(self, header: Header) -> Fetcher:
         return Fetcher(self.peers, header, self.sources(header))
-
-    def _final_deletion(self) -> Header | None:
-        answers = self.answers.values()
-        return deletion.final((h for a in answers for h in a.known.values()), {answer.floor for answer in answers})
 
 
 def _ended_by(end: Header, answer: Answer) -> Answer:

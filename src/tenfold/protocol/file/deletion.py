@@ -2,26 +2,19 @@
 
 No honest writer saves content above one, so whoever does has a write cap that was meant to end with the file. The
 proof is the deletion's header and a signed statement that it is saved. One holder's proof is enough for a reader and
-for any other holder, since nobody can forge it. A deletion without that statement blocks nothing.
+for any other holder, since nobody can forge it: see `reading.final_deletion`.
+A deletion without that statement blocks nothing.
 
 A server that has the proof keeps it, and besides that only the newest later deletion: a writer saves one to learn
 what became of its own edit. A server that learns of it late drops what it has taken meanwhile, which is the one case
 in which a file's number falls.
 """
 
-from collections.abc import Container, Iterable
-
 from msgspec.structs import replace
 
-from tenfold.format.statements import Header, Notice, Version
+from tenfold.format.statements import Header, Notice
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import FileState
-
-
-def final(headers: Iterable[Header], saved: Container[Version]) -> Header | None:
-    """The newest deletion among these that is known to be saved."""
-    deletions = (header for header in headers if header.deleted and header.version in saved)
-    return max(deletions, key=lambda header: header.version, default=None)
 
 
 def may_follow(deletion: Header, header: Header) -> bool:

@@ -156,11 +156,20 @@ def choose(
     what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
     `least_sequence`.
     """
+    if end := final_deletion(answers):
+        return Choice(Verdict.FOUND, end, end.version)
     choice = _choose(answers, more, overdue, floor, writing, unconfirmed, returned)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
     return choice
+
+
+def final_deletion(answers: Collection[Answer]) -> Header | None:
+    """One answer's proof of it outranks any number, and needs no quorum: see `deletion.py`."""
+    deletions = [header for answer in answers for header in answer.known.values() if header.deleted]
+    saved = (header for header in deletions if any(answer.floor == header.version for answer in answers))
+    return max(saved, key=lambda header: header.version, default=None)
 
 
 def needs_poll(witnesses: int) -> bool:
