@@ -5,34 +5,72 @@
 Release 0.2.0 kept a standing claim in the device folder, and guarded it with the boot id and an inode's times. Two runs of one
 container image passed that test. Both signed under one session, so the second found "its" entry among the editors, and confirmed
 an append that it had not applied. After a fork, both copies' versions were acknowledged, and the higher id replaced the other in 11 tries
-of 24. Holders refused a second version of one number only for small writes after a pause.
+of 24. Nothing on a device can prevent this, since a snapshot copies all of it.
 
-Nothing on a device can prevent this, since a snapshot copies all of it.
+Release 0.3.0 had holders acknowledge only the first twin, waited 3 s for a notice, and then let four holders of the lower twin decide. It had three faults:
+
+- It read a holder's vote from the copies that it had. Seven confirmed the higher twin, one of them lost its disk and was given the lower by
+  repair, and with three others away the next save dropped the edit. Nobody had lied.
+- One liar made a fourth holder of the lower twin, so a read could go back.
+- A holder could not take a lower twin. A lower winner stayed at four to eight shares, and each new reader of either winner waited 3 s.
+
+`test_twins.py` has 18 scripts for these. All fail on 0.3.0.
 
 ## What no rule can do
 
 Two copies under one claim are Fast Paxos, which `model/fast_path.py` had already rejected. Let X be confirmed by four honest holders and
 three liars, and let Y reach the other three. Both writers die before a notice arrives. The next writer hears X from four and Y from six.
-It would hear the same if Y had been confirmed by four honest holders and three liars, one of whom now names X. One liar is enough
-when two holders are silent. A quorum of nine would decide, but the ninth holder is the far one, or away.
+It would hear the same if Y had been confirmed by four honest holders and three liars, one of whom now names X. A quorum of nine would decide,
+but the ninth holder is the far one, or away.
 
 ## Options
 
-| Option | Safe | Cost |
-|---|---|---|
-| Claim before every save | Always, but for a copy made between the claim and the write | Two rounds for every save, which gives up the main job |
-| When the answers fit either twin, report the file unavailable | Always | Two honest copies that split five to five and die leave the file stuck for good, against promises 2 and 4. Three live copies block each other while one holder is away |
-| Let four holders decide at once | Among honest holders | One liar drops a confirmed edit in an ordinary race, since the loser's claim arrives before the winner's notice |
-| **Wait for the notice, and then let four decide** | Unless a copy, a liar and a notice that no holder has for 3 s come together | Nothing on the usual path |
+| Option | Heals unaided | Goes back from a save | Displaces a confirmed lower twin | Cost |
+|---|---|---|---|---|
+| Claim before every save | Yes | Never | Only if copied between the claim and the write | Two rounds for every save, which gives up the main job |
+| Unavailable whenever both may be saved | No: two thirds of even races stay so | Never | Never | |
+| The higher always wins | Yes | Never | With no liar | |
+| Four holders of the lower decide (0.3.0) | Yes | With one liar or lost disk | With one liar | |
+| **The higher on four denials, the lower only on seven or on ten answers** | Yes | Not within three liars or lost disks | With one liar and no notice, and it is kept | Nothing on the usual path. A split can be unavailable while a holder is away, until it has healed once |
 
-`python -m model.twins` tries every set of seven to ten answers, with three liars, and finds a fault without each of six rules.
+`python -m model.twins` runs the product's own rules over every set of seven to ten answers. Its test plants nine bugs in them, and the search finds each.
+
+## Denials, not votes
+
+The first plan recorded the twin that a holder had taken from a writer, and let the lower win on four such votes. But a reader counts a share from repair as an
+acknowledgement, if that holder knows no twin. Three votes and four such shares would be shown to a reader, and then lose by default.
+
+So a holder records the opposite: the twins that came second. That is a fact which stays true, however the first one came. It is nil for
+every ordinary file, so a save writes one more byte. The lower wins on four *denials of the higher*, which includes every vote for it.
+
+- A restart adopts the other twin as a doubt. Without a record, that turned each holder that restarted into one that abstains.
+- Repair can reach an emptied disk before its join ends. So a join that follows a lost disk or another holder's tenure clears the records afterwards.
+- Holders on 0.3.0 record nothing, but take versions in ascending order, so the order of their copies stands in.
+
+## Recording the outcome
+
+To spare readers the wait, and to survive three absences after an even split, each holder's repair runs the rule and records the result.
+
+- It records the losers, and not the winner. "H has won" would also have ruled out a follower of L that nobody had seen yet.
+- It counts only holders that know one of the twins. One that knows neither denies both today, and may acknowledge either tomorrow.
+- The outcome raises no floor. A floor would free the loser before it was kept, and would outrank a notice that came late.
+
+## Where the loser is kept
+
+| Place | Against it |
+|---|---|
+| On the holders, beneath the floor | Nothing would repair it or hand it over, and 0.3.0 servers would drop it |
+| Under a name beside the file | A file does not know its directory, and may have none |
+| In a directory of the member who saves next | That may be a colleague, who has lost nothing |
+| **In a file of its own, listed in the header** | One save has to copy the whole loser, and fails at a full quota |
+
+Its key is derived from the write cap, so a read cap that is given out later does not open it. An honest even split makes a conflict too, since nobody can tell it from a lie.
 
 ## Knowing one's own edit
 
 A session's name was drawn once and stored, so copies shared it. Now each attempt draws a tag as it is signed, and the editors list tags.
-A writer removes its own earlier tags, so the list is no longer than before, but for the version's own 16 bytes. That also removed
-`note_descendant`: a follower simply keeps the tags of the batches ahead of it. The same list shows whether a follower descends
-from a version, which the number alone cannot.
+A writer removes its own earlier tags, so the list is no longer than before, but for the version's own 16 bytes. The same list shows whether a
+follower descends from a version, which the number alone cannot.
 
 ## Wrong guesses
 
@@ -40,3 +78,5 @@ from a version, which the number alone cannot.
   holders silent each reached one or two and blocked each other. They now store the higher twin without acknowledging it.
 - Giving up one's own unconfirmed attempt looked always safe. But seven may hold it, and a reader may have returned it. It is given up only
   if four hold the other.
+- 0.3.0 let anyone pass over a twin with under three shares on four denials, so that racing copies would not block each other with three holders away.
+  Two liars could then hide a saved one. Now only a writer that is itself in the race does so.

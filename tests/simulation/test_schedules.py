@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation import copies
 from tests.simulation.schedule import run_schedule
 
 BATCH = 10
@@ -16,6 +17,13 @@ BATCH = 10
 def test_random_schedules_keep_the_promises(first):
     for seed in range(first, first + BATCH):
         _, violations = run_schedule(seed)
+        assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
+
+
+@pytest.mark.parametrize("first", range(7, 300, 10 * BATCH))
+def test_random_schedules_with_copied_devices_keep_the_promises(first):
+    for seed in range(first, first + 10 * BATCH, 10):
+        _, violations = copies.run_schedule(seed)
         assert not violations, f"python -m tests.simulation --seed {seed}\n{violations[0]}"
 
 

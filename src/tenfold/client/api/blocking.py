@@ -126,6 +126,8 @@ class File(_Twin[file.File]):
     update = _blocking(file.File.update)
     delete = _blocking(file.File.delete)
     revive = _blocking(file.File.revive)
+    conflicts = _blocking(file.File.conflicts)
+    clear_conflicts = _blocking(file.File.clear_conflicts)
     drain = _blocking(file.File.drain)
 
     @property

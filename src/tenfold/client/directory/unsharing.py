@@ -18,6 +18,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
+from tenfold.client.api.conflicts import Conflicts
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
@@ -25,7 +26,6 @@ from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
 from tenfold.client.directory.filing import file_and_drop, file_rows
-from tenfold.client.directory.mending import copy_content
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.register import Register
@@ -34,6 +34,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, trash_cap
 from tenfold.client.read.snapshot import Snapshot, Stat
+from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, DeletedError, NotFoundError
 from tenfold.format import pointer
@@ -205,7 +206,9 @@ class _Copy:
             if draft.base != self._known:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
+            await Conflicts(self._cap, opener).take_over(version, Conflicts(self._old.cap, opener), draft)
 
+        opener = self._session.file
         if version.header.index != self._old.cap.index or version.header.section(Tag.SUCCESSOR):
             raise DeletedError("the file has been replaced")
         if self._copied != version.stat:
