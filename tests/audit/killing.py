@@ -18,6 +18,7 @@ from tests.audit.outside import HUNG_S, TENFOLD, wait_until
 from tests.audit.scripting import MIB, on_a_device, script
 
 NOT_APPLIED = (2, 3, 4)
+EMPTY_LIST_BYTES = 5700
 SIGNALS = (signal.SIGKILL, signal.SIGKILL, signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 _CAP = re.compile(r"^tf1[fd]w-\S+", re.MULTILINE)
 _DELETE_AND_DIE = """
@@ -74,10 +75,13 @@ def get_everything_back(grid, roots, caps):
         assert grid.run("rm", "-r", cap).returncode in (0, 3)
     for root in roots:
         insist(grid, "rm", "-r", root)
+    spare = insist(grid, "mkdir").strip()  # The member's list of trashes stays, so it must certainly be there.
+    for words in (("put", "-", f"{spare}/x"), ("rm", f"{spare}/x"), ("rm", "-r", spare)):
+        grid.do(*words)
     deadline = time.monotonic() + 40
-    while (used := used_bytes(grid)) and time.monotonic() < deadline:
+    while (used := used_bytes(grid)) > EMPTY_LIST_BYTES and time.monotonic() < deadline:
         time.sleep(1)
-    assert not used, f"{used} bytes are still charged"
+    assert used <= EMPTY_LIST_BYTES, f"{used} bytes are still charged"
 
 
 class Member:

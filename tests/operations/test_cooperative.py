@@ -157,7 +157,7 @@ def test_growth_stops_at_four_fifths_of_the_disk_and_deleting_makes_room(tmp_pat
         assert all(14e6 < size < 17e6 for size in used), used
         grid.cli("write", f"{folder}/0", "-", "--offset", 0, stdin=b"edited in place")
         for doomed in range(1, number):
-            grid.cli("rm", f"{folder}/{doomed}")
+            grid.cli("rm", "--final", f"{folder}/{doomed}")
         wait_for(lambda: grid.cli("put", "-", stdin=os.urandom(3_000_000), code=None).returncode == 0, poll_s=1)
 
 

@@ -23,6 +23,7 @@ from tenfold.client.write.edits import Edit
 from tenfold.client.write.nearby import Nearby
 from tenfold.client.write.once import AlreadyApplied, Landed, only_once
 from tenfold.client.write.replace import replace, write_changes
+from tenfold.client.write.room import MakeRoom, Room
 from tenfold.client.write.saver import Saver
 from tenfold.errors import (
     BadInputError,
@@ -50,11 +51,18 @@ class File(Reader):
     """
 
     def __init__(
-        self, cap: Cap, finder: Finder, announcer: Announcer, scratch: Path | None, opener: Callable[[Cap], Self]
+        self,
+        cap: Cap,
+        finder: Finder,
+        announcer: Announcer,
+        scratch: Path | None,
+        opener: Callable[[Cap], Self],
+        make_room: MakeRoom,
     ) -> None:
         super().__init__(cap, finder, opener)
         self._announcer = announcer
         self._scratch = scratch
+        self._make_room = make_room
         self._nearby = Nearby(finder)
         self._calls = asyncio.Lock()
         """Every edit passes through it once, so that none overtakes an earlier one whose stream is being copied."""
@@ -166,7 +174,8 @@ class File(Reader):
             await draft.truncate(0)
             draft.deleted, draft.sections = True, _only_conflicts(draft)
 
-        await self._in_turn()
+        if not itself:  # That is how the trash is emptied, which this file's own edits may be waiting for.
+            await self._in_turn()
         stat = None
         with contextlib.suppress(*[DeletedError] * missing_ok):
             stat = await self._save(Edit(apply, alone=True, anew=missing_ok, itself=itself), if_version)
@@ -226,6 +235,7 @@ class File(Reader):
         """Give the file its first version. Returns False if it has one.
 
         Only the maker of a key may call it new, once. If it is already `shared`, others may be writing under it.
+        With `sections`, the caller sees to a full quota, as `directory/overdraft.py` does.
         A failure deletes the file, unless the caller has `recorded` the key, to try again or to free it later.
         """
         secret = new_key and not shared
@@ -242,7 +252,7 @@ class File(Reader):
 
             try:
                 # Under a secret key, a version that cannot be built on is only an earlier attempt of this call.
-                await self._saver.save(
+                await (self._room.save if sections is None else self._saver.save)(
                     Edit(apply, size=source.size, alone=True, creates=True, anew=secret, itself=True, progress=progress)
                 )
             except FileExistsError:
@@ -348,6 +358,10 @@ class File(Reader):
     def _saver(self) -> Saver:
         return Saver(self._finder, self.cap.write_cap().signer, self._announcer, self._scratch, self._conflicts.keep)
 
+    @cached_property
+    def _room(self) -> Room:
+        return Room(self._finder, self._saver.save, self._calls, self._make_room)
+
     async def _in_turn(self, data: Data = b"") -> Source:
         async with self._calls:
             return await Source.of(self._peers.host, data, self._scratch)
@@ -393,7 +407,8 @@ class File(Reader):
         return await self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
 
     async def _apply_here(self, edit: Edit) -> tuple[object, Stat]:
-        result, stat = await self._saver.save(edit)
+        # Making room takes edits of directories, so those must not wait for it. They have the overdraft.
+        result, stat = await (self._saver.save if self.cap.directory else self._room.save)(edit)
         try:
             if edit.checking:
                 await edit.checking

@@ -102,7 +102,8 @@ class Grid:
         return file
 
     def _open(self, cap: Cap) -> File:
-        return File(cap, Finder(self.peers, self.cache, cap), self._announcer, self.folder, self.file)
+        finder = Finder(self.peers, self.cache, cap)
+        return File(cap, finder, self._announcer, self.folder, self.file, self.trash.make_room)
 
     async def close(self) -> None:
         try:

@@ -31,7 +31,8 @@ class _SalvagingGrid(Grid):
     """It has no folder, so that the device remembers nothing as current, and it cannot write."""
 
     def _open(self, cap: Cap) -> File:
-        return File(cap.read_cap(), _SalvagingFinder(self.peers, self.cache, cap), self._announcer, None, self.file)
+        finder = _SalvagingFinder(self.peers, self.cache, cap)
+        return File(cap.read_cap(), finder, self._announcer, None, self.file, self.trash.make_room)
 
 
 async def salvaged(grid: Grid, place: str) -> GridPath:

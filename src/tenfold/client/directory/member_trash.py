@@ -37,11 +37,13 @@ from tenfold.format.caps import Cap, VerifyCap, WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
+from tenfold.format.statements import Header
 from tenfold.protocol.file.accounting import file_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
 EXPIRING_EVERY_S = 3600
 _WEIGHED_AT_ONCE = 64
+_HEADER_BYTES = file_bytes(FILE_OVERHEAD_BYTES)
 
 
 class Member(Session, Protocol):
@@ -93,9 +95,10 @@ class MemberTrash:
 
     async def expire_everywhere(self) -> list[Item]:
         """The same for all that the member can reach. Returns what is left."""
-        with suppress(TenfoldError):
-            await self.expire()
-        return await unexpired(self._session, await self._oldest_first())
+        items, elsewhere = await self._oldest_first()
+        left = await unexpired(self._session, items)
+        await each(elsewhere, self._expire_in, 8)  # Their directories may be gone.
+        return left
 
     async def _expire_in(self, listed: Entry) -> None:
         async def postpone(rows: Rows) -> None:
@@ -114,33 +117,36 @@ class MemberTrash:
             gone = not left and await presence(directory) is Presence.DELETED
             if gone:
                 await Removal(session).delete_if_empty(listed.write_cap)
-            await Table(session, self._list).edit(postpone)
+            if gone or is_due(session, listed.mtime_ns // 1000):
+                await Table(session, self._list).edit(postpone)
 
     # ---- The quota ----
 
     async def charged_bytes(self, member: bytes) -> int:
         """What emptying it all would give back to the member with this key."""
         items = await self.expire_everywhere()
-        return sum(one.charged_bytes for one in await each(items, partial(self._weigh, member)))
+        return sum(one.charged_bytes for one in await each(items, partial(self._weigh, member, b"")))
 
-    async def make_room(self, refusal: RefusedError, member: bytes = b"") -> bool:
+    async def make_room(self, refusal: RefusedError, file: Header | None = None) -> bool:
         """Frees what a save lacked, oldest first. Returns whether the save is worth another try.
 
-        Only what is charged to the file's owner can help, which is this member unless another is given.
+        Only what is charged to the file's owner can help. A file with no version yet is this member's.
         If all of the trash would not be enough, it is left as it is.
         """
-        seen, member = self._rooms_made, member or self._session.peers.identity.admission.key
+        member = (owner_of(file.deed) if file else self._session.peers.identity.admission).key
+        seen = self._rooms_made
         async with self._making_room:
             if self._rooms_made == seen:
                 with suppress(TenfoldError):
-                    self._rooms_made += await self._free(member, refusal.short_bytes)
+                    self._rooms_made += await self._free(member, refusal.short_bytes, file.index if file else b"")
         return self._rooms_made != seen
 
-    async def _free(self, member: bytes, short_bytes: int) -> bool:
-        items = await self._oldest_first()
+    async def _free(self, member: bytes, short_bytes: int, saving: bytes) -> bool:
+        """The file that is being saved may itself be in the trash, and stays."""
+        items, _ = await self._oldest_first()
         chosen: list[Item] = []
         for start in range(0, len(items), _WEIGHED_AT_ONCE):
-            for one in await each(items[start : start + _WEIGHED_AT_ONCE], partial(self._weigh, member)):
+            for one in await each(items[start : start + _WEIGHED_AT_ONCE], partial(self._weigh, member, saving)):
                 # A deleted directory's entry takes along all that was in it, which may be other members'.
                 if one.charged_bytes and not (one.item.inside and await self._holds_more(one.item, chosen)):
                     chosen.append(one.item)
@@ -154,7 +160,8 @@ class MemberTrash:
         assert item.inside
         return not item.inside.directory and not {*await items_at(self._session, item.inside)} <= {*chosen}
 
-    async def _oldest_first(self) -> list[Item]:
+    async def _oldest_first(self) -> tuple[list[Item], list[Entry]]:
+        """Also the entries of the list that no tree led to."""
         session, roots = self._session, [*self.roots]
         listed: list[Entry] = []
         if self._list:
@@ -164,16 +171,18 @@ class MemberTrash:
                 roots += [entry.cap for entry in aliases if entry.cap]
         places = [Place.of(cap) for cap in roots if isinstance(cap, WriteCap) and cap.directory]
         items = await walk(session, places, links=True, skipping=TenfoldError)
-        seen = {item.place.trash for item in items}
-        places = [Place(None, entry.write_cap) for entry in listed if entry.cap not in seen]
+        seen = {place.trash for place in (*places, *(item.inside for item in items)) if place}
+        elsewhere = [entry for entry in listed if entry.cap not in seen]
+        places = [Place(None, entry.write_cap) for entry in elsewhere]
         items += await walk(session, places, skipping=TenfoldError)
         items = list({(item.holder, item.entry.name): item for item in items if item.label}.values())
-        return sorted(items, key=lambda item: item.removed_us)
+        return sorted(items, key=lambda item: item.removed_us), elsewhere
 
-    async def _weigh(self, member: bytes, item: Item) -> _Weighed:
+    async def _weigh(self, member: bytes, saving: bytes, item: Item) -> _Weighed:
         with suppress(TenfoldError):
             headers = [one for _, one in await headers_of(self._session, item) if owner_of(one.deed).key == member]
-            return _Weighed(item, sum(one.chunks * CHUNK_BYTES + file_bytes(FILE_OVERHEAD_BYTES) for one in headers))
+            if all(one.index != saving for one in headers):
+                return _Weighed(item, sum(one.chunks * CHUNK_BYTES + _HEADER_BYTES for one in headers))
         return _Weighed(item, 0)
 
     def _now_us(self) -> int:

@@ -6,6 +6,7 @@ from tenfold.client.api.file import File
 from tenfold.client.directory.chores import Chores
 from tenfold.errors import RefusedError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 
 
@@ -16,7 +17,7 @@ class Trash(Protocol):
 
     def expire_soon(self) -> None: ...
 
-    async def make_room(self, refusal: RefusedError, member: bytes = b"") -> bool: ...
+    async def make_room(self, refusal: RefusedError, file: Header | None = None) -> bool: ...
 
 
 class Session(Protocol):

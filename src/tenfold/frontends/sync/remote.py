@@ -230,7 +230,7 @@ class RemoteTree:
                 entries.append(entry)
             elif isinstance(cap, WriteCap):
                 with suppress(TenfoldError):  # A device has deleted the file, and not yet removed its name.
-                    await directory.remove(entry.name, seen=entry)
+                    await directory.remove(entry.name, seen=entry, final=True)
         if unannounced and {entry.cap for entry in old or ()} - {entry.cap for entry in entries}:
             # What is gone may have been moved, and nobody has said where.
             others = [self.caps[other] for other in self._listings if other != identity and other in self.caps]

@@ -1,0 +1,69 @@
+"""Trying a file's edits again once room has been made for them in the quota, in the order in which they were made."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from tenfold.client.read.finder import Finder
+from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.edits import Edit
+from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.format.statements import Header
+
+Save = Callable[[Edit], Awaitable[tuple[object, Stat]]]
+MakeRoom = Callable[[RefusedError, Header | None], Awaitable[bool]]
+"""It is also given the file's current version, if it has one."""
+
+
+class Room:
+    def __init__(self, finder: Finder, save: Save, calls: asyncio.Lock, make_room: MakeRoom) -> None:
+        """Holding `calls` keeps further edits back."""
+        self._save, self._calls, self._make_room = save, calls, make_room
+        self._finder = finder
+        self._turn = self._saved_turn = 0
+        self._sent: set[Edit] = set()
+        self._making: asyncio.Task[None] | None = None
+        self._made = asyncio.Event()
+        self._rooms_made = 0
+
+    async def save(self, edit: Edit) -> tuple[object, Stat]:
+        """A refused first version may yet take effect, but is safe to repeat."""
+        turn = self._turn = self._turn + 1
+        while True:
+            self._sent.add(edit)
+            try:
+                saved = await self._save(edit)
+            except (RefusedError, OutcomeUnknownError) as error:
+                refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
+                if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
+                    raise
+                if not await self._has_room(refusal) or self._saved_turn > turn:  # It must not follow a later edit.
+                    raise
+            else:
+                self._saved_turn = max(self._saved_turn, turn)
+                return saved
+            finally:
+                self._sent.discard(edit)
+            edit.done = asyncio.Future()
+
+    async def _has_room(self, refusal: RefusedError) -> bool:
+        seen = self._rooms_made
+        self._making = self._making or self._finder.peers.groups.spawn(self._make(refusal))
+        await self._made.wait()
+        return self._rooms_made != seen
+
+    async def _current(self) -> Header | None:
+        with suppress(TenfoldError):
+            return (await self._finder.current()).header
+        return None
+
+    async def _make(self, refusal: RefusedError) -> None:
+        async with self._calls:
+            try:
+                if self._sent:  # With room, these would overtake the refused edit.
+                    await asyncio.wait([edit.done for edit in self._sent])
+                self._rooms_made += await self._make_room(refusal, await self._current())
+            finally:
+                self._making = None
+                self._made.set()  # The refused edits go on before those that wait for `calls`.
+                self._made.clear()

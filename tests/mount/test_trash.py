@@ -1,0 +1,56 @@
+"""What is removed through a mount or WebDAV can be restored."""
+
+import os
+import sqlite3
+from contextlib import closing
+
+from tests.mount.mounting import sh
+from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+from tests.operations.test_cooperative import Member
+
+
+def make_tree(root):
+    (root / "tree/sub").mkdir(parents=True)
+    for name in ("tree/a", "tree/sub/b"):
+        (root / name).create(name.encode(), mode=0o600)
+
+
+def test_a_tree_that_rm_has_removed_comes_back_whole(root, here):
+    make_tree(root)
+    (root / "tree/link").symlink("a")
+    before = sh("find tree -printf '%p %y %m %l\\n' | sort; cat tree/a tree/sub/b", here.path)
+    sh("rm -r tree", here.path)
+    (root / "tree").restore()
+    assert sh("find tree -printf '%p %y %m %l\\n' | sort; cat tree/a tree/sub/b", here.path) == before
+    assert root.trash() == []
+
+
+def test_journals_and_editors_saves_stay_out_of_the_trash(root, here):
+    (root / "note").create(b"old")
+    with closing(sqlite3.connect(here / "db", isolation_level=None)) as database:
+        database.execute("create table t (n)")
+        database.execute("insert into t values (1)")
+    sh("sed -i s/old/new/ note; mkdir lock; rmdir lock", here.path)
+    assert root.trash() == []
+    sh("rm note", here.path)
+    (root / "note").restore()
+    assert (root / "note").open().read() == b"new"
+
+
+def test_a_file_can_be_written_in_the_room_of_one_that_was_just_removed(shared_grid, start_mount):
+    member = Member(shared_grid, "swapping", quota="2 MB")
+    member("alias", "create", "home")
+    member("put", "-", "home:old", stdin=os.urandom(1_500_000))
+    mount = start_mount(member.home, "home:")
+    (mount / "old").unlink()
+    (mount / "new").write_bytes(data := os.urandom(1_500_000))
+    assert member("get", "home:new").stdout == data
+
+
+def test_webdav_deletes_to_the_trash(root, dav):  # noqa: F811
+    make_tree(root)
+    assert [dav("DELETE", name).status for name in ("tree/a", "tree")] == [204, 204]
+    assert [one.path for one in root.trash()] == ["tree/a", "tree"]
+    for name in ("tree/a", "tree"):
+        (root / name).restore()
+    assert [dav("GET", name).body for name in ("tree/a", "tree/sub/b")] == [b"tree/a", b"tree/sub/b"]
