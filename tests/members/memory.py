@@ -160,9 +160,13 @@ class MemoryFile:
         await self._save(data)
         return True
 
-    async def delete(self, *, if_version=None, missing_ok=False, itself=False):
+    async def delete(self, *, if_version=None, missing_ok=False, itself=False, before=None):
         await self.grid.turn()
         file = self if itself else self._followed()
+        seen = None
+        while before and (now := self._versions.get(file.cap.index)) != seen and now[0] is not None:
+            seen = now
+            await before(SimpleNamespace(snapshot=file._content()))
         if missing_ok and self._versions.get(file.cap.index, (b"",))[0] is None:
             return
         if (file.cap.index in self._versions or not missing_ok) and if_version not in (str(file._state()[1]), None):

@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 import math
+from contextlib import suppress
 
 import pytest
 
-from tenfold.errors import NotFoundError, OutcomeUnknownError
+from tenfold.client.directory.table import Table
+from tenfold.errors import NotFoundError, OutcomeUnknownError, TenfoldError
 from tests.members.memory import MemoryGrid
 from tests.members.test_directory_races import SEEDS, Tree
 
@@ -44,9 +46,45 @@ async def test_after_a_save_that_is_cut_off_a_visit_has_the_cap_show_what_the_na
         await grid.directory((await (grid.path(tree.top) / name[0]).entry()).cap).tidy()
         await grid.chores.close()
         assert await shown(tree, cap) == (await tree.names())[name]
+        assert not any("conflict" in name for name in await tree.names())
         await tree.assert_all_can_be_freed()
         if ended:
             break
+
+
+@pytest.mark.parametrize("then", ["", "mv-f c/c.txt {}", "mv {} e/moved"])
+@pytest.mark.parametrize("command", ["mv-f a/x a/a.txt", "mv-f b/x a/a.txt", "mv-f b/x b/b.txt", "mv-f a/x b/b.txt"])
+async def test_a_save_that_is_finished_late_keeps_what_was_appended_through_the_cap_meanwhile(command, then):
+    _, draft, name = command.split()
+    copied = 0
+    for steps in itertools.count():
+        tree = await saved_once(steps)
+        cap = tree.files["ab".index(name[0])]
+        _, ended = await tree.run(command, steps=steps)
+        holder = await (MemoryGrid(tree.world).path(tree.top) / name[0]).entry()
+        (entry,), _ = await Table(MemoryGrid(tree.world), holder.cap).get_each([name[2:]])
+        if await shown(tree, entry.cap) != draft.encode():
+            continue
+        tree.world.now_s += 30
+        await MemoryGrid(tree.world).file(cap).edit(lambda draft: draft.write(draft.size, b"+"))
+        confirmed = await shown(tree, cap)
+        if then and confirmed != draft.encode() + b"+":
+            await tree.run(then.format(name), steps=tree.world.random.choice([math.inf, 15, 20, 25]))
+        for _ in range(2):  # The second time, the first has been cut off.
+            tree.world.now_s += 60
+            grid = MemoryGrid(tree.world, steps=math.inf if _ else tree.world.random.randrange(25))
+            with suppress(TenfoldError):
+                for entry in await grid.path(tree.top).entries():
+                    await grid.directory(entry.cap).tidy()
+            await grid.chores.close()
+        names = await tree.names()
+        assert confirmed in names.values()
+        assert then or (await shown(tree, cap), [*names.values()].count(confirmed)) == (names[name], 1)
+        copied += any("conflict" in name for name in names)
+        await tree.assert_all_can_be_freed()
+        if ended:
+            break
+    assert copied
 
 
 @pytest.mark.parametrize(

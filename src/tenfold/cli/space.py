@@ -2,14 +2,18 @@
 
 import argparse
 import json
+from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
+from tenfold.cli.sharing import HOME
 from tenfold.cli.unprinted import unprinted_caps
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.rings import open_rings
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.config.units import show_size
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 
 
@@ -36,15 +40,16 @@ def add_tidy(parser: argparse.ArgumentParser) -> None:
 async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
     level: dict[Cap | None, str]
     if arguments.paths:
-        level = {(await path.cap()).write_cap(): str(path) for path in map(grid.path, arguments.paths)}
+        level = {(await path.entry()).write_cap: str(path) for path in map(grid.path, arguments.paths)}
     else:
         level = {cap: f"{name}:" for name, cap in (await grid.aliases.all()).items()}
-    seen: set[Cap] = set()
+    seen: dict[Cap, str] = {}
+    listings: dict[Cap, list[Entry]] = {}
     errors: list[TenfoldError] = []
 
     async def visit(cap: Cap) -> dict[Cap | None, str]:
         try:
-            entries = await grid.directory(cap).tidy()
+            entries = listings[cap] = await grid.directory(cap).tidy()
         except NotFoundError:
             return {}
         except TenfoldError as error:
@@ -55,10 +60,22 @@ async def _tidy(grid: Grid, arguments: argparse.Namespace) -> None:
         return below | {trash_cap(cap.write_cap()): f"the trash of {level[cap]}"}
 
     while new := [cap for cap in level if isinstance(cap, WriteCap) and cap.directory and cap not in seen]:
-        seen.update(new)
+        seen |= {cap: level[cap] for cap in new}
         level = {cap: name for found in await each(new, visit) for cap, name in found.items()}
+    async for cap, name in open_rings(grid, {cap: listings[cap] for cap in seen if cap in listings}, await _home(grid)):
+        now = (
+            f"it is now {HOME}:{shown(name)}" if name else f"'tidy' puts it into {HOME}: once that is a tree of its own"
+        )
+        print(f"{shown(seen[cap])} had dropped out of its tree; {now}", flush=True)
     await grid.trash.expire_everywhere()
     async for cap in unprinted_caps(grid):
         print(f"{cap} was made here by a command that did not live to print it; 'tenfold rm' frees it", flush=True)
     if errors:
         raise errors[0]
+
+
+async def _home(grid: Grid) -> Cap | None:
+    with suppress(BadInputError):  # The device may have no aliases, or not this one.
+        if isinstance(cap := await grid.aliases.get(HOME), WriteCap) and cap.directory:
+            return cap
+    return None

@@ -163,14 +163,24 @@ class File(Reader):
         await self._in_turn()
         return await self._change(Edit(apply, hint_for(0, None)), None, once)
 
-    async def delete(self, *, if_version: str | None = None, missing_ok: bool = False, itself: bool = False) -> Stat:
+    async def delete(
+        self,
+        *,
+        if_version: str | None = None,
+        missing_ok: bool = False,
+        itself: bool = False,
+        before: Callable[[Draft], Awaitable[None]] | None = None,
+    ) -> Stat:
         """Free the file's space for good. With `missing_ok`, even if no version of it can be found, or ever was.
 
         It may then also be deleted already. Once this returns, no holder of a cap can bring the file back.
         With `itself`, a file that has been replaced is deleted, and not its successor.
+        `before` is called with the draft of the very version that is deleted, and may raise to prevent that.
         """
 
         async def apply(draft: Draft) -> None:
+            if before:
+                await before(draft)
             await draft.truncate(0)
             draft.deleted, draft.sections = True, _only_conflicts(draft)
 

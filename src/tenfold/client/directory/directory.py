@@ -322,10 +322,10 @@ class Directory(Upkeep):
         def given(now: Entry | None) -> Entry | None:
             return now.but(given=True) if now and now.cap == entry.cap else now
 
-        if entry.kind is Kind.FILE and entry.counted and isinstance(self.cap, WriteCap):
+        if entry.counted and isinstance(self.cap, WriteCap):
             await self.mend(entry)
             if not entry.given:
-                with suppress(TenfoldError):  # The mark matters only if the file is later moved over another.
+                with suppress(TenfoldError):  # The mark matters only to later moves.
                     await self.edit(lambda rows: rows.swap(entry.name, given))
         return entry.cap
 

@@ -86,6 +86,8 @@ class Entry(msgspec.Struct, frozen=True):
     """The file's own cap has been asked for."""
     next_cap: Cap | None = None
     """A copy under a fresh key, which has the name once the file is closed. See `unsharing.py`."""
+    replaced_at: tuple[int, ...] = ()
+    """While it is turning: for each of `caps`, its sequence number when it lost the name, or 0. See `rescuing.py`."""
 
     @classmethod
     def for_cap(cls, name: str, cap: Cap, mode: int | None = None, *, owned: bool = False) -> Self:
@@ -118,7 +120,7 @@ class Entry(msgspec.Struct, frozen=True):
 
     def without_caps(self) -> Self:
         """The entry as a further name for its file. Pointers belong to one name only."""
-        return self.but(pointers=(), turn=0, turning=False, next_cap=None)
+        return self.but(pointers=(), turn=0, turning=False, next_cap=None, replaced_at=())
 
     def superseded(self) -> Self:
         """The entry once its copy has taken over."""
@@ -156,6 +158,7 @@ class Entry(msgspec.Struct, frozen=True):
         """
         key = fold(self.name).partition(HIDDEN)[0] + HIDDEN + ending
         bare = Entry(key, self.kind, 0, self.cap, owned=True, register=self.register, token=self.token)
+        bare = bare.but(replaced_at=self.replaced_at[:1] if any(self.replaced_at[:1]) else ())
         return bare.but(
             state=state, until_s=until_s, pointers=self.pointers, turning=self.turning, next_cap=self.next_cap
         )
@@ -169,9 +172,11 @@ class Entry(msgspec.Struct, frozen=True):
         spelling = "" if self.name == fold(self.name) else self.name
         fields = {name: getattr(self, name) for name in _COPIED}
         pointers = tuple(pointer_cap(cap).body + _mask(parent, cap.index, cap.body) for cap in self.pointers)
-        sharing = _Sharing(pointers, self.turn, self.turning, self.given, _pack_cap(self.next_cap, parent))
-        stored = _Stored(self.kind.value, tail, self.mode & MODE_BITS, spelling=spelling, sharing=sharing, **fields)
-        return msgspec.msgpack.encode(msgspec.structs.astuple(stored)[: -1 if sharing == _UNSHARED else None])
+        next_cap = _pack_cap(self.next_cap, parent)
+        sharing = _Sharing(pointers, self.turn, self.turning, self.given, next_cap, self.replaced_at)
+        stored = _Stored(self.kind.value, tail, self.mode & MODE_BITS, spelling=spelling, **fields)
+        shared = [] if sharing == _UNSHARED else [msgspec.structs.astuple(sharing)[: None if self.replaced_at else -1]]
+        return msgspec.msgpack.encode([*msgspec.structs.astuple(stored)[:-1], *shared])
 
     @classmethod
     def parse(cls, key: str, raw: bytes, parent: Cap) -> Self:
@@ -220,6 +225,7 @@ class _Sharing(msgspec.Struct, array_like=True, frozen=True):
     turning: bool = False
     given: bool = False
     next_cap: bytes = b""
+    replaced_at: Annotated[tuple[_Number, ...], msgspec.Meta(max_length=1 + MAX_POINTERS)] = ()
 
 
 _UNSHARED = _Sharing()

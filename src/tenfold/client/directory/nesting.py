@@ -1,7 +1,8 @@
 """Whether one directory lies inside another. Nothing else decides that.
 
 A directory does not know what is above it, and a path does not say: it may start at an alias, or lead through a link.
-So the answer comes from reading down from the outer one, through the names that keep a directory alive.
+So the answer comes from reading down from the outer one, through the names that keep a directory alive. Those in
+a trash do too.
 
 Those names must never form a ring, which would keep itself alive outside every tree. Whoever gives a directory a name
 first adds an expected row for it, and then reads down from the directory, through such rows too. Of the rows that would
@@ -18,8 +19,9 @@ from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.register import Register
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import NotFoundError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
 
 
 class Edge(NamedTuple):
@@ -105,14 +107,17 @@ async def _edges_under(session: Session, top: Cap, *, arriving: bool) -> AsyncGe
             _, entries, hidden = await Table(session, cap).listing()
         except NotFoundError:
             return None
+        if isinstance(cap, WriteCap) and cap not in trashes:  # It is read next, so a row that is filed is not missed.
+            trashes.add(trash := trash_cap(cap))
+            hidden.append(Entry.for_cap("", trash, owned=True))
         return [Edge(cap, row) for row in (*entries, *hidden) if row.counted and row.state not in ignored]
 
-    holders = {top: top}
+    holders, trashes = {top: top}, set[Cap]()
     level = [top] if top.directory else []
     while level:
         listings = dict(zip(level, await each(level, edges_of), strict=True))
         # One that is gone may have been unshared since its entry was read, and that then leads to its copy.
-        again = dict.fromkeys(holders[cap] for cap, edges in listings.items() if edges is None)
+        again = dict.fromkeys(holders[cap] for cap, edges in listings.items() if edges is None and cap not in trashes)
         level = []
         for edges in (*listings.values(), *await each(again, edges_of)):
             for edge in edges or ():

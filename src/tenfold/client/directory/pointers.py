@@ -5,6 +5,7 @@ move that pointer and delete the file that they replace. So a cap is one step fr
 pointer however often it is saved. Pointers are deleted when the name is removed.
 """
 
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -33,6 +34,9 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
         return Handover(heir, old, old)
     # A file with another name lives on, and its own cap stays with it.
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
+    replaced_at = _replaced_at(heir) | _replaced_at(old)
+    if ends:
+        replaced_at[old.write_cap] = await _sequence(rows.session, old.write_cap)
     kept = [old.write_cap] if ends and (old.given or not old.pointers) else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
@@ -42,16 +46,21 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
         await _discard(rows, old.name, extra)
     if pointers:
         heir = heir.but(pointers=pointers[:MAX_POINTERS], turn=max(old.turn, heir.turn) + 1, turning=True)
-    return Handover(heir, old, None if kept else old.but(name=heir.name, pointers=(), turning=heir.turning))
+        heir = heir.but(replaced_at=(0, *(replaced_at.get(cap, 0) for cap in heir.pointers)))
+    rest = old.but(name=heir.name, pointers=(), turning=heir.turning, replaced_at=(replaced_at.get(old.write_cap, 0),))
+    return Handover(heir, old, None if kept else rest if ends else rest.but(replaced_at=()))
 
 
-async def point(session: Session, entry: Entry) -> None:
-    """Has an entry's pointers lead to its file. This may be repeated, and may come late."""
+async def point(session: Session, entry: Entry, rescue: Callable[[int], Callable[[Draft], Awaitable[None]]]) -> None:
+    """Has an entry's pointers lead to its file. This may be repeated, and may come late. See `rescuing.py`."""
 
     async def point_one(cap: Cap) -> None:
+        keep_changes = rescue(_replaced_at(entry).get(cap, 0))
+
         async def section(draft: Draft) -> bytes:
             if draft.snapshot and pointer.turn_of(draft.snapshot.header) >= entry.turn:
                 raise _Pointed
+            await keep_changes(draft)
             return pointer.leading(cap.write_cap(), entry.write_cap, entry.turn)
 
         # Replacing a file that is lost must succeed, though its cap cannot be saved.
@@ -69,6 +78,17 @@ async def lasting_cap(session: Session, entry: Entry) -> Cap | None:
             if pointer.turn_of(header) >= entry.turn and pointer.successor(header, cap):
                 return cap
     return None
+
+
+def _replaced_at(entry: Entry) -> dict[Cap, int]:
+    return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
+
+
+async def _sequence(session: Session, cap: Cap) -> int:
+    """A file that cannot be asked is taken to be at its first version, so that all it has is kept."""
+    with suppress(TenfoldError):
+        return (await session.file(cap).stat()).sequence
+    return 1
 
 
 async def _discard(rows: Rows, name: str, cap: Cap) -> None:

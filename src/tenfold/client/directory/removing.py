@@ -7,6 +7,7 @@ A tree goes from the top down. A directory is emptied only once it has lost its 
 linked meanwhile.
 """
 
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -21,6 +22,7 @@ from tenfold.client.directory.rows import Presence, Rows, is_superseded, presenc
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
+from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
@@ -28,6 +30,9 @@ from tenfold.format.crypto import tagged_hash
 BATCH_ENTRIES = 256
 PASSES = 4
 """How often a directory is emptied while someone keeps adding to it."""
+
+Before = Callable[[Draft], Awaitable[None]] | None
+"""What is done with the last version of a file, in the save that deletes it."""
 
 
 def lease_cap(cap: WriteCap) -> WriteCap:
@@ -49,7 +54,7 @@ class Removal:
         self._session = session
         self._freed: set[Entry] = set()
 
-    async def free(self, row: Entry, above: frozenset[Cap] = frozenset()) -> None:
+    async def free(self, row: Entry, above: frozenset[Cap] = frozenset(), before: Before = None) -> None:
         """Deletes the pointers of a discarded row, and its file unless that has another name."""
         cap = row.write_cap
         if row in self._freed or cap in above:
@@ -71,16 +76,16 @@ class Removal:
                     await self._delete(cap, missing_ok=True)
                     await self.delete_companions(cap)
             else:
-                await self.delete_file(cap, missing_ok=True)
+                await self.delete_file(cap, missing_ok=True, before=before)
             if register:
                 await self._delete(register.file.cap, missing_ok=True)
         self._freed.add(row)
 
-    async def delete_file(self, cap: WriteCap, *, missing_ok: bool) -> None:
+    async def delete_file(self, cap: WriteCap, *, missing_ok: bool, before: Before = None) -> None:
         self._session.chores.new_keys.discard(cap)
         async with self._session.chores.freeing:
-            jobs = partial(self._delete, cap, missing_ok=missing_ok), partial(self.delete_if_made, lease_cap(cap))
-            await together((job() for job in jobs), 2)
+            delete = partial(self._delete, cap, missing_ok=missing_ok, before=before)
+            await together((job() for job in (delete, partial(self.delete_if_made, lease_cap(cap)))), 2)
 
     async def delete_if_made(self, cap: WriteCap) -> None:
         if await presence(self._session.file(cap)) is not Presence.ABSENT:
@@ -149,10 +154,10 @@ class Removal:
     async def _exists(self, entry: Entry) -> bool:
         return await presence(self._session.file(entry.write_cap)) is not Presence.DELETED
 
-    async def _delete(self, cap: Cap, *, missing_ok: bool) -> None:
+    async def _delete(self, cap: Cap, *, missing_ok: bool, before: Before = None) -> None:
         """With `missing_ok`, a file that is still on its way is kept from arriving, and no pointer is followed."""
         with suppress(*[NotFoundError] * missing_ok):
-            await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok)
+            await self._session.file(cap).delete(missing_ok=missing_ok, itself=missing_ok, before=before)
         self._session.chores.progress += 1
 
 

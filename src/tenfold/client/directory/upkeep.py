@@ -29,6 +29,7 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
 from tenfold.client.directory.mending import mended, needs_mending
 from tenfold.client.directory.removing import Removal, given_up
+from tenfold.client.directory.rescuing import Rescue
 from tenfold.client.directory.rows import (
     HOLD_S,
     LONGEST_UPLOAD_HOLD_S,
@@ -158,11 +159,12 @@ class Upkeep:
         """Has an entry's pointers lead to its file. The move that brought the entry here must be past undoing."""
 
         def pointed(now: Entry | None) -> Entry | None:
-            return now.but(turning=False) if now and (now.cap, now.turn) == (entry.cap, entry.turn) else now
+            same = now and (now.cap, now.turn) == (entry.cap, entry.turn)
+            return now.but(turning=False, replaced_at=()) if now and same else now
 
         async def point() -> None:
             try:
-                await pointers.point(self.session, entry)
+                await pointers.point(self.session, entry, partial(Rescue, self, entry.name))
             except TenfoldError:
                 del pointing[key]
                 self._chores.start(self.cap, entry.name, partial(self._point_after, entry, RETRY_S))
@@ -182,8 +184,13 @@ class Upkeep:
 
     def give_up(self, row: Entry) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""
+
+        def released(now: Entry | None) -> Entry | None:
+            # What a program writes to a file that it has kept open is meant to go with that file.
+            return given_up(now.but(replaced_at=()) if now and now.state is State.HELD else now)
+
         self.let_go(row)
-        return self._chores.start(self.cap, row.name, partial(self._discard, row, given_up))
+        return self._chores.start(self.cap, row.name, partial(self._discard, row, released))
 
     def let_go(self, row: Entry) -> None:
         """Stops renewing a row."""
@@ -404,7 +411,8 @@ class Upkeep:
         try:
             if row.turning:  # A replaced file stays until no pointer leads to it.
                 await self._take_over_pointing(row)
-            await Removal(self.session).free(row, frozenset([self.cap]))
+            rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
+            await Removal(self.session).free(row, frozenset([self.cap]), rescue)
         except TenfoldError:
             self._chores.start(self.cap, row.name, partial(self._retry, row))
             raise

@@ -1,0 +1,74 @@
+"""Keeping what was saved to a file after another had taken its name.
+
+A replaced file's caps lead to it until its pointers have moved, and a device that dies can leave that for later. Edits
+are confirmed meanwhile. So the rename notes the file's sequence number, and the save that ends the file, by deleting
+it or making it a pointer, first copies any later version to a name beside the old one.
+"""
+
+import os
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager
+from functools import partial
+from typing import Protocol
+
+from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.directory.names import MAX_NAME_BYTES, fold
+from tenfold.client.directory.rows import Arrival, Rows
+from tenfold.client.directory.session import Session
+from tenfold.client.write.copying import copy_content
+from tenfold.client.write.draft import Draft
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import KEY_BYTES, tagged_hash
+from tenfold.format.sections import Tag
+
+
+class Holder(Protocol):
+    session: Session
+
+    async def get(self, name: str) -> Entry | None: ...
+
+    async def edit(self, function: Callable[[Rows], Awaitable[None]]) -> None: ...
+
+    def expecting(self, entry: Entry) -> AbstractAsyncContextManager[Arrival]: ...
+
+
+class Rescue:
+    """Of one file. It is called with the draft of the save that would end the file, each time that is tried."""
+
+    def __init__(self, holder: Holder, name: str, sequence: int) -> None:
+        self._holder, self._name, self._sequence = holder, name.partition(HIDDEN)[0], sequence
+        self._copy: Entry | None = None
+
+    async def __call__(self, draft: Draft) -> None:
+        version, holder = draft.snapshot, self._holder
+        if not (version and 0 < self._sequence < version.stat.sequence) or version.header.section(Tag.SUCCESSOR):
+            return
+        # Whoever finds this version gives its copy the same name, so there is only one.
+        name = _conflict_name(self._name, tagged_hash("conflict", version.header.index + version.stat.version.encode()))
+        if await holder.get(name):
+            return
+        heir, cap = await holder.get(self._name), WriteCap(holder.session.peers.host.random.randbytes(KEY_BYTES))
+        copy = Entry.for_cap(name, cap, heir.mode if heir else None, owned=True)
+
+        async def name_it(rows: Rows) -> None:
+            await rows.receive(arrival)
+            if await rows.get(name):
+                await rows.discard(copy)
+                return
+            await rows.set(name, copy)
+            if self._copy and await rows.get(self._copy.name) == self._copy:  # An earlier try made it.
+                await rows.remove(self._copy)
+
+        async with holder.expecting(copy) as arrival:
+            await arrival.file.create(b"", None, new_key=True)
+            await arrival.file.commit(partial(copy_content, version))
+            await holder.edit(name_it)
+        self._copy = copy
+
+
+def _conflict_name(name: str, digest: bytes) -> str:
+    """It keeps the ending, so that the same program opens it."""
+    stem, ending = os.path.splitext(fold(name))
+    stem, ending = (stem, ending) if len(ending) <= 16 else (stem + ending, "")
+    tail = f" (conflict {digest[:4].hex()}){ending}"
+    return stem.encode()[: MAX_NAME_BYTES - len(tail.encode())].decode(errors="ignore") + tail

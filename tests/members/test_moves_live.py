@@ -1,0 +1,114 @@
+"""Moves through links and aliases, and out of shared trees, with each front end on a running grid."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import fsspec
+import pytest
+
+from tenfold.client.directory import moving, pointers
+from tenfold.errors import NotFoundError, OutcomeUnknownError, UnavailableError
+from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+
+
+@pytest.fixture
+def garden(grid, root):
+    """`shortcut` is a link to `projects/garden`. Returns a check that nothing has changed."""
+    (root / "projects/garden/beds").mkdir(parents=True)
+    (root / "projects/garden/beds/beans").create(b"sow in May")
+    (root / "shortcut").link(grid.path((root / "projects/garden").cap()))
+    (root / "beans").link(grid.path((root / "projects/garden/beds/beans").cap()))
+    before = [path.twin.names for path, _ in root.walk()]
+    return lambda: [path.twin.names for path, _ in root.walk()] == before and (root / "beans").open().read()
+
+
+def test_mv_refuses_a_link_into_the_source(fails, root, garden):
+    assert "into itself" in fails(2, "mv", f"{root.cap()}/projects", f"{root.cap()}/shortcut/")
+    assert garden()
+
+
+@pytest.mark.parametrize("target", ["shortcut/new", "shortcut/beds"])
+def test_fsspec_refuses_a_link_into_the_source(shared_grid, root, garden, target):
+    (root / "shortcut/beds/projects").mkdir()
+    system = fsspec.filesystem("tenfold", home=shared_grid.home)
+    with pytest.raises(OSError, match="into itself"):
+        system.mv(f"{root.cap()}/projects", f"{root.cap()}/{target}", recursive=True)
+    (root / "shortcut/beds/projects").remove()
+    assert garden()
+
+
+def test_webdav_refuses_ends_that_overlap_through_a_link(dav, garden):  # noqa: F811
+    for method in ("MOVE", "COPY"):
+        for source, target in [
+            ("shortcut/beds", "projects"),
+            ("shortcut", "projects"),
+            ("beans", "projects"),
+            ("projects", "shortcut/new"),
+            ("projects", "shortcut/beds"),
+        ]:
+            assert dav(method, source, Destination=dav.url + target).status == 403, (method, source, target)
+            assert garden()
+
+
+def test_two_moves_into_each_other_through_aliases(cli, grid, root):
+    for number in range(3):
+        here, (a, b) = root / str(number), (os.urandom(4).hex() for _ in "ab")
+        for name in (a, b):
+            grid.aliases.add(name, (here / name).mkdir(parents=True))
+            (here / name / "file").create(name.encode())
+        moves = [("mv", f"{root.cap()}/{number}/{one}", f"{other}:") for one, other in ((a, b), (b, a))]
+        with ThreadPoolExecutor() as pool:
+            codes = [result.returncode for result in pool.map(lambda move: cli(*move, code=None), moves)]
+        assert codes.count(0) <= 1
+        assert {path.open().read().decode() for path, _ in here.walk() if path.name == "file"} == {a, b}
+        grid.aliases.remove(a), grid.aliases.remove(b)
+
+
+def test_tidy_opens_a_ring(cli, grid, root, monkeypatch):
+    async def allow(*_):
+        pass
+
+    a, b = (grid.path((root / name).mkdir()) for name in "ab")
+    with monkeypatch.context() as patch:
+        patch.setattr(moving, "_rule_out_a_ring", allow)
+        (root / "a").rename(b / "a")
+        holder, source = grid.twin.directory(a.cap()), grid.twin.directory(root.cap())
+        grid.thread.run(lambda: moving.link(source, "b", holder, "b"))
+    assert (root / "b/a/b").find()
+    cli("tidy", root.cap())
+    assert [path.twin.names for path, _ in root.walk()] == [(), ("b",), ("b", "a")]
+
+
+@pytest.mark.parametrize("saves", [0, 1])
+def test_a_line_appended_before_a_save_is_finished_is_kept(cli, grid, root, monkeypatch, saves):
+    async def die(*_):
+        raise UnavailableError("cut off")
+
+    (root / "note.txt").create(b"old\n")
+    cap = (root / "note.txt").cap()
+    for _ in range(saves):
+        (root / "draft").create(b"old\n")
+        (root / "draft").rename(root / "note.txt")
+    (root / "draft").create(b"new\n")
+    monkeypatch.setattr(pointers, "point", die)  # The commands are other processes.
+    with pytest.raises(OutcomeUnknownError):
+        (root / "draft").rename(root / "note.txt")
+    cli("append", cap, "-", stdin=b"line\n")
+    cli("tidy", root.cap())
+    copy, note = root.entries()
+    assert copy.name.startswith("note (conflict ") and copy.name.endswith(").txt")
+    assert [cli("get", one).stdout for one in (copy.cap, note.cap, cap)] == [b"old\nline\n", b"new\n", b"new\n"]
+
+
+def test_a_move_out_of_a_shared_directory_says_that_unshare_is_needed(cli, grid, root):
+    top = root.cap()
+    for path in ("team/drafts", "team/other", "private", "mine/notes"):
+        (root / path).mkdir(parents=True)
+    kept = (grid.path(cli("cap", "write", f"{top}/team").text.strip()) / "drafts").entry().cap
+    assert not cli("mv", f"{top}/mine/notes", f"{top}/private/").stderr
+    assert not cli("mv", f"{top}/team/drafts", f"{top}/team/other/").stderr
+    said = cli("mv", f"{top}/team/other/drafts", f"{top}/private/").stderr.decode()
+    assert "a cap of CAP/team may" in said and said.endswith("tenfold unshare CAP/private/drafts\n")
+    cli("unshare", f"{top}/private/drafts")
+    with pytest.raises(NotFoundError):
+        grid.path(kept).entries()
