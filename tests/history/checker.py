@@ -154,10 +154,14 @@ def _deletions_are_final(holdings):
 
 
 def _with_acknowledged_floors(holdings, needed):
-    """A version is saved once enough servers have had it as their newest under no higher claim, told or not."""
+    """A version is saved once enough servers have had it as their newest under no higher claim, told or not.
+
+    A server that also knows a twin of it may have acknowledged that one instead.
+    """
     acknowledging, saved = defaultdict(set), NO_VERSION
     for holding in holdings:
-        if holding.claimed <= holding.known[0] and holding.known > saved:
+        has_twin = any(v != holding.known and v[0] == holding.known[0] for v in (*dict(holding.shares), *holding.lost))
+        if holding.claimed <= holding.known[0] and holding.known > saved and not has_twin:
             places = acknowledging[holding.known]
             places.update((holding.server, share) for version, share in holding.shares if version == holding.known)
             if breadth(places) >= needed:

@@ -8,26 +8,38 @@ from types import SimpleNamespace
 import pytest
 
 from tenfold.errors import DeletedError
+from tenfold.format import chunks, tree
+from tenfold.format.caps import ReadCap, WriteCap
+from tenfold.format.chunks import CHUNK_BYTES, SALT_BYTES
 from tenfold.format.statements import Header
 from tests.cluster.raw import Built, raw_member
 from tests.live_grid import wait_for
+from tests.simulation.by_hand import Draft
+
+
+def with_content(raw, base, content, **fields):
+    count, key = chunks.chunk_count(len(content)), base.cap.read_cap().read_key
+    coded, leaves = chunks.code(key, 0, content.ljust(count * CHUNK_BYTES, b"\0"), os.urandom(count * SALT_BYTES))
+    root = tree.fold(tree.cover_hashes(0, leaves), count)
+    header = raw.build([], base, size=len(content), root=root, editors={os.urandom(8): 1}, **fields).header
+    return SimpleNamespace(header=header, plaintext=content, write=Draft(header, coded).write)
 
 
 @pytest.fixture
 def split(shared_grid):
     """`split(count)` gives the lower twin to so many holders, and the higher to the rest."""
 
-    async def plant(count, base):
+    async def plant(count, base, contents):
         with raw_member(shared_grid) as raw:
-            base = base or await raw.store(raw.build([0, 1, 2]))
+            base = base or await raw.store(raw.build([0]))
             fields = {"sequence": base.header.sequence + 1, "saved": base.header.version, "parent": base.header.id}
-            pair = [raw.build([at], base, editors={os.urandom(8): 1}, **fields) for at in (0, 0)]
+            pair = [with_content(raw, base, content, **fields) for content in contents]
             lower, higher = sorted(pair, key=lambda built: built.header.id)
             sides = [lower] * count + [higher] * (10 - count)
             await asyncio.gather(*(raw.ask(base.cap, share, one.write(share)) for share, one in enumerate(sides)))
             return SimpleNamespace(cap=base.cap, lower=lower, higher=higher)
 
-    return lambda count, base=None: asyncio.run(plant(count, base))
+    return lambda count, base=None, contents=(b"one", b"two"): asyncio.run(plant(count, base, contents))
 
 
 @pytest.mark.parametrize(("count", "winner"), [(8, "lower"), (5, "higher")])
@@ -67,11 +79,15 @@ def test_conflicts_are_freed_with_their_file(grid, split):
         grid.open(kept).read()
 
 
-def test_conflicts_outlast_unsharing_under_new_caps(cli, grid, root, split):
-    place = f"{root.cap()}/ledger"
+def empty_at(cli, grid, place):
     cli("put", "-", place)
     file = grid.open(place)
-    twins = split(5, Built(file.cap, Header.parse(file.stat().header), b"", [], None, []))
+    return Built(file.cap, Header.parse(file.stat().header), b"", [], None, [])
+
+
+def test_conflicts_outlast_unsharing_under_new_caps(cli, grid, root, split):
+    place = f"{root.cap()}/ledger"
+    twins = split(5, empty_at(cli, grid, place))
     cli("append", place, "-", stdin=b"next")
     [old] = cli("conflicts", place).text.split()
     cli("unshare", place)
@@ -79,3 +95,25 @@ def test_conflicts_outlast_unsharing_under_new_caps(cli, grid, root, split):
     assert grid.open(new).read() == twins.lower.plaintext
     with pytest.raises(DeletedError):
         grid.open(old).read()
+
+
+def test_conflicts_outlast_a_save_by_renaming(cli, grid, root, split):
+    place = f"{root.cap()}/ledger"
+    twins = split(5, empty_at(cli, grid, place))
+    cli("put", "-", f"{place}.new", stdin=b"new")
+    cli("mv", "-f", f"{place}.new", place)
+    assert [grid.open(cap).read() for cap in cli("conflicts", place).text.split()] == [twins.lower.plaintext]
+
+
+def test_a_directorys_conflict_can_be_listed(cli, grid, split):
+    listings = {}
+    for name in "ab":
+        folder = grid.create(directory=True).cap
+        cli("put", "-", f"{folder}/{name}", stdin=b"content")
+        listings[grid.open(ReadCap(folder.read_cap().body)).read()] = name
+    cap = grid.create(directory=True).cap
+    base = Built(WriteCap(cap.body), Header.parse(grid.open(cap).stat().header), b"", [], None, [])
+    twins = split(5, base, listings)
+    cli("mkdir", f"{cap}/c")
+    [kept] = cli("conflicts", cap).text.split()
+    assert cli("get", f"{kept}/{listings[twins.lower.plaintext]}").stdout == b"content"

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Self, TypeVar, cast
 
@@ -333,32 +333,30 @@ class File(Reader):
 
     async def conflicts(self) -> list[Cap]:
         """The versions that may have been saved, but lost to one from a copy of their device. Each is a file now."""
-        file, names = await self._conflict_names()
-        return await file._conflicts.caps(names)
+        return [cap for file, names in await self._conflict_names() for cap in await file._conflicts.caps(names)]
 
     async def clear_conflicts(self) -> None:
         """Delete those files."""
-        file, names = await self._conflict_names()
 
-        async def apply(draft: Draft) -> None:
+        async def unlist(names: list[bytes], draft: Draft) -> None:
             listed = names_in(draft.sections.get(Tag.CONFLICTS, b""))
             draft.sections[Tag.CONFLICTS] = b"".join(name for name in listed if name not in names)
 
-        if names:
+        for file, names in await self._conflict_names():
             await file._conflicts.free(names)
             with contextlib.suppress(DeletedError):
-                await file._apply(Edit(apply, itself=True))
+                await file._apply(Edit(partial(unlist, names), itself=True))
 
     # ---- Internals ----
 
-    async def _conflict_names(self) -> tuple[Self, list[bytes]]:
-        """And the file that lists them. The twin that won may have been a deletion."""
+    async def _conflict_names(self) -> list[tuple[Self, list[bytes]]]:
+        """This file's, even if the twin that won was a deletion, and those of the file that has replaced it."""
         self.cap.write_cap()
-        try:
-            header, file = (await self._current()).header, self._last
-        except DeletedError:
-            header, file = (await self._finder.find())[0].header, self
-        return file, names_in(header.section(Tag.CONFLICTS))
+        headers = [(self, (await self._finder.find())[0].header)]
+        if headers[0][1].section(Tag.SUCCESSOR):
+            header = (await self._current()).header
+            headers.append((self._last, header))
+        return [(file, names) for file, header in headers if (names := names_in(header.section(Tag.CONFLICTS)))]
 
     @property
     def _conflicts(self) -> Conflicts:
