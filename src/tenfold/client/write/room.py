@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.statements import Header
@@ -13,6 +14,10 @@ from tenfold.format.statements import Header
 Save = Callable[[Edit], Awaitable[tuple[object, Stat]]]
 MakeRoom = Callable[[RefusedError, Header | None], Awaitable[bool]]
 """It is also given the file's current version, if it has one."""
+
+
+class _Behind(Exception):
+    """An earlier edit is waiting for room."""
 
 
 class Room:
@@ -28,11 +33,21 @@ class Room:
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         """A refused first version may yet take effect, but is safe to repeat."""
+
+        def in_order(draft: Draft) -> Awaitable[object]:
+            if self._making and not edit.itself:
+                raise _Behind
+            return apply(draft)
+
         turn = self._turn = self._turn + 1
+        apply, edit.apply = edit.apply, in_order
         while True:
             self._sent.add(edit)
             try:
                 saved = await self._save(edit)
+            except _Behind:
+                if self._making:
+                    await self._made.wait()
             except (RefusedError, OutcomeUnknownError) as error:
                 refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
@@ -60,7 +75,7 @@ class Room:
     async def _make(self, refusal: RefusedError) -> None:
         async with self._calls:
             try:
-                if self._sent:  # With room, these would overtake the refused edit.
+                if self._sent:
                     await asyncio.wait([edit.done for edit in self._sent])
                 self._rooms_made += await self._make_room(refusal, await self._current())
             finally:

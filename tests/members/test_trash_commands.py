@@ -1,0 +1,107 @@
+"""The trash on real servers: its commands, the quota, and the front ends."""
+
+import asyncio
+import json
+import os
+
+import fsspec
+import pytest
+
+import tenfold
+from tests.live_grid import wait_for
+from tests.operations.test_cooperative import Member
+
+
+def in_trash(member, place):
+    return [one["path"] for one in json.loads(member("trash", "list", place, "--json").stdout)]
+
+
+def usage(member):
+    return json.loads(member("usage", "--json").stdout)
+
+
+def test_remove_list_restore_and_empty(shared_grid, tmp_path):
+    member = Member(shared_grid, "sorry")
+    member("alias", "create", "home")
+    (tmp_path / "tree/sub").mkdir(parents=True)
+    (tmp_path / "tree/sub/big").write_bytes(data := os.urandom(400_000))
+    (tmp_path / "tree/two\nlines").write_bytes(b"two")
+    member("cp", "-r", tmp_path / "tree", "home:")
+    cap = member("cap", "read", "home:tree/sub/big").text
+    member("rm", "home:tree/two\nlines")
+    member("rm", "-r", "home:tree")
+    lines = member("trash", "list", "home:").text.splitlines()
+    assert [line[16:] for line in lines] == ["          3 'tree/two\\nlines'", "     400000 tree/"]
+    assert member("get", cap).stdout == data
+    assert 400_000 < usage(member)["trash_bytes"] < 450_000
+    assert "in the trash" in member("usage").text
+    assert b"not in the trash" in member("trash", "restore", "home:other", code=2).stderr
+
+    member("trash", "restore", "home:tree")
+    assert member("get", "home:tree/sub/big").stdout == data
+    member("rm", "home:tree/sub/big")
+    member("trash", "empty", "home:")
+    member("get", cap, code=3)
+    assert in_trash(member, "home:") == []
+    member("rm", "-r", "--final", "home:tree")
+    assert in_trash(member, "home:") == []
+    wait_for(lambda: usage(member)["used_bytes"] < 40_000)  # The aliases, home:, its trash and the list of trashes.
+    assert usage(member)["trash_bytes"] == 0
+
+
+def test_the_trash_gives_way_oldest_first_and_only_if_that_helps(shared_grid):
+    owner, colleague = Member(shared_grid, "cramped", quota="2 MB"), Member(shared_grid, "tidier")
+    owner("alias", "create", "team")
+    colleague("alias", "add", "team", owner("cap", "write", "team:").text)
+    owner("mkdir", "team:sub")
+    colleague("put", "-", "team:theirs", stdin=os.urandom(500_000))
+    for name in ("first", "sub/second", "third"):
+        owner("put", "-", f"team:{name}", stdin=os.urandom(500_000))
+    for member, name in ((owner, "theirs"), (colleague, "sub/second"), (owner, "first"), (colleague, "third")):
+        member("rm", f"team:{name}")
+    assert 1_500_000 < usage(owner)["trash_bytes"] < 1_550_000
+
+    owner("put", "-", "team:huge", stdin=os.urandom(2_100_000), code=4)
+    assert in_trash(owner, "team:") == ["theirs", "sub/second", "first", "third"]
+    owner("put", "-", "team:new", stdin=(data := os.urandom(700_000)))
+    assert in_trash(owner, "team:") == ["theirs", "first", "third"]
+    colleague("append", "team:new", "-", stdin=data[:500_000])  # That is charged to the owner too.
+    assert in_trash(owner, "team:") == ["theirs", "third"]
+    assert owner("get", "team:new").stdout == data + data[:500_000]
+
+
+async def test_edits_that_wait_for_room_keep_their_order(shared_grid):
+    member = Member(shared_grid, "appending", quota="2 MB")
+    async with tenfold.connect(member.home) as grid:
+        root = grid.path((await grid.create(directory=True)).cap)
+        log = await (root / "log").create()
+        for name in "abc":
+            await (root / name).create(os.urandom(500_000), mtime_ns=1)
+            await (root / name).remove()
+        parts, appends = [os.urandom(30_000) for _ in range(50)], []
+        for part in parts:
+            appends.append(asyncio.ensure_future(log.append(part)))
+            await asyncio.sleep(0.002)
+        await asyncio.gather(*appends)
+        assert await log.read() == b"".join(parts)
+        assert await root.trash() == []
+
+
+def test_a_file_in_the_trash_does_not_give_way_to_its_own_save(shared_grid):
+    member = Member(shared_grid, "growing", quota="1 MB")
+    with tenfold.connect_blocking(member.home) as grid:
+        root = grid.path(grid.create(directory=True).cap)
+        file = (root / "log").create(os.urandom(800_000), mtime_ns=1)
+        (root / "log").remove()
+        with pytest.raises(tenfold.RefusedError, match="quota"):
+            file.append(os.urandom(300_000))
+        assert [one.size for one in root.trash()] == [800_000]
+
+
+def test_fsspec_removes_to_the_trash(shared_grid, root):
+    (root / "d").mkdir()
+    (root / "d/f").create(b"kept")
+    fsspec.filesystem("tenfold", home=shared_grid.home).rm(f"{root.cap()}/d", recursive=True)
+    assert [(one.path, one.size) for one in root.trash()] == [("d", 4)]
+    (root / "d").restore()
+    assert (root / "d/f").open().read() == b"kept"
