@@ -107,6 +107,9 @@ async def test_a_revoked_member_is_shut_out_even_on_open_connections(make_grid, 
         with Cooperative.open(grid.folder / "cooperative") as cooperative:
             cooperative.revoke("guest")
         grid.cli("publish", grid.folder / "cooperative" / "roster")
+        # Under a standing claim the write goes out at once, and the device can save nothing that would settle it.
+        with pytest.raises((tenfold.OutcomeUnknownError, tenfold.RefusedError), match="revoked"):
+            await file.append(b"?")
         for operation in file.read, lambda: file.append(b"!"), guest.create:
             with pytest.raises(tenfold.RefusedError, match="revoked"):
                 await operation()
