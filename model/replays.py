@@ -31,9 +31,7 @@ RULES = {
     "servers-wait": "a server sends no request before the welcome",
     "highest-claim": "a claim is granted only if no higher one has been",
     "roster": "the server checks the roster at each request",
-    "doubt-early": "a refusal of an early request is doubtful",
-    "doubt-repeated": "so is a refusal of a request that was repeated in a new session",
-    "doubt-rejected": "so is the rejection of an opening that an early request has followed",
+    "no-refusals": "a refusal is never reported as one",
 }
 
 
@@ -62,8 +60,6 @@ class Packet(NamedTuple):
 class Asked(NamedTuple):
     tag: int
     after_rival: bool
-    early: bool = False
-    repeated: bool = False
 
 
 class Caller(NamedTuple):
@@ -117,16 +113,14 @@ def ask(state, n):
 def send(state, n):
     """A request may wait for the uplink until the welcome has come, and a probe sends it again."""
     session, epoch, number, asked = state.callers[n]
-    state = say(state, "request", session, epoch, number, asked.tag)
-    return change(state, n, asked=asked._replace(early=asked.early or not epoch))
+    return say(state, "request", session, epoch, number, asked.tag)
 
 
 def reopen(state, n):
     """Anyone can forge the packet that says that a session is unknown, so this may happen at any time."""
     session, asked = state.left.reopenings, state.callers[n].asked
     state = say(spend(state, "reopenings"), "opening", session)
-    repeated = asked and asked._replace(early=False, repeated=True)
-    return change(state, n, session=session, epoch=0, number=1 if asked else 0, asked=repeated)
+    return change(state, n, session=session, epoch=0, number=1 if asked else 0)
 
 
 def accept(state, opening):
@@ -172,22 +166,21 @@ def hear(state, n, packet):
     if packet.kind == "rejected":
         if not asked or caller.epoch:
             return state, ""
-        return report(state, n, "refused", doubtful=asked.early and follows(state, "doubt-rejected"))
+        return report(state, n, "refused")
     if not caller.epoch:
         state = change(state, n, epoch=packet.epoch)
     if not asked or packet.epoch != state.callers[n].epoch or packet.number != caller.number:
         return state, ""
     if packet.tag != asked.tag and follows(state, "random-tag"):
         return state, ""
-    return report(state, n, packet.body, doubtful=asked.early and follows(state, "doubt-early"))
+    return report(state, n, packet.body)
 
 
-def report(state, n, body, doubtful):
+def report(state, n, body):
     """The caller tells its program the outcome."""
     asked = state.callers[n].asked
     state = change(state, n, asked=None)
-    doubtful = doubtful or (asked.repeated and follows(state, "doubt-repeated"))
-    if (state.left.kind, body) == (WRITE, "refused") and not doubtful:
+    if (state.left.kind, body) == (WRITE, "refused") and not follows(state, "no-refusals"):
         state = state._replace(refused=state.refused | {asked.tag})
     if (state.left.kind, body) == (WRITE, "done") and asked.tag not in state.done:
         return state, "a confirmed write is not stored"

@@ -1,7 +1,9 @@
 """A request is carried out once, and gets its own reply, whatever the network does to the packets."""
 
 import asyncio
+import socket
 from functools import partial
+from unittest import mock
 
 import pytest
 
@@ -176,18 +178,6 @@ async def test_a_server_that_is_gone_is_down_within_seconds(wire):
 
 
 @wired()
-async def test_a_refusal_proves_nothing_if_its_request_was_early_or_was_repeated_after_a_restart(wire):
-    (link,), (server,) = wire.device(), wire.servers
-
-    async def is_doubtful():
-        return (await link.ask(request(wire.random, 100), 10)).doubtful
-
-    assert [await is_doubtful(), await is_doubtful()] == [True, False]
-    server.restart()
-    assert [await is_doubtful(), await is_doubtful()] == [True, False]
-
-
-@wired()
 async def test_a_new_session_repeats_only_the_requests_that_are_still_worth_an_answer(wire):
     (link,), (server,) = wire.device(), wire.servers
     ignored, replies = [request(wire.random, 100, 100) for _ in range(40)], {}
@@ -207,10 +197,10 @@ async def test_a_new_session_repeats_only_the_requests_that_are_still_worth_an_a
 
 
 @wired()
-async def test_a_rejection_proves_nothing_of_a_request_that_has_left(wire):
+async def test_a_rejection_answers_every_request(wire):
     (link,) = wire.device()
     wire.servers[0].admits = False
-    assert await link.ask(request(wire.random, 100), 10) == Refused("not-admitted", doubtful=True)
+    assert await link.ask(request(wire.random, 100), 10) == Refused("not-admitted")
     assert await link.ask(request(wire.random, 100), 10) == Refused("not-admitted")
     assert not wire.servers[0].served
 
@@ -282,3 +272,64 @@ async def test_a_server_frees_the_session_of_a_caller_that_has_vanished(wire):
     assert not server.closed
     await asyncio.sleep(30)
     assert server.closed == 1
+
+
+@wired()
+async def test_an_address_is_proved_only_for_a_while_however_long_its_session_lives(wire):
+    (link,), (server,), got = wire.device(), wire.servers, []
+    for _ in range(2):
+        await ask(wire, link)
+    address, cookie = link._host.calls.socket(socket.AF_INET)._port, link.known.cookie
+    call, address = link._session.channel, (link._host.address, address)
+
+    async def amplification(number):
+        """Of a request from someone who has left the address, and so hears no newer cookie."""
+        body = request(wire.random, 100, 30_000)
+        got.clear()
+        data = call._keys.seal(packets.PIECE, call._epoch, cookie, number, 0, body, len(body))
+        server.take(data, address, lambda *packets: got.extend(packets))
+        await asyncio.sleep(30)
+        return sum(map(len, got)) / len(data)
+
+    address = address[0], address[1] + 1
+    link._session.channel.close = lambda: None
+    found = [await amplification(number) for number in range(3, 125)]
+    assert found[0] > 100 and found[-1] < 10  # Only the last piece of the reply, out of what has been saved up.
+
+
+@wired()
+async def test_a_session_in_use_keeps_its_address_proved(wire):
+    (link,) = wire.device()
+    for _ in range(400):
+        assert await ask(wire, link, 100, 25_000, reply_bytes=25_000) < 0.06
+        await asyncio.sleep(20)
+    assert wire.sent["sessions"] == 1
+
+
+@wired()
+async def test_replayed_openings_hold_few_sessions_and_displace_none_that_is_in_use(wire):
+    (server,) = wire.servers
+    for _ in range(30):
+        await ask(wire, wire.device()[0])
+    server.restart()
+    recorded, (link,) = list(wire.recorded), wire.device()
+    for _ in range(2):
+        await ask(wire, link)
+    sessions, closed = wire.sent["sessions"], server.closed
+    with mock.patch("tenfold.net.listener.MAX_UNPROVED", 5):
+        for data, _ in recorded:
+            server.take(data, ("10.6.6.6", 1), lambda *packets: None)
+        await ask(wire, link)
+    assert (server.closed - closed, wire.sent["sessions"]) == (25, sessions)
+
+
+@pytest.mark.parametrize(("protocol", "replies"), [(3, 1), (4, 0)])
+@wired()
+async def test_what_needs_no_reply_gets_none_from_a_server_that_knows_how(wire, protocol, replies):
+    (link,), (server,), heard = wire.device(), wire.servers, []
+    with mock.patch("tests.net.wire.PROTOCOL", protocol):
+        await ask(wire, link)
+    wire.meddle = lambda data, deliver: (heard.append(data), deliver(data))
+    link.tell(body := request(wire.random, 100, 100))
+    await asyncio.sleep(1)
+    assert (server.served[1:], len(heard)) == ([body], 1 + replies)

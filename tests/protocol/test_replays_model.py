@@ -18,17 +18,14 @@ FAULTS = [
     ("random-tag", FORKED_READS, "a read is old"),
     ("random-tag", FORKED_CLAIMS, "a claim is revived"),
     ("random-tag", FORKED_WRITES, "a confirmed write is not stored"),
-    ("epoch", REOPENED_WRITE, STORED),
     ("epoch", HEARTBEAT, TWICE),
-    ("numbers", REOPENED_WRITE, STORED),
     ("numbers", HEARTBEAT, TWICE),
     ("servers-wait", HEARTBEAT, TWICE),
     ("highest-claim", FORKED_CLAIMS, "a claim is revived"),
     ("roster", BARRED_READ, "a barred key is served"),
-    ("doubt-early", REOPENED_WRITE, STORED),
-    ("doubt-repeated", REOPENED_WRITE, STORED),
-    ("doubt-rejected", BARRED_WRITE, STORED),
-    ("doubt-rejected", READMITTED_WRITE, STORED),
+    ("no-refusals", REOPENED_WRITE, STORED),
+    ("no-refusals", BARRED_WRITE, STORED),
+    ("no-refusals", READMITTED_WRITE, STORED),
 ]
 
 

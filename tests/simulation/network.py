@@ -368,9 +368,7 @@ class End:
             self._work(self.local.request_cost_s, self._serve, number, body)
         elif number in self._unanswered:
             self._unanswered.remove(number)
-            request = self.receiver.waiting[number]
-            request.early = any(number == early for early, _ in self.early)
-            self.receiver.on_frame(request, body, self.host.now())
+            self.receiver.on_frame(self.receiver.waiting[number], body, self.host.now())
 
     def _work(self, cost_s, callback, *args):
         machine, now = self.local, self._network.scheduler.now

@@ -20,7 +20,9 @@ from tenfold.net.packets import (
     OVERHEAD_BYTES,
     PIECE,
     PROBE,
+    RETEST_MARK,
     TOLD,
+    UNIT_BYTES,
     WELCOME,
     Keys,
     Packet,
@@ -178,7 +180,8 @@ class Answer:
         if packet.length > MAX_DATAGRAM_MESSAGE_BYTES:
             self._uplink.note_large(packet)
         if packet.mark:
-            self._say(path, ECHO, body=self._uplink.echo_body(), mark=packet.mark)
+            body = packet.body[:UNIT_BYTES] if packet.mark == RETEST_MARK else self._uplink.echo_body()
+            self._say(path, ECHO, body=body, mark=packet.mark)
         if kind in (PIECE, PROBE, HAVE):
             self._take(packet, path)
         elif not packet.epoch:

@@ -31,6 +31,7 @@ from tenfold.net.packets import (
     PIECE,
     PROBE,
     REJECTED,
+    RETEST_MARK,
     TOLD,
     UNIT_BYTES,
     UNKNOWN,
@@ -59,7 +60,7 @@ _SILENT_GAP_S = 1.0
 """The longest between probes of a server that says nothing, and so how soon its return is noticed."""
 _HELD_GAP_S = 10.0
 """The longest between probes for a request that the server has. It keeps the way open through a home router."""
-_RETEST_MARK = 0xFFFFFFFF
+_RETEST_DATAGRAMS = 8
 
 
 class Call:
@@ -72,7 +73,7 @@ class Call:
         self._unechoed: deque[tuple[int, Request]] = deque()
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
         self._carriers = carriers = Carriers(self, ways, calls)
-        self._weight = self._epoch = self._reopenings = 0
+        self._weight = self._epoch = self._reopenings = self._unreturned = 0
         self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         self._began_at = self._now()
         self._returned_at = self._reopen_at = self._probed_at = -math.inf
@@ -85,10 +86,9 @@ class Call:
             self._loop.call_soon(caller.on_close, Ending.UNREACHABLE)
             return
         calls.join(self._keys.session, self)
-        if calls.losses.are_heavy and not self._known.needs_stream:
-            self._known.shun_datagrams(self._began_at)
         carriers.start()
-        if self._known.needs_stream or not (carriers.datagrams.carrier or carriers.is_resolving):
+        has_datagrams = carriers.datagrams.carrier or carriers.is_resolving
+        if self._known.needs_stream or calls.losses.are_heavy or not has_datagrams:
             carriers.dial()
         calls.wake(self, self._began_at + self._known.round_trip.probe_s)
 
@@ -117,6 +117,8 @@ class Call:
             path = request.path = carriers.datagrams
             request.weight = weight
             self._weight += weight
+            if self._calls.losses.excess and self._are_losses_heavy():
+                self._try_stream()
             if not (self._epoch or self._known.cookie):
                 self._padding_bytes += max(0, reply_bytes // packets.AMPLIFICATION - length)
                 self._pad()
@@ -185,10 +187,12 @@ class Call:
             self._padding_bytes -= length
 
     def _retest(self, now: float) -> None:
-        """Ask for the echo of a full datagram, since some paths lose only those."""
+        """Datagrams are used again once several full ones in a row have come back."""
         carrier = self._carriers.datagrams.carrier
         if self._known.needs_stream and carrier and self._known.may_retest(now):
-            carrier.send(self._seal(PADDING, body=bytes(UNIT_BYTES), mark=_RETEST_MARK))
+            self._unreturned = _RETEST_DATAGRAMS
+            for _ in range(_RETEST_DATAGRAMS):
+                carrier.send(self._seal(PADDING, body=bytes(UNIT_BYTES), mark=RETEST_MARK))
 
     def _transmit(self, request: Request, units: int) -> None:
         assert request.path
@@ -245,6 +249,8 @@ class Call:
             self._take_mark(path, packet)
         request = self._requests.get(number)
         if not request or request.tag != tag:
+            if kind == PIECE and self._known.losses.excess:
+                self._note_losses(-1)  # The reply was only slow, and has come twice.
             return
         if kind == PIECE and len(body) == length:
             self._finish(request, body, now)
@@ -256,6 +262,7 @@ class Call:
             self._take_have(request, body)
         elif kind == HELD:
             request.arrived = True
+            self._expect(request, held=True)
         elif kind == GONE and path is request.path:
             self._end(Ending.FORGOTTEN)
 
@@ -269,7 +276,7 @@ class Call:
         else:
             carriers.note_stream_answer()
             if not known.needs_stream and self._do_datagrams_fail(now):
-                self._calls.losses.lost(_RESENT_DATAGRAMS)
+                self._calls.losses.note(_STUCK_PROBES)
                 known.shun_datagrams(now)
                 self.leave(carriers.datagrams)
         if packet.kind == WELCOME:
@@ -288,21 +295,23 @@ class Call:
         self._caller.on_open(0.0 if sent_again and self._known.round_trip.mean_s else self.least_s)
 
     def _end_silence(self, now: float) -> None:
-        if self._silent_gap_s >= _SILENT_GAP_S / 2:
+        if self._silent_gap_s >= _SILENT_GAP_S / 4:
             self._returned_at = now
         self._silent_gap_s = 0.0
         self._calls.wake(self, now)
 
     def on_outage_end(self, now: float) -> None:
-        if self._silent_gap_s >= _SILENT_GAP_S / 2:
+        if self._silent_gap_s >= _SILENT_GAP_S / 4:
             self._end_silence(now)
 
     def _unknown(self, path: Path, now: float) -> None:
         """Before the welcome, the opening has been lost or overtaken. Each piece behind it gets this answer."""
         if self._epoch:
             self._end(Ending.FORGOTTEN)
-        elif path is self._carriers.stream or (now > self._reopen_at and self._reopenings >= _MOST_REOPENINGS):
+        elif path is self._carriers.stream:
             self._end(Ending.UNREACHABLE)
+        elif now > self._reopen_at and self._reopenings >= _MOST_REOPENINGS:
+            self.on_refused()
         elif now > self._reopen_at and path.carrier:
             self._reopenings += 1
             self._reopen_at, self._probed_at = now + (now - self._began_at) / 2, now
@@ -314,9 +323,11 @@ class Call:
         if packet.kind != ECHO:
             if path.carrier:
                 path.carrier.send(self._seal(ECHO, body=self._uplink.echo_body(), mark=packet.mark))
-        elif packet.mark == _RETEST_MARK and path is self._carriers.datagrams:
-            self._known.needs_stream = False
-            self._calls.losses.arrived(1 / BEARABLE_LOSS)
+        elif packet.mark == RETEST_MARK:
+            self._unreturned -= 1
+            if not self._unreturned:
+                self._known.needs_stream = False
+                self._calls.losses.excess /= 2
         else:
             self._uplink.echoed(path, packet.mark, packet.body)
             while path is self._carriers.stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
@@ -325,9 +336,10 @@ class Call:
     def _finish(self, request: Request, body: bytes, now: float) -> None:
         if request.weight:
             self._weight -= request.weight
-            if self._known.losses.excess or self._calls.losses.excess:
-                for losses in self._known.losses, self._calls.losses:
-                    losses.arrived(2 + (len(request.body) + len(body)) // UNIT_BYTES)
+            if request.probes and request.sent_at > self._calls.dark_until:
+                self._note_losses(request.probes)
+            elif self._known.losses.excess or self._calls.losses.excess:
+                self._note_losses(-BEARABLE_LOSS * (2 + (len(request.body) + len(body)) // UNIT_BYTES))
         if request.unsent and request.path:
             request.path.remove(request)
         self._caller.on_frame(request, body, now)
@@ -347,7 +359,7 @@ class Call:
         request.arrived, request.heard_at = True, self.heard_at
         if not request.unsent:
             request.left_at = self.heard_at
-            self._expect(request, held=False)
+            self._expect(request)
         if path is request.path and is_last(piece):
             too_long = piece.length > MAX_DATAGRAM_MESSAGE_BYTES
             request.lost_units += (lost := 0 if too_long else request.reply.lacking_units)
@@ -366,9 +378,9 @@ class Call:
     def _may_resend(self, request: Request, lost_units: int, *, too_long: bool) -> bool:
         """Whether to go on where the request is. If datagrams will not do, it moves to the stream."""
         request.resends += 1
-        if request.weight and request.sent_at > self._returned_at:
-            self._known.losses.lost(lost_units)
-            if self._known.losses.are_heavy:
+        if request.weight and request.sent_at > self._calls.dark_until:
+            self._note_losses(lost_units)
+            if self._are_losses_heavy():
                 self._try_stream()
         if request.resends > _MOST_RESENDS:
             self._end(Ending.UNREACHABLE)
@@ -391,7 +403,8 @@ class Call:
 
     # ---- Waiting ----
 
-    def _expect(self, request: Request, *, held: bool = True) -> None:
+    def _expect(self, request: Request, *, held: bool = False) -> None:
+        """The longer a server has `held` a request, the less often it is asked after."""
         wait_s = self._known.round_trip.probe_s if request.weight else STREAM_S / 2
         if held:
             age_s = request.left_at - request.sent_at
@@ -430,8 +443,8 @@ class Call:
                 self._probe(request, carrier, now)
         self._probed_at = now
         # Sessions that fell silent together must not probe together, so that one of them soon finds an outage's end.
-        longest_s = _SILENT_GAP_S * self._calls.random.uniform(0.5, 1)
-        self._silent_gap_s = min(2 * self._silent_gap_s or self._known.round_trip.probe_s, longest_s)
+        doubled_s = min(2.5 * self._silent_gap_s, _SILENT_GAP_S) * self._calls.random.uniform(0.5, 1)
+        self._silent_gap_s = max(doubled_s, min(self._known.round_trip.probe_s, _SILENT_GAP_S))
 
     def _probe(self, request: Request, carrier: Carrier, now: float) -> None:
         assert request.path
@@ -443,7 +456,7 @@ class Call:
         else:
             self._uplink.send_now(request.path, request, request.last_unit, now)
         request.left_at = now
-        self._expect(request, held=request.probes == 1)
+        self._expect(request, held=carrier.reliable and request.probes == 1)
 
     def _try_stream(self) -> None:
         """If it answers while datagrams still fail, requests go over to it."""
@@ -457,9 +470,16 @@ class Call:
         return (
             self._refused
             or self._is_unopened(now)
-            or self._known.losses.are_heavy
+            or self._are_losses_heavy()
             or any(self._is_stuck(request, now) for request in self._requests.values() if request.probes)
         )
+
+    def _note_losses(self, datagrams: float) -> None:
+        self._known.losses.note(datagrams)
+        self._calls.losses.note(datagrams)
+
+    def _are_losses_heavy(self) -> bool:
+        return self._known.losses.are_heavy or self._calls.losses.are_heavy
 
     def _is_unopened(self, now: float) -> bool:
         return not self._epoch and now > self._began_at + self._stuck_s()

@@ -20,7 +20,7 @@ _ROOM_POLL_S = 0.02
 _TIMER_SLACK_S = 0.005
 _OUTAGE_S = 0.4
 _NETWORK_LOSSES = 20.0
-"""Reached when datagrams have failed with seven servers. New sessions then begin on a stream."""
+"""More than three poor servers can cause. Beyond it every session tries a stream."""
 
 
 class Member(Protocol):
@@ -51,6 +51,8 @@ class Calls:
         self.losses = Losses(_NETWORK_LOSSES)
         self.heard_at = -math.inf
         """When a server was last heard by datagrams."""
+        self.dark_until = -math.inf
+        """What left before this waited through a silence of all servers, so its loss says nothing of datagrams."""
         self._now = uplink.now
         self._open_socket = open_socket
         self._sockets: dict[int, udp.Socket] = {}
@@ -100,6 +102,7 @@ class Calls:
         """After a silence of all servers, the first answer shows that the others are worth asking again."""
         silent_s, self.heard_at = now - self.heard_at, now
         if silent_s > _OUTAGE_S:
+            self.dark_until = now - _OUTAGE_S
             for member in list(self._waking):
                 member.on_outage_end(now)
 

@@ -27,7 +27,7 @@ _RETEST_S = (1.0, 60.0)
 
 
 class Request(Outgoing, eq=False, kw_only=True):
-    """The one record of a request, from its sender to its reply."""
+    """The one record of a request, from its sender to its reply. It has no number while it waits for the downlink."""
 
     on_reply: OnReply
     patient: bool = False
@@ -45,7 +45,7 @@ class Request(Outgoing, eq=False, kw_only=True):
     sent_at: float = 0.0
     due_at: float = math.inf
     early: bool = False
-    """Some of it left before the welcome, so whoever recorded it could have it carried out again."""
+    """Some of it left before the welcome."""
     is_held: bool = False
     """It waits for the welcome, because a replay of it could do harm."""
     arrived: bool = False
@@ -84,12 +84,9 @@ class Losses:
     def are_heavy(self) -> bool:
         return self.excess >= self._limit
 
-    def lost(self, datagrams: int) -> None:
-        """One burst is not enough, however long."""
-        self.excess = min(self.excess + min(datagrams, _SERVER_LOSSES - 1), 1.5 * self._limit)
-
-    def arrived(self, datagrams: float) -> None:
-        self.excess = max(0.0, self.excess - BEARABLE_LOSS * datagrams)
+    def note(self, datagrams: float) -> None:
+        """Less than none for those that arrive. One burst is not enough, however long."""
+        self.excess = max(0.0, min(self.excess + min(datagrams, _SERVER_LOSSES - 1), 1.5 * self._limit))
 
 
 class Acquaintance:

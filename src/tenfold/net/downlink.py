@@ -20,6 +20,8 @@ Start = Callable[[Request, float], None]
 _BAD_SHARE = 0.35
 _LOSS_WEIGHT = 6
 """So a loss of 6% is as bad as that."""
+_PROMPT = 0.3
+"""Of the delay that is late. A router's queue is then nearly full."""
 _CUT = 0.6
 _GROWTH = 1 / 8
 """For each round trip, once the window has been cut. Until then it doubles."""
@@ -36,6 +38,7 @@ class Window:
         self._inside: dict[Request, tuple[float, RoundTrip]] = {}
         self._inside_bytes = 0
         self._waiting: list[tuple[float, int, Request, RoundTrip, Start]] = []
+        self._turns = asyncio.Lock()
         self._order = itertools.count()
         self._done_bytes = self._bad_bytes = 0
         self._cut_at = 0.0
@@ -43,7 +46,15 @@ class Window:
 
     @property
     def is_clear(self) -> bool:
-        return not self._waiting
+        return not (self._waiting or self._turns.locked())
+
+    async def turn(self) -> float:
+        """Wait, in turn with other operations, until no request does. Returns how long that took."""
+        asked_at = self._now()
+        async with self._turns:
+            while self._waiting:
+                await asyncio.sleep(_REVIEW_S / 4)
+        return self._now() - asked_at
 
     def enter(self, request: Request, round_trip: RoundTrip, start: Start, now: float) -> bool:
         """Whether it may leave at once. If not, it is given to `start` when it may."""
@@ -63,18 +74,20 @@ class Window:
         is_limit = 2 * self._inside_bytes > self.size_bytes
         self._inside_bytes -= length
         if answered and entered_at > self._cut_at and (is_limit or self._done_bytes):
-            is_late = request.probes or (not request.patient and now > entered_at + round_trip.least_s + self._late_s)
-            self._judge(length, length if is_late else _LOSS_WEIGHT * UNIT_BYTES * request.lost_units, is_limit, now)
+            delay_s = 0.0 if request.patient else now - entered_at - round_trip.least_s
+            is_late = request.probes or delay_s > self._late_s
+            bad_bytes = length if is_late else _LOSS_WEIGHT * UNIT_BYTES * request.lost_units
+            self._judge(length, bad_bytes, is_limit and not bad_bytes and delay_s < _PROMPT * self._late_s, now)
         if self._waiting:
             self._admit(now)
 
-    def _judge(self, length: int, bad_bytes: int, is_limit: bool, now: float) -> None:
+    def _judge(self, length: int, bad_bytes: int, grows: bool, now: float) -> None:
         self._done_bytes += length
         self._bad_bytes += bad_bytes
         if self._bad_bytes > _BAD_SHARE * max(self._done_bytes, self.size_bytes):
             self.size_bytes, self._cut_at = max(self.size_bytes * _CUT, self._least_bytes), now
         elif self._done_bytes < self.size_bytes:
-            if is_limit and not bad_bytes:
+            if grows:
                 self.size_bytes = min(self.size_bytes + length * (_GROWTH if self._cut_at else 0.9), _MOST_BYTES)
             return
         self._done_bytes = self._bad_bytes = 0

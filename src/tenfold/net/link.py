@@ -2,8 +2,6 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES
 from tenfold.format.deed import Role
 from tenfold.format.refusal import Refusal
@@ -272,9 +270,7 @@ class Link:
                     self._round_trip.back_off(now - asked.owed_at)
                 elif not asked.resends and len(body) + length <= MAX_DATAGRAM_MESSAGE_BYTES:
                     self._round_trip.add(now - asked.owed_at)
-        if type(reply) is Refused:
-            reply.doubtful |= asked.early or asked.repeated > 0
-        else:
+        if type(reply) is not Refused:
             self._host.budget.earn()
         if asked.reply_bytes:
             self._host.downlink.window(asked).leave(asked, now, answered=True)
@@ -366,13 +362,12 @@ class Link:
         return waiting
 
     def _end_session(self, *, failed: bool) -> None:
-        rejection = self._rejection and replace(self._rejection, doubtful=True)
         if failed:
             self.down, self.known.endpoint = True, None
             self._dial_at = self._now() + self._redial_s
             self._redial_s = min(2 * self._redial_s, REDIAL_S[1])
         for asked in self._clear():
-            self._fail(asked, rejection)
+            self._fail(asked, self._rejection)
         if self._timer:
             self._timer.cancel()
             self._timer = None

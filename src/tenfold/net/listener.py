@@ -50,7 +50,7 @@ class Listener:
     ) -> None:
         self._key, self._private_key = signer.key, packets.private_key(signer)
         self._accept, self._uplink, self._now = accept, uplink, uplink.now
-        uplink.least_units = SERVER_UNITS
+        uplink.least_units, uplink.pace.least_peers = SERVER_UNITS, 1
         self._loop = asyncio.get_running_loop()
         self._cookie_key = os.urandom(32)
         self._sessions: dict[bytes, tuple[Answer, bytes]] = {}

@@ -6,6 +6,10 @@ packet waited, and so tells when it left the queue. From that and the rate follo
 sender waits until then. The rate is steered so that a short queue remains.
 
 A peer may be late for reasons of its own. The uplink delays packets to all of them, so the best of several counts.
+
+Waiting does not shorten a queue that is another program's, or a route that has grown. A line that holds only this
+machine's packets delivers them at one rate for as long as there are any. So if that rate falls while the delay stays,
+the delay is not this machine's. For a while it then puts up with that delay and more, and competes as TCP does.
 """
 
 import math
@@ -18,11 +22,13 @@ LEAST_BYTES_S = 3e4
 MOST_BYTES_S = 8e9
 NEAR_S = 0.002
 """A peer this near is not beyond a home router. It is late because a processor is busy."""
-CROWDED_S = 1.0
-"""A queue that lasts so long while this machine sends next to nothing is another program's, and would starve it."""
-_SLACK_S = 0.15
-"""The delay that is put up with in those two cases."""
-_SLACK_FOR_S = 20.0
+_NEAR_SLACK_S = 0.15
+_OWN_TIMES = 1.5
+_MOST_OWN_S = 0.1
+"""This machine's part of a crowded queue, against the others' part."""
+_MOST_SLACK_S = 2.0
+_SLACK_FOR_S = 10.0
+_FALLEN = 0.8
 _FIRST_FLIGHT_BYTES = 64 << 10
 _PEERS = 4
 """More than can lie about one file."""
@@ -30,6 +36,7 @@ _RECENT_S = 0.5
 _LEAST_TRIP_S = 0.005
 _GAIN = 0.7
 _SPELL_S = 0.2
+_IDLE_S = 2.0
 _THIN_BYTES_S = 4e5
 _AHEAD = 1.4
 """On a thin line echoes are too few to steer by alone, so the rate grows only so far beyond what is really sent."""
@@ -54,8 +61,17 @@ class _Echo(NamedTuple):
     heard_at: float
 
 
+class _Spell(NamedTuple):
+    """A while at the full rate, with a queue throughout."""
+
+    began_at: float
+    total: int
+
+
 class Pace:
     def __init__(self) -> None:
+        self.least_peers = _PEERS
+        """So many must be late before the line is thought to be crowded."""
         self.bytes_s = FIRST_BYTES_S
         self.line_bytes_s = FIRST_BYTES_S
         """About the best that has lately worked. Unlike the rate, it does not give way to others."""
@@ -64,7 +80,11 @@ class Pace:
         self._echoes: dict[object, _Echo] = {}
         self._losses: dict[object, float] = {}
         self._heard_at = self._cut_at = self._slack_until = -math.inf
-        self._clear_s = self._crowded_s = 0.0
+        self._clear_s = self._slack_s = 0.0
+        self._spell: _Spell | None = None
+        self._queued_bytes_s = 0.0
+        """The most that the line has delivered since its queue was last short."""
+        self._passed = 0
         self._recent: deque[Flight] = deque()
         """Those that have been echoed in the last few round trips of a spell at the full rate."""
 
@@ -72,20 +92,25 @@ class Pace:
         """When the line will have carried that many bytes, going by the echoes."""
         return min((echo.left_at + (total - echo.total) / self.bytes_s for echo in self._echoes.values()), default=0.0)
 
+    def slack_s(self, now: float) -> float:
+        return self._slack_s if now < self._slack_until else 0.0
+
     def echoed(self, flight: Flight, now: float, least_s: float, peer: object) -> None:
         """`least_s` is this peer's quickest round trip."""
-        slack_s = _SLACK_S if least_s < NEAR_S or now < self._slack_until else 0.0
-        trip_s = min(now - flight.sent_at, least_s + slack_s)
+        trip_s = min(now - flight.sent_at, least_s + max(self.slack_s(now), _NEAR_SLACK_S * (least_s < NEAR_S)))
         left_at = now - trip_s
         queue_s = max(0.0, left_at - flight.sent_at - flight.length / self.bytes_s)
         echoes = [item for item in self._echoes.items() if item[0] is not peer and item[1].heard_at > now - _RECENT_S]
         self._echoes = dict(echoes[1 - _PEERS :]) | {peer: _Echo(queue_s, trip_s, left_at, flight.total, now)}
         passed_s, self._heard_at = now - self._heard_at, now
         self.proved_bytes += flight.length if queue_s < 4 * TARGET_S else 0
-        if passed_s > 2 * CROWDED_S:
-            self._clear_s = self._crowded_s = 0.0
+        self._passed = max(self._passed, flight.total)
+        if passed_s > _IDLE_S:
+            self._clear_s, self._spell = 0.0, None
         if flight.held_back:
             self._steer(now, passed_s, self._sent_bytes_s(flight, passed_s))
+        else:
+            self._spell = None
 
     def lost(self, sent_at: float, now: float, peer: object) -> None:
         """Datagrams were lost. If that happens to several peers at once, the queue has overflowed."""
@@ -112,10 +137,6 @@ class Pace:
         trip_s = max(_LEAST_TRIP_S, sum(echo.trip_s for echo in self._echoes.values()) / len(self._echoes))
         passed_s = min(passed_s, trip_s + queue_s)
         self._clear_s = self._clear_s + passed_s if queue_s < TARGET_S / 2 else 0.0
-        is_crowded = self.bytes_s < 2 * LEAST_BYTES_S and 3 * TARGET_S < queue_s < 2 * _SLACK_S
-        self._crowded_s = self._crowded_s + passed_s if is_crowded else 0.0
-        if self._crowded_s > CROWDED_S:
-            self._slack_until, self._crowded_s = now + _SLACK_FOR_S, 0.0
         # The longer the line has been clear, the likelier it is to be much faster.
         wanted_s = TARGET_S + min(max(0.0, self._clear_s - 2 * trip_s) / 4, trip_s / 2)
         rounds = _GAIN * passed_s / (trip_s + queue_s)
@@ -125,3 +146,22 @@ class Pace:
         self.bytes_s = max(min(steered, MOST_BYTES_S), LEAST_BYTES_S)
         if queue_s < 2 * TARGET_S:
             self.line_bytes_s = max(self.bytes_s, self.line_bytes_s * 0.8**rounds)
+        self._watch_queue(now, queue_s, trip_s)
+
+    def _watch_queue(self, now: float, queue_s: float, trip_s: float) -> None:
+        spell = self._spell
+        if queue_s < TARGET_S:
+            self._spell, self._queued_bytes_s = None, 0.0
+        elif not spell or len(self._echoes) < self.least_peers:
+            self._spell = _Spell(now, self._passed)
+        elif now >= spell.began_at + max(_SPELL_S, 2 * (trip_s + queue_s)):
+            delivered_bytes_s = (self._passed - spell.total) / (now - spell.began_at)
+            self._spell = _Spell(now, self._passed)
+            self._queued_bytes_s = max(self._queued_bytes_s, delivered_bytes_s)
+            if delivered_bytes_s < max(_FALLEN * self._queued_bytes_s, LEAST_BYTES_S):
+                more_s = queue_s + min(_OWN_TIMES * queue_s, _MOST_OWN_S)
+                self._slack_s = min(self.slack_s(now) + more_s, _MOST_SLACK_S)
+                self._slack_until = now + _SLACK_FOR_S
+                self.bytes_s = max(self.bytes_s, self._queued_bytes_s)
+                self.proved_bytes = max(self.proved_bytes, int(self.bytes_s * (trip_s + self._slack_s)))
+                self._spell, self._queued_bytes_s, self._echoes = None, 0.0, {}

@@ -48,6 +48,8 @@ HELD: Final = 13
 TOLD: Final = 14
 """A short request that gets no reply, and is not sent again. Servers take it from protocol `TOLD_PROTOCOL` on."""
 TOLD_PROTOCOL = 4
+RETEST_MARK = 0xFFFFFFFF
+"""From that protocol on, the echo of this mark has the packet's own body."""
 
 ID_BYTES = 8
 SESSION_ID = slice(1, 1 + ID_BYTES)

@@ -12,7 +12,7 @@ from typing import Protocol
 
 from tenfold.net.cap import Cap
 from tenfold.net.pace import NEAR_S, Flight, Pace
-from tenfold.net.packets import DATAGRAM_BYTES, OVERHEAD_BYTES, UNIT_BYTES, Packet
+from tenfold.net.packets import DATAGRAM_BYTES, OVERHEAD_BYTES, RETEST_MARK, UNIT_BYTES, Packet
 from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
 MAX_PIECE_BYTES = 400 * UNIT_BYTES
@@ -179,7 +179,7 @@ class Uplink:
 
     def ask_echo(self, path: Path, length: int = 0) -> int:
         """The mark for a packet that is about to be sent."""
-        path.mark = path.mark % 0xFFFFFFFF + 1
+        path.mark = path.mark % (RETEST_MARK - 1) + 1
         now = self.now()
         path.flights.append((path.mark, Flight(now, length, self._total, now < self._held_back_at + _FLIGHT_S)))
         path.flying_bytes += length
@@ -255,7 +255,7 @@ class Uplink:
 
     def _next_stream(self) -> Path | None:
         """A stream with nothing on its way comes first, and needs no room, so silent peers cannot hold it up."""
-        self._capped_until, found = math.inf, None
+        self._capped_until, found, flight_s = math.inf, None, _FLIGHT_S + self.pace.slack_s(self.now())
         for path in list(self._streams):
             if not (path.small or path.large):
                 del self._streams[path]
@@ -264,7 +264,7 @@ class Uplink:
                 self._capped_until = min(self._capped_until, free_at)
                 continue
             least_s = path.owner.least_s if path.owner.least_s < math.inf else _FLIGHT_S
-            window = min(self.pace.bytes_s * (least_s + _FLIGHT_S), self.pace.proved_bytes)
+            window = min(self.pace.bytes_s * (least_s + flight_s), self.pace.proved_bytes)
             has_room = path.flying_bytes < min(window, _MOST_FLIGHT_BYTES)
             if not path.flights:
                 return path

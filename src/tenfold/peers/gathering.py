@@ -10,6 +10,7 @@ from tenfold.errors import OverloadedError, UnavailableError
 from tenfold.format.chunks import RECORD_BYTES, SEGMENT_CHUNKS
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.tree import Span
+from tenfold.net.channel import Request
 from tenfold.peers import timing
 from tenfold.peers.round import TOO_MANY_SHED, is_shed
 from tenfold.peers.suppliers import Suppliers
@@ -80,7 +81,7 @@ class Gathering(Generic[T]):
         self._bulk = count > SEGMENT_CHUNKS
         self._good: dict[int, T] = {}
         self._asked: set[Source] = set()
-        self._awaited: list[Source] = []
+        self._awaited: dict[Source, Request] = {}
         self._inbox: deque[tuple[Source, Message | None]] = deque()
         self._signal = Signal()
         self._shed = self._disowned = 0
@@ -115,7 +116,12 @@ class Gathering(Generic[T]):
                         raise RottenError
                     raise FetchError(f"only {len(good)} of the {self._needed} shares needed could be fetched")
             hedge_s = timing.hedge_s((peers.link(key) for key, _ in self._awaited), self._reply_bytes)
+            is_queued = any(not request.number for request in self._awaited.values())
             if not await self._signal.until(self._worth_waking, max(hedge_s, suppliers.thrifty * LATE_S / 4)):
+                if is_queued:
+                    deadline = peers.host.now() + peers.timeout_s
+                if is_queued or self._is_line_full(hedge_s):
+                    continue  # To ask another server would only add to what waits for this device's line.
                 if self._unasked():
                     self._spare += 1
                     continue
@@ -126,6 +132,12 @@ class Gathering(Generic[T]):
                 if await self._take(*self._inbox.popleft()):
                     deadline = peers.host.now() + peers.timeout_s
         return list(good.items())
+
+    def _is_line_full(self, lately_s: float) -> bool:
+        """Whether all replies are arriving, while other requests wait for room."""
+        host, requests = self._peers.host, self._awaited.values()
+        arriving = [r.heard_at > host.now() - lately_s and not host.downlink.window(r).is_clear for r in requests]
+        return bool(arriving) and all(arriving)
 
     def _raise_if_patchy(self) -> None:
         if self._lacking and len(self._suppliers.pieces(self._span)) > 1:
@@ -146,9 +158,9 @@ class Gathering(Generic[T]):
                     return
                 if source not in self._asked and (repeats or source[1] not in shares):
                     link, take = self._peers.link(source[0]), partial(self._receive, source)
-                    link.send(self._request(source[1]), take if self._bulk else self._peers.delays.timed(link, take))
+                    on_reply = take if self._bulk else self._peers.delays.timed(link, take)
+                    self._awaited[source] = link.send(self._request(source[1]), on_reply)
                     self._asked.add(source)
-                    self._awaited.append(source)
                     shares.append(source[1])
 
     def _receive(self, source: Source, reply: Message | None) -> None:
@@ -160,7 +172,7 @@ class Gathering(Generic[T]):
         return len(self._inbox) >= wanted or any(reply is None for _, reply in self._inbox)
 
     async def _take(self, source: Source, reply: Message | None) -> bool:
-        self._awaited.remove(source)
+        del self._awaited[source]
         if isinstance(reply, Refused):
             self._shed += is_shed(reply)
             if self._shed >= TOO_MANY_SHED:

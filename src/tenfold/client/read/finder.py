@@ -127,6 +127,8 @@ class Finder:
         """The saved version or a newer one, even if it marks the file deleted."""
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
         while True:
+            if not (window := self.peers.host.downlink.small).is_clear:
+                patience.excuse(await window.turn())
             if self.peers.crowding:
                 await wait_for_room(self.peers, self.index, patience)
             survey = self.survey()

@@ -20,7 +20,7 @@ from tenfold.protocol.wire.repair_messages import RepairReply, RepairRequest
 from tenfold.protocol.wire.status_messages import GetStatus, GetUsage, StatusReply, StatusRequest
 from tenfold.protocol.wire.sync_messages import SyncReply, SyncRequest
 
-PROTOCOL = 3
+PROTOCOL = 4
 OLDEST_PROTOCOL = 3
 """Two ends use the newest that both speak. A request that leaves before they have agreed must be of the oldest."""
 MAX_FRAME_BYTES = 2 << 20
@@ -222,8 +222,6 @@ class Refused(Message):
     missing: FewSpans = msgspec.field(default_factory=list)
     """With DAMAGED, the chunks that the copy lacks: all of those asked for, and some that follow."""
     report: Report | None = None
-    doubtful: bool = False
-    """Another copy of the request may have been carried out, or may yet be. The caller's link sets this."""
 
 
 class Stored(Message):
@@ -301,7 +299,7 @@ decode_reply = Decoder(Reply)
 
 _REPLAYABLE = frozenset(
     encode(kind.__name__)
-    for kind in (Look, Fetch, GetHashes, Watch, Propose, Write, Announce, Poll, News, GetStatus, GetUsage)
+    for kind in (Look, Fetch, GetHashes, Propose, Write, Announce, Poll, News, GetStatus, GetUsage)
 )
 
 
