@@ -114,6 +114,7 @@ def test_an_open_file_outlives_its_name_and_is_freed_on_closing(here, root, lose
     if (here / "file").exists():
         assert stored.read() == b"other"
         os.unlink(here / "file")
+    root.empty_trash()
     wait_for(lambda: is_deleted(stored))
 
 

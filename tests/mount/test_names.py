@@ -53,6 +53,7 @@ def test_a_tar_with_hard_links_unpacks_and_the_last_name_frees_the_file(here, th
         opened.write(b"three")
     assert file.read() == b"one\ntwo\nthree"
     sh("rm -r t", there.path)
+    root.empty_trash()
     wait_for(lambda: is_deleted(file))
 
 
@@ -105,17 +106,21 @@ def test_df_shows_usage_and_a_killed_mount_leaves_none_behind(make_grid, start_m
 
     servers = make_grid()
     servers.cli("alias", "create", "home")
+    for words in (["put", "-", "home:first"], ["rm", "home:first"], ["trash", "empty", "home:"]):
+        servers.cli(*words)  # The empty trash, and the list that has it, stay.
     mount, other = (start_mount(servers.home, "home:") for _ in range(2))
     before = used_bytes(other)
     sh("head -c 5M /dev/urandom > file; cp file copy; sqlite3 db 'CREATE TABLE t(n)'; touch late", mount.path)
     wait_for(lambda: 10 << 20 < used_bytes(other) - before < 11 << 20)
     with open(mount / "late") as late:
         os.unlink(other / "late")
+        servers.cli("trash", "empty", "home:")
         time.sleep(1)
         with pytest.raises(OSError):
             fcntl.flock(late, fcntl.LOCK_EX)
     sh("rm db; sleep 1; rm file copy", mount.path)
     mount.stop(signal.SIGKILL)
+    servers.cli("trash", "empty", "home:")
     servers.cli("tidy")
     wait_for(lambda: used_bytes(other) - before <= 4096)
 

@@ -63,6 +63,7 @@ def test_a_file_that_is_only_moved_takes_its_cap_along(here, root):
     sh("mv a b; mv b b-2026; echo next > b", here.path)
     assert (root / "b-2026").entry().cap == moved.cap and moved.read() == replaced.read() == b"a"
     sh("rm b-2026", here.path)
+    root.empty_trash()
     wait_for(lambda: is_deleted(moved) and is_deleted(replaced))
 
 
@@ -135,6 +136,7 @@ def test_an_old_descriptor_outlives_the_name_and_its_pointer(here, root):
         assert shared.read() == b"new\n"
         sh("rm note; sleep 2", here.path)
         assert old.read() == data
+    root.empty_trash()
     wait_for(lambda: is_deleted(shared))
 
 

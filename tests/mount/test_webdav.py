@@ -297,6 +297,8 @@ def test_a_file_keeps_its_cap_however_it_is_saved(dav, root, steps):
 def test_a_cap_ends_with_a_delete_and_does_not_open_the_next_file_of_that_name(dav, root):
     shared = (root / "doc").create(b"old")
     assert [dav("DELETE", "doc").status, dav("PUT", "doc", b"private").status] == [204, 201]
+    assert shared.read() == b"old"
+    root.empty_trash()
     with pytest.raises(NotFoundError):
         shared.read()
 
@@ -319,7 +321,8 @@ def test_a_file_that_was_moved_aside_is_deleted_if_another_device_took_its_name(
     dav("MOVE", "doc", Destination=dav.url + "aside")
     theirs = (root / "doc").create(b"theirs")
     assert dav("DELETE", "aside").status == 204
-    assert (root / "doc").cap() == theirs.cap
+    assert (root / "doc").cap() == theirs.cap and old.read() == b"old"
+    root.empty_trash()
     with pytest.raises(NotFoundError):
         old.read()
 

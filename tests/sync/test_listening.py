@@ -117,7 +117,7 @@ async def test_the_log_is_freed_with_its_directory(world, recursive):
         log = ChangeLogs(grid, await path.mkdir())
         await log.start()
         await log.watched.stat()
-        await path.remove(recursive=recursive)
+        await path.remove(recursive=recursive, final=recursive)
         await asyncio.sleep(5)
         with pytest.raises(DeletedError):
             await log.watched.stat()
