@@ -98,6 +98,18 @@ def test_a_file_in_the_trash_does_not_give_way_to_its_own_save(shared_grid):
         assert [one.size for one in root.trash()] == [800_000]
 
 
+def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
+    member = Member(shared_grid, "patient")
+    top = member("mkdir").text
+    member("mkdir", f"{top}/d")
+    member("put", "-", f"{top}/d/f", stdin=os.urandom(300_000))
+    member("rm", f"{top}/d/f", f"{top}/d")
+    monkeypatch.setattr("tenfold.client.directory.trash.KEPT_S", 0)
+    with tenfold.connect_blocking(member.home) as grid:
+        assert grid.usage().trash_bytes == 0
+    wait_for(lambda: usage(member)["used_bytes"] < 28_000)  # The aliases, the directory, its trash and the list.
+
+
 def test_fsspec_removes_to_the_trash(shared_grid, root):
     (root / "d").mkdir()
     (root / "d/f").create(b"kept")

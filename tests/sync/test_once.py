@@ -70,6 +70,7 @@ def test_a_new_file_never_gets_the_key_of_one_that_was_deleted(a, root, synced):
     a.write({"private": b"a"})  # It gets the same inode.
     a.once()
     assert (root / "private").cap() != old.cap
+    root.empty_trash()
     with pytest.raises(tenfold.NotFoundError):
         old.read()
 

@@ -64,7 +64,9 @@ class MemberTrash:
         self._noted: set[WriteCap] = set()
         self._expired_s = -math.inf
         self._making_room = asyncio.Lock()
-        self._rooms_made = 0
+        self._rooms_made = self._searches = 0
+        self._too_little: dict[bytes, tuple[int, int]] = {}
+        """By member, the last search that found too little, and how much that was."""
 
     async def note(self, directory: WriteCap) -> None:
         """Something is being put into this directory's trash."""
@@ -134,9 +136,11 @@ class MemberTrash:
         If all of the trash would not be enough, it is left as it is.
         """
         member = (owner_of(file.deed) if file else self._session.peers.identity.admission).key
-        seen = self._rooms_made
-        async with self._making_room:
-            if self._rooms_made == seen:
+        seen, searches = self._rooms_made, self._searches
+        async with self._making_room:  # Saves that are refused together share a search.
+            search, found_bytes = self._too_little.get(member, (0, 0))
+            if self._rooms_made == seen and (search <= searches or found_bytes >= refusal.short_bytes):
+                self._searches += 1
                 with suppress(TenfoldError):
                     self._rooms_made += await self._free(member, refusal.short_bytes, file.index if file else b"")
         return self._rooms_made != seen
@@ -145,15 +149,17 @@ class MemberTrash:
         """The file that is being saved may itself be in the trash, and stays."""
         items, _ = await self._oldest_first()
         chosen: list[Item] = []
+        found_bytes = 0
         for start in range(0, len(items), _WEIGHED_AT_ONCE):
             for one in await each(items[start : start + _WEIGHED_AT_ONCE], partial(self._weigh, member, saving)):
                 # A deleted directory's entry takes along all that was in it, which may be other members'.
                 if one.charged_bytes and not (one.item.inside and await self._holds_more(one.item, chosen)):
                     chosen.append(one.item)
-                    short_bytes -= one.charged_bytes
-                    if short_bytes <= 0:
+                    found_bytes += one.charged_bytes
+                    if found_bytes >= short_bytes:
                         await discard(self._session, chosen)
                         return True
+        self._too_little[member] = self._searches, found_bytes
         return False
 
     async def _holds_more(self, item: Item, chosen: list[Item]) -> bool:
