@@ -75,7 +75,7 @@ BUGS = {
         incomplete.test_servers_that_have_all_missed_different_edits_put_the_file_together,
     ),
     "free an older copy for an unsaved one": (
-        swap("protocol.file.accept._is_floor", lambda header, floor: header.version >= floor),
+        swap("protocol.file.accept.is_floor", lambda header, floor: header.version >= floor),
         incomplete.test_an_older_copy_stays_until_the_saved_version_has_its_chunks_here,
     ),
     "fetch under one version only": (

@@ -11,8 +11,9 @@ from functools import partial
 
 from tenfold.base.tasks import Tasks
 from tenfold.base.waiting import together
+from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.inquiry import Inquiry
-from tenfold.protocol.file import accept
+from tenfold.protocol.file import accept, recovery
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import Summary
 from tenfold.server.serving.shares import Shares
@@ -65,14 +66,23 @@ class Overdue:
         if _may_shrink(self._store.head(index)):
             inquiry = Inquiry(self._shares.peers, index)
             await inquiry.take(inquiry.holders.servers)
+            is_done = False
             with suppress(DiskFullError):
                 await self._shares.learn(index, partial(_confirmed, inquiry))
-            now = self._now()
-            self._waiting[index] = since, now + min(max(OVERDUE_S, (now - since) / 2), _LONGEST_WAIT_S)
+                is_done = not _may_change(inquiry)
+            if not is_done:
+                now = self._now()
+                self._waiting[index] = since, now + min(max(OVERDUE_S, (now - since) / 2), _LONGEST_WAIT_S)
 
 
 def _may_shrink(state: FileState) -> bool:
     return any(accept.without_replaced(state, copy.header) is not state for copy in state.copies)
+
+
+def _may_change(inquiry: Inquiry) -> bool:
+    """Whether asking again could show more: a holder is away, or repair is still spreading a version."""
+    spreads = (len(inquiry.sources(header)) for header in recovery.candidates(inquiry.heard)[:1])
+    return len(inquiry.counted) < TOTAL_SHARES or any(NEEDED_SHARES <= count < TOTAL_SHARES for count in spreads)
 
 
 def _confirmed(inquiry: Inquiry, state: FileState) -> FileState:
