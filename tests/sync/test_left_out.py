@@ -1,5 +1,6 @@
 """What a device has left out stays out, and what becomes left out has not been deleted."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -79,6 +80,31 @@ def test_a_running_folder_shows_each_rule_and_follows_a_release(a, b):
     run("sync", "--release", a / "a.key")
     a.write({"new.key": b"new"})
     b.wait_until_it_has({LIST: b"!*~", "a.key": SECRET, "new.key": b"new"})
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_nothing_is_sent_while_a_colleague_renames_and_changes_the_list_and_the_device_is_killed(a, b, on_grid, seed):
+    rng = random.Random(seed)
+    a.write({LIST: b"/p/q/private/\n/p/q/key\n", "p/q/x": b"x", "p/q/private/pay": SECRET, "p/q/key": SECRET})
+    sync(a, b)
+    a.start(), b.start()
+    for number in range(60):
+        luck = rng.random()
+        with contextlib.suppress(FileNotFoundError, StopIteration):
+            if luck < 0.3:
+                directory = rng.choice(next(b.top.rglob("x")).parents[:2])
+                directory.rename(directory.with_name(f"d{number}"))
+            elif luck < 0.5:
+                rng.choice([a, b]).write({LIST: rng.choice([b"", b"key", b"private/", b"!key\n!private"])})
+            elif luck < 0.9:
+                save(next(a.top.rglob("key")), SECRET)
+            else:
+                a.kill(), a.start()
+        time.sleep(rng.choice([0, 0.05, 0.5]))
+    a.kill(), b.kill()
+    sync(b, a, b, a)
+    assert SECRET not in on_grid().values() and b"x" in on_grid().values()
+    assert list(a.files().values()).count(SECRET) >= 2
 
 
 def test_a_line_that_the_member_removes_and_releases_at_once_is_synced(a, on_grid):
