@@ -20,7 +20,7 @@ class Listener:
     """The grid's half of the engine."""
 
     def __init__(self, device, top):
-        self.device, self.top = device, top
+        self.device, self.top, self.pulse = device, top, Pulse(Path())
         self.task = asyncio.ensure_future(device.run(self._run()))
 
     async def _run(self):
@@ -41,7 +41,7 @@ class Listener:
         woken.set()
         await until_one_ends(
             refresh(),
-            Sweep(remote, woken.set, lambda: remote.is_current, Pulse(Path())).run(),
+            Sweep(remote, woken.set, lambda: remote.is_current, self.pulse).run(),
             remote.logs.listen(lambda hints: (remote.take_hints(hints), woken.set())),
             remote.logs.keep_sending(),
         )
@@ -75,6 +75,7 @@ async def test_an_idle_device_keeps_20_connections_and_sends_two_requests_a_seco
         connected.append(sum(link.connected for link in links))
     assert len(set(asked)) > 20 >= max(connected)
     assert len(asked) <= 2 * 300
+    assert listener.pulse.swept_s, "a whole round of the sweep counts as a full check"
     saved = await writer.run(file.append(b"unannounced"))
     await world.until(lambda: listener.has("0", saved), files * GAP_S + 5)
     listener.task.cancel()
