@@ -100,6 +100,7 @@ class History:
         self.share, self.private, self.links = root / "share", root / "private", root / "links"
         self.tops, self.outside = [base / "ann", base / "bob"], base / "outside"
         self.written, self.given_up, self.secret = set(), set(), set()
+        self.own, self.listing = {top: set() for top in self.tops}, set()
         self.count, self.meddling, self.private_as_left = 0, 0, {}
 
     async def run(self, rounds):
@@ -110,7 +111,9 @@ class History:
         for name in NAMES:
             (self.outside / name).write_bytes(self.fresh(secret=True))
         outside = picture(self.outside)
-        (self.tops[0] / "anchor").write_bytes(b"")  # An emptied folder is filled again.
+        (self.tops[0] / "anchor").mkdir()  # It is only ever renamed, and holds what is left out.
+        (self.tops[0] / "anchor/anchor").write_bytes(b"")  # An emptied folder would be filled again.
+        (self.tops[0] / LIST).write_text(f"*{OWN}\n")
         try:
             await self.alone(self.tops[0], 25)
             for _ in range(rounds):
@@ -180,7 +183,9 @@ class History:
         self.story.append(f"{top.name} syncs")
         grid = self.grids[self.tops.index(top)]
         status, _ = await sync_once(grid, grid.path(self.share.root) / "share", top)
-        assert not self.secret & contents(shared(picture(top)))
+        assert not self.secret & contents(shared(found := picture(top)))
+        assert self.secret & contents(found) == self.own[top], "what is left out has come or gone"
+        self.listing = self.listing | {top} if self.is_listed(top) else self.listing - {top}
         return status
 
     async def settle(self, wanted=None):
@@ -204,7 +209,10 @@ class History:
         return [path for path in self.things(top) if is_file(path)]
 
     def things(self, top):
-        return [path for path in paths_in(top) if not path.name.startswith(("anchor", LIST)) and path.suffix != OWN]
+        return [path for path in paths_in(top) if not str(path.relative_to(top)).startswith(("anchor", LIST))]
+
+    def is_listed(self, top):
+        return (top / LIST).exists() and OWN in (top / LIST).read_text()
 
     def give_up(self, path):
         inside = [path] if path.is_symlink() else [path, *paths_in(path)]
@@ -235,20 +243,9 @@ class History:
         rng, things = self.rng, self.things(top)
         directories = [top, *(path for path in things if path.is_dir() and not path.is_symlink())]
         path, to = aim if aim in things else rng.choice(things or [None]), rng.choice(directories) / rng.choice(NAMES)
-        actions = [
-            "add",
-            "mkdir",
-            "symlink",
-            "write",
-            "move",
-            "remove",
-            "to symlink",
-            "to other",
-            "mode",
-            "list",
-            "own",
-        ]
-        (action,) = rng.choices(actions, [0 if aim else 8, 4, 1, 4, 4, 1, 2, 1, 1, 1, 1])
+        odds = {"add": 0 if aim else 8, "mkdir": 4, "write": 4, "move": 4, "to symlink": 2, "own": 3}
+        odds |= dict.fromkeys(["symlink", "remove", "to other", "mode", "list", "rename own"], 1)
+        (action,) = rng.choices([*odds], [*odds.values()])
         self.story.append(f"{top.name}: {action} {str(path and path.relative_to(top))!r} {str(to.relative_to(top))!r}")
         is_free = not os.path.lexists(to) and not os.path.lexists(to.with_name(nfc(to.name)))
         if action == "add" and is_free:
@@ -259,8 +256,12 @@ class History:
             to.symlink_to(rng.choice([self.outside, ".", "..", "nowhere", rng.choice(NAMES)]))
         elif action == "list":
             (top / LIST).write_text(rng.choice([f"*{OWN}\n", f"nothing\n*{OWN}\n", "nothing\n"]))
-        elif action == "own":
-            pass
+        elif action == "own" and top in self.listing and self.is_listed(top):
+            self.own[top].add(word := self.fresh(secret=True))
+            (rng.choice(sorted(top.glob("anchor*"))) / f"{self.count}{OWN}").write_bytes(word)
+        elif action == "rename own" and (anchors := sorted(top.glob("anchor*"))):
+            self.count += 1
+            rng.choice(anchors).rename(top / f"anchor {self.count}")
         elif not path:
             return
         elif action == "write" and is_file(path):

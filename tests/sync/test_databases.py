@@ -72,7 +72,7 @@ def test_nothing_is_renamed_into_a_side_file(a, root):
     make(a, "DELETE")
     (root / "other").put(b"anything"), a.once()
     (root / "other").rename(root / "db-journal"), (root / "db-wal").symlink("db")
-    a.once()
+    assert "which is left out" in a.once(code=1)
     assert not list(a.top.glob("db-*"))
 
 
@@ -95,6 +95,15 @@ class TestWithAMount:
         mount.stop(), a.once()
         found = sorted(rows(a / name) for name in a.files())
         assert found == [["first", "ann"], ["first", "bob"]][: 1 + bob_writes]
+
+    def test_a_commit_there_beats_a_deletion_here(self, a, mount):
+        a.write({"other": b""}), make(a, "WAL")
+        with connect(mount / "db", "WAL") as bob:
+            bob.execute("INSERT INTO t VALUES ('bob')")
+            (a / "db").unlink()
+            assert "on another device" in a.once(code=1)
+        mount.stop(), a.once()
+        assert rows(a / "db") == ["first", "bob"]
 
     @pytest.mark.parametrize("mode", ["DELETE", "MEMORY"])
     def test_a_transaction_there_is_not_fetched_before_its_commit(self, a, root, mount, mode):

@@ -1,12 +1,17 @@
 """A folder touches only what is in the share now, although it knows the caps of what has left."""
 
+import mmap
 import os
 import shutil
+import time
 
 import pytest
 
 import tenfold
+from tenfold.frontends.sync.ignoring import Rules
 from tenfold.frontends.sync.planner import Do
+from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync.scanning import SETTLED_NS
 from tests.live_grid import tenfold as run
 from tests.live_grid import wait_for
 from tests.sync.test_races import change, die_after, planned
@@ -57,6 +62,17 @@ async def test_what_is_written_after_a_move_out_is_not_fetched(a, root, team):
         (team / "drafts").rename(root / "private/drafts")
         (root / "private/drafts/deep/f").put(b"secret")
     assert a.files() == FILES
+
+
+async def test_names_that_are_added_after_a_move_out_are_not_learnt(a, root, team):
+    async with tenfold.connect(a.home) as grid:
+        remote, rules = RemoteTree(grid, [team.cap()], {}, {}), Rules()
+        await remote.refresh(rules)
+        (team / "drafts").rename(root / "private/drafts")
+        (root / "private/drafts/deep/secret").put(b"")
+        remote.suspect(remote.nodes["drafts/deep"].identity, unannounced=True)  # As the sweep does.
+        await remote.refresh(rules)
+    assert remote.nodes.keys() == {"", "other"}
 
 
 def test_a_running_folder_that_deletes_its_stale_copy_deletes_nothing_private(a, root, team):
@@ -159,3 +175,13 @@ def test_a_fetched_file_has_its_directorys_group_and_no_privilege(a, team):
     (team / "drafts/new").put(b"new"), (team / "other").put(b"a colleague's program")
     a.once()
     assert ((a / "drafts/new").stat().st_gid, (a / "other").stat().st_mode & 0o7777) == (7, 0o744)
+
+
+def test_writes_to_a_memory_map_are_seen_although_they_leave_the_stamp_alone(a, team):
+    with (a / "other").open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        memory[:] = b"first"
+        time.sleep(SETTLED_NS / 1e9)
+        a.once()
+        memory[:] = b"later"
+    a.once()
+    assert (team / "other").open().read() == b"later"

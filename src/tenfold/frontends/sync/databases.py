@@ -32,6 +32,10 @@ def database_of(name: str) -> str:
     return database if os.path.basename(database) else ""
 
 
+def side_files_of(name: str) -> list[str]:
+    return [name + ending for ending in _SIDE_FILES]
+
+
 def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -> bool:
     """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
     if database_start == _MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):

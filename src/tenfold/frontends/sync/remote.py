@@ -174,12 +174,20 @@ class RemoteTree:
             self._hints = set()
         due = self._stale | set(itertools.islice(self._unchecked, FILES_AT_ONCE))
         self._stale, self._unchecked = set(), self._unchecked - due
-        await each([self._above[identity] for identity in due & self._above.keys()], self._look_above)
-        await each([self.caps[identity] for identity in due & self._paths.keys() if identity], self._look)
+        # A directory that has changed with no word from another folder may have been moved out, and be private by now.
+        found = [self._paths[one] for one in due & self._unannounced & self._listings.keys() & self._paths.keys()]
+        await self._look_at(due)
+        holders = {self.nodes[at].identity for path in found for at in above(path)}
+        self._unannounced |= holders
+        await self._look_at(holders | self._above.keys() if found else set())
         if rules is not self._rules or self._outdated:
             self._rules = rules
             while unlisted := self._build(rules):
                 await each(unlisted, self._look)
+
+    async def _look_at(self, identities: set[str]) -> None:
+        await each([self._above[identity] for identity in identities & self._above.keys()], self._look_above)
+        await each([self.caps[identity] for identity in identities & self._paths.keys() if identity], self._look)
 
     async def _look_above(self, cap: Cap) -> None:
         """The sweep also visits the directories that lead here, and comes again to one that could not be read."""

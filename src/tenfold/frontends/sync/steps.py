@@ -27,14 +27,14 @@ from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync import attributes, databases
+from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
-from tenfold.frontends.sync.trees import MOUNTED, TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
-from tenfold.frontends.sync.workers import paths_of
+from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +46,7 @@ class Steps:
     def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
         self._folder, self._local, self._remote = folder, local, remote
         self._record = folder.record
-        self._grid = remote.grid
+        self._grid, self._check = remote.grid, Checks(folder, local, remote)
         self._methods: dict[Do, Callable[[Step], Awaitable[None]]] = {
             Do.SEND: self._send,
             Do.CONFIRM: self._confirm,
@@ -70,45 +70,6 @@ class Steps:
         self._folder.check_present()
         await self._methods[step.do](step)
 
-    # ---- Checking ----
-
-    def _check_place(self, step: Step) -> None:
-        """Nothing is read or written through a symlink that has taken a directory's place, or after an unmount."""
-        self._folder.check_present()
-        for path in paths_of(step):
-            parent = self._local.nodes.get(parent_of(path))
-            is_gone = path == step.path and step.do in (Do.REMOVE_REMOTE, Do.MOVE_ASIDE)
-            if self._local.replaced_above(path) or not (is_gone or (parent and parent.kind is Kind.DIRECTORY)):
-                raise ChangedError
-
-    def _check_unmounted(self, path: str) -> None:
-        """Files are swapped through the folder's own directory, and no rename crosses a mount."""
-        if any(node.identity.endswith(MOUNTED) for node in map(self._local.nodes.get, (path, *above(path))) if node):
-            raise PathError("a mount inside the folder only sends its changes; sync it as a folder of its own")
-
-    async def _check_around(self, step: Step, path: str) -> None:
-        """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
-        if (at := next((at for at in (path, *above(path)) if at in self._remote.entries), None)) is None:
-            raise ChangedError
-        await self._remote.check_shared(at, self._remote.entries[at])
-        self._check_place(step)
-
-    async def _check_idle_on_grid(self, path: str, entry: Entry) -> None:
-        if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
-            raise ChangedError(f"{databases.IN_USE}, on another device")
-
-    async def _left_out(self, path: str, entry: Entry) -> bool:
-        """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
-        if not (database := databases.database_of(path)):
-            return False
-        await self._remote.check_shared(path, entry)
-        start = await databases.start_on_grid(self._grid, entry)
-        here = databases.start_of(self._local.on_disk(database))
-        there = await databases.start_on_grid(self._grid, self._remote.entries.get(database))
-        if found := any(databases.is_side_file(path, start, database_start) for database_start in (here, there)):
-            self._remote.leave_out(path, entry)
-        return found
-
     # ---- Changing the grid ----
 
     async def _send(self, step: Step) -> None:
@@ -117,7 +78,7 @@ class Steps:
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
             if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
-                await self._check_idle_on_grid(step.path, entry)
+                await self._check.idle_on_grid(step.path, entry)
             await self._remote.check_shared(step.path, entry)
             with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
                 file, version = self._grid.file(entry.write_cap), step.remote.content.decode()
@@ -139,7 +100,7 @@ class Steps:
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack) if step.local.kind is Kind.FILE else (b"", 0)
             await check_holder()
-            self._check_place(step)
+            self._check.place(step)
             stack.enter_context(self._remote.changing(holder))
             self._begin_sending(step.path, step.local)
             if step.local.kind is Kind.SYMLINK:
@@ -161,13 +122,14 @@ class Steps:
         for directory in [self._remote.entries[at] for at in above(step.path)]:
             if await holder.has_other_names(directory):
                 raise PathError(f"the directory {directory.name!r} has another name, under which this would go too")
+        await self._check.no_log_on_grid(step.path, entry)
         await self._remote.check_shared(step.path, entry)
         with self._remote.changing(holder), self._remote.doubting(step.remote.identity):
             now = await holder.get(entry.name)
             last = now and now.kind is Kind.FILE and not await holder.has_other_names(now)
             if now != entry or self._local.kind_now(step.path) is not (step.local.kind if step.local else None):
                 raise ChangedError
-            self._check_place(step)
+            self._check.place(step)
             with suppress(FileNotFoundError):  # Another device has removed it too.
                 if last:
                     await remove_unless_changed(holder, entry, step.remote.content.decode())
@@ -181,6 +143,7 @@ class Steps:
         source, target = self._remote.holder(step.path), self._remote.holder(step.to)
         trail = (self._grid.path(self._remote.top) / parent_of(step.to)).trail
         ends = {step.path: entry, parent_of(step.to): self._remote.entries[parent_of(step.to)]}
+        await self._check.no_log_on_grid(step.path, entry)
         await together((self._remote.check_shared(*end) for end in ends.items()), 2)
         with self._remote.changing(source), self._remote.changing(target):
             old, new = await asyncio.gather(source.get(entry.name), target.get(name))
@@ -230,7 +193,7 @@ class Steps:
         is_database = databases.is_database(place)
         while (still_open := not is_database and self._folder.is_being_written(place)) and system.now() < deadline:
             await asyncio.sleep(WRITER_S / 40)
-        self._check_place(step)
+        self._check.place(step)
         if not os.path.isfile(place):
             raise ChangedError
         if databases.is_unfinished(place):
@@ -249,8 +212,8 @@ class Steps:
         entry, mine = self._remote.entry(step.path, step.remote), step.local
         assert entry.cap
         place = self._local.on_disk(step.path) if mine else self._new_place(step.path)
-        self._check_place(step)
-        if await self._left_out(step.path, entry):
+        self._check.place(step)
+        if await self._check.left_out(step.path, entry):
             return
         if mine:
             self._folder.check_free(place, mine)
@@ -259,11 +222,11 @@ class Steps:
         async with self._fetched(step.path, entry, place if mine else None) as (incoming, theirs, remote):
             if theirs.size and databases.may_be_database(databases.start_of(incoming)):
                 # It was fetched between transactions if none is under way now, and it has not changed since.
-                await self._check_idle_on_grid(step.path, entry)
+                await self._check.idle_on_grid(step.path, entry)
                 with self._remote.doubting(remote.identity):
                     if (await self._grid.file(entry.cap).stat()).version != remote.content.decode():
                         raise ChangedError
-            self._check_place(step)
+            self._check.place(step)
             if mine:
                 attributes.take_over(incoming, place)
             else:
@@ -311,7 +274,7 @@ class Steps:
         if mine and was and was.content == theirs.content:
             # The grid has nothing that this device has not had, so the folder's content is a plain edit of it.
             return self._agree(step, replace(mine, content=theirs.content, stamp="", settled=False), remote)
-        self._check_unmounted(step.path)
+        self._check.unmounted(step.path)
         if mine and step.synced and not has_changed(mine, was):
             with self._forgetting(step, _agreement(step, mine, step.synced.remote), _agreement(step, theirs, remote)):
                 self._folder.replace(place, mine, incoming, theirs.content)
@@ -328,9 +291,9 @@ class Steps:
     async def _add_local(self, step: Step) -> None:
         assert step.remote
         entry, place = self._remote.entry(step.path, step.remote), self._new_place(step.path)
-        if await self._left_out(step.path, entry):
+        if await self._check.left_out(step.path, entry):
             return
-        await self._check_around(step, step.path)
+        await self._check.around(step, step.path)
         try:
             if entry.kind is Kind.SYMLINK:
                 os.symlink(entry.target, place)
@@ -344,10 +307,10 @@ class Steps:
 
     async def _remove_local(self, step: Step) -> None:
         assert step.local
-        await self._check_around(step, step.path)
+        await self._check.around(step, step.path)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
-            self._check_unmounted(step.path)
+            self._check.unmounted(step.path)
             self._folder.replace(place, step.local)
         elif step.local.kind is Kind.DIRECTORY:
             os.rmdir(place)
@@ -358,9 +321,9 @@ class Steps:
         self._record.put({step.path: None})
 
     async def _move_local(self, step: Step) -> None:
-        if (entry := self._remote.entries.get(step.to)) and await self._left_out(step.to, entry):
+        if (entry := self._remote.entries.get(step.to)) and await self._check.left_out(step.to, entry):
             return
-        await self._check_around(step, step.to)
+        await self._check.around(step, step.to)
         source, target = self._local.on_disk(step.path), self._new_place(step.to)
         if step.local and step.local.kind is Kind.FILE:
             self._folder.check_no_database_in_use(source)
@@ -374,7 +337,7 @@ class Steps:
 
     async def _mode_local(self, step: Step) -> None:
         assert step.local and step.remote
-        self._check_place(step)
+        self._check.place(step)
         place = self._local.on_disk(step.path)
         if stamp_of(os.lstat(place)) != step.local.stamp:
             raise ChangedError
@@ -383,7 +346,7 @@ class Steps:
 
     async def _set_aside(self, step: Step) -> None:
         assert step.local
-        self._check_place(step)
+        self._check.place(step)
         place = self._local.on_disk(step.path)
         if step.local.kind is Kind.FILE:
             self._folder.check_free(place, step.local)
@@ -393,7 +356,7 @@ class Steps:
         log.warning("%r was changed on both sides; this device's is now %r", step.path, kept)
 
     async def _move_aside(self, step: Step) -> None:
-        await self._check_around(step, TOP)
+        await self._check.around(step, TOP)
         self._folder.check_no_database_in_use(place := self._local.on_disk(step.to))
         self._local.check_movable(place)
         await _make_durable(kept := self._folder.set_aside(place))

@@ -1,0 +1,60 @@
+"""What a step makes sure of at the last moment, since its plan may be old. Most raise `ChangedError`."""
+
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import PathError
+from tenfold.frontends.sync import databases
+from tenfold.frontends.sync.content import ChangedError
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import Do, Step
+from tenfold.frontends.sync.remote import RemoteTree
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.trees import MOUNTED, above, parent_of
+from tenfold.frontends.sync.workers import paths_of
+
+
+class Checks:
+    def __init__(self, folder: Folder, local: LocalTree, remote: RemoteTree) -> None:
+        self._folder, self._local, self._remote = folder, local, remote
+        self._grid = remote.grid
+
+    def place(self, step: Step) -> None:
+        """Nothing is read or written through a symlink that has taken a directory's place, or after an unmount."""
+        self._folder.check_present()
+        for path in paths_of(step):
+            parent = self._local.nodes.get(parent_of(path))
+            is_gone = path == step.path and step.do in (Do.REMOVE_REMOTE, Do.MOVE_ASIDE)
+            if self._local.replaced_above(path) or not (is_gone or (parent and parent.kind is Kind.DIRECTORY)):
+                raise ChangedError
+
+    def unmounted(self, path: str) -> None:
+        """Files are swapped through the folder's own directory, and no rename crosses a mount."""
+        if any(node.identity.endswith(MOUNTED) for node in map(self._local.nodes.get, (path, *above(path))) if node):
+            raise PathError("a mount inside the folder only sends its changes; sync it as a folder of its own")
+
+    async def around(self, step: Step, path: str) -> None:
+        """For a step that has no file on the grid to check: whatever the grid had of this path is still there."""
+        if (at := next((at for at in (path, *above(path)) if at in self._remote.entries), None)) is None:
+            raise ChangedError
+        await self._remote.check_shared(at, self._remote.entries[at])
+        self.place(step)
+
+    async def idle_on_grid(self, path: str, entry: Entry) -> None:
+        if await databases.is_in_use_on_grid(self._grid, self._remote.holder(path), entry):
+            raise ChangedError(f"{databases.IN_USE}, on another device")
+
+    async def left_out(self, path: str, entry: Entry) -> bool:
+        """Whether the grid's file is, or would here become, a database's side file. It is then left out from now on."""
+        if not (database := databases.database_of(path)):
+            return False
+        await self._remote.check_shared(path, entry)
+        start = await databases.start_on_grid(self._grid, entry)
+        here = databases.start_of(self._local.on_disk(database))
+        there = await databases.start_on_grid(self._grid, self._remote.entries.get(database))
+        if found := any(databases.is_side_file(path, start, database_start) for database_start in (here, there)):
+            self._remote.leave_out(path, entry)
+        return found
+
+    async def no_log_on_grid(self, path: str, entry: Entry) -> None:
+        """A database that is removed or renamed would be parted from the commits in its log."""
+        if any(side in self._remote.nodes for side in databases.side_files_of(path)):
+            await self.idle_on_grid(path, entry)
