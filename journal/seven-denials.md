@@ -119,3 +119,5 @@ Four in time are taken at once only where seven cannot be had, since seven also 
 
 A read also used to settle for six answers as soon as the seventh holder's dial had failed once, and then took any version with three shares. It now asks
 the missing holders again after 50 ms, which is what a read with four or more holders down pays, and goes on asking for 3 s if the version is undecided.
+At first it always did. Four servers of which three had a save, without its notice, then took 3 s to read where they had taken none. So it stops early if no rival has claimed
+and both dials were real. A link that was already down may pause for a second between dials, and proves nothing by failing.

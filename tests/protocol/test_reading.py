@@ -101,9 +101,10 @@ def test_a_reader_counts_a_late_copy_as_a_denial_and_a_writer_does_not():
     assert chosen("12 12 12 12cl 12cl 12cl 12cl 12cl 12cl", returned=V2.version) == Verdict.ASK_AGAIN
 
 
-def test_fewer_than_seven_give_an_undecided_version_only_when_overdue_and_if_a_save_would_look_the_same():
+def test_fewer_than_seven_give_an_undecided_version_only_as_a_last_resort_and_if_a_save_would_look_the_same():
     assert chosen("12 12 12 1 1 1") == Verdict.ASK_AGAIN
-    assert chosen("12 12 12 1 1 1", overdue=True) == V2
+    assert chosen("12 12 12 1 1 1", overdue=True) == chosen("12 12 12 1 1 1", cut_off=True) == V2
+    assert chosen("12 12 12 1 1 1c", cut_off=True) == Verdict.ASK_AGAIN
     assert chosen("12 12 12cl 1 1 1", overdue=True) == Verdict.UNDECIDED
 
 

@@ -40,21 +40,25 @@ class StayWatch:
         decide = Survey.decide
 
         async def watched(survey, *arguments, **options):
-            start_s = world.clock()
+            start_s, down = world.clock(), self._down()
             header = await decide(survey, *arguments, **options)
             if survey.writing:
                 self._note_given_up(survey, header, options.get("unconfirmed", ()))
             elif header:
-                self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)))
+                self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)), down)
             return header
 
         world.patches.enter_context(mock.patch.object(Survey, "decide", watched))
 
-    def _note_shown(self, survey, shown):
+    def _down(self):
+        return {server for server in self._world.servers if not server.up}
+
+    def _note_shown(self, survey, shown, down):
         self._shown.append(shown)
         changed_hands = any(holder.number for holder in survey.peers.groups.view(survey.index).holders)
         overdue = shown.end_s - shown.start_s > OVERDUE_S - 0.5
-        if overdue and (shown.heard < QUORUM or changed_hands) and shown.header.version != survey.choice.floor:
+        few = shown.heard < QUORUM and (overdue or len(down | self._down()) > 10 - QUORUM)
+        if (few or (overdue and changed_hands)) and shown.header.version != survey.choice.floor:
             self._excused.add(shown.header.id)
 
     def _note_given_up(self, survey, base, own):

@@ -5,6 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.errors import ConflictError
+from tenfold.protocol.wire.messages import Look
+from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
 from tests.simulation.world import simulated
@@ -70,3 +72,28 @@ async def test_a_conditional_edit_gets_past_a_version_that_readers_pass_over_and
     other = await world.device().open(file.cap)
     assert isinstance(await outcome(other.append(b"!", await other.snapshot())), ConflictError)
     await other.append(b"!", await other.snapshot())
+
+
+@simulated()
+async def test_a_read_waits_for_holders_that_are_back_although_their_links_are_still_pausing(world):
+    """The version is on three of the six that answer at once. The other four show that it was never saved."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    hand, reader = Hand(world, file), await world.device().open(file.cap)
+    unfinished = hand.sign((await hand.look(hand.holders[0])).head, b"unfinished")
+    world.hold(Look, sources=world.servers)
+    for server in hand.holders[:3]:
+        await hand.send(unfinished, server)
+    world.network.partition([reader.device], hand.holders[6:])
+    links = [reader.device.grid.peers.link(server.key) for server in hand.holders[6:]]
+
+    async def fail_dials():
+        for _ in range(7):
+            await asyncio.sleep(1)
+            for link in links:
+                link.send(Look(0, file.cap.index), lambda reply: None)
+                link.reset()
+
+    await reader.device.run(fail_dials())
+    world.network.heal()
+    assert await reader.read() == b"_"

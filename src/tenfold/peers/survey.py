@@ -52,6 +52,8 @@ class Survey(Round):
         self._later: list[Answer] = []
         self._asked_again: set[bytes] = set()
         """Those that still owe a later answer."""
+        self._were_down: set[bytes] = set()
+        """Their links pause between dials, so a request to them may fail although they are back."""
 
     def look(self, hint: Hint = NO_HINT, have: bytes | None = None) -> None:
         """This device has the hinted chunks of the version with the id `have`."""
@@ -88,7 +90,8 @@ class Survey(Round):
 
         viewless = Viewless(self.holders.stamp, servers)
         for key in servers:
-            self.expect(key)
+            if self.expect(key).down:
+                self._were_down.add(key)
             self.hint_for(key, hint)
             send(key, NO_VIEW if key in viewless.spared else self.holders.stamp, take)
 
@@ -123,7 +126,10 @@ class Survey(Round):
             if self.shed >= TOO_MANY_SHED:
                 self.choice = Choice(Verdict.UNAVAILABLE)
             elif self.complete or not more:
-                self.choice = choose(self._heard(), more=more, overdue=overdue, least_sequence=self.least_sequence)
+                cut_off = retried and not self.complete and self._is_cut_off()
+                self.choice = choose(
+                    self._heard(), more=more, overdue=overdue, cut_off=cut_off, least_sequence=self.least_sequence
+                )
             return self.choice.verdict
 
         while True:
@@ -138,17 +144,16 @@ class Survey(Round):
                     overdue = not await self.signal.until(
                         lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
                     )
+                case _ if not (self.complete or retried or overdue) and self._missing():
+                    await asyncio.sleep(RETRY_S)
+                    self._ask_missing()
+                    self.choice, retried = Choice(Verdict.WAIT), True
                 case Verdict.ASK_AGAIN:
                     self._ask_missing()
                     self._ask_again([key for key in self.answers if key not in self.pending])
                     pause_s = min(2 * pause_s or self.elapsed_s() + MOMENT_S, LATE_S / 8)
                     await self.signal.until(lambda: verdict() is not Verdict.ASK_AGAIN, min(pause_s, left_s))
                     overdue = left_s <= pause_s
-                case _ if not (self.complete or retried or overdue) and self._missing():
-                    retried = True
-                    await asyncio.sleep(RETRY_S)
-                    self._ask_missing()
-                    self.choice = Choice(Verdict.WAIT)
                 case Verdict.SHORT if self.choice.header and not searched:
                     searched = True
                     await self._search(self.choice.header)
@@ -234,6 +239,10 @@ class Survey(Round):
             return []
         replies = {key: self.replies.get(key) for key in self.holders.servers if key not in self.pending}
         return [key for key, reply in replies.items() if not (isinstance(reply, Report) and reply.standing.witness)]
+
+    def _is_cut_off(self) -> bool:
+        absent = {key for key in self.holders.servers if key not in self.counted}
+        return absent.isdisjoint(self.replies) and absent.isdisjoint(self._were_down)
 
     def _ask_missing(self) -> None:
         for key in self._missing():

@@ -144,6 +144,7 @@ def choose(
     *,
     more: bool,
     overdue: bool = False,
+    cut_off: bool = False,
     floor: Version = NO_VERSION,
     writing: bool = False,
     unconfirmed: Container[bytes] = (),
@@ -154,11 +155,11 @@ def choose(
 
     `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved". `returned` is
     what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
-    `least_sequence`.
+    `least_sequence`. A reader is `cut_off` if it lacks seven, and has twice failed to reach each of the others.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
-    choice = _choose(answers, more, overdue, floor, writing, unconfirmed, returned)
+    choice = _choose(answers, more, overdue, cut_off, floor, writing, unconfirmed, returned)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
@@ -180,6 +181,7 @@ def _choose(
     answers: Sequence[Answer],
     more: bool,
     overdue: bool,
+    cut_off: bool,
     floor: Version,
     writing: bool,
     unconfirmed: Container[bytes],
@@ -212,7 +214,8 @@ def _choose(
     if least > floor and stands(least) is None:
         return Choice(Verdict.UNAVAILABLE if overdue else Verdict.ASK_AGAIN, header, floor)
     if header and is_spread(sources(answers, least)):
-        waited = overdue or least == returned or twins.has_won(header, witnesses)
+        unrivalled = cut_off and all(answer.claimed <= least.sequence for answer in answers)
+        waited = overdue or unrivalled or least == returned or twins.has_won(header, witnesses)
         if writing or _stays(answers, least, late(least), len(witnesses), more, waited):
             return Choice(Verdict.FOUND, header, floor)
         return Choice(Verdict.UNDECIDED if overdue else Verdict.ASK_AGAIN, header, floor)
