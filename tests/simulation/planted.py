@@ -94,7 +94,6 @@ BUGS = {
         "server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "self._onlooker = False; (rest_s *"
     ),
     "wait-for-the-notice": swap("server.repair.overdue.Overdue.tick", nothing),
-    "free-without-evidence": swap("peers.inquiry.Inquiry.is_acknowledged", lambda *_: True),
     "revive-deleted": swap("protocol.file.deletion.upheld", lambda before, after: after),
     "no-repair": swap("server.repair.mender.Mender.mend", agree),
 }

@@ -102,10 +102,25 @@ async def test_nothing_is_freed_for_a_version_that_only_six_acknowledged(world):
     assert await versions(world, file) == [[base, draft.header]] * 10
 
 
+def test_a_server_that_frees_without_evidence_is_caught(monkeypatch):
+    @simulated(converges=False)
+    async def script(world):
+        file = await world.device().create(b"old")
+        await asyncio.sleep(10)
+        hand = Hand(world, file)
+        await hand.send(hand.sign((await hand.look(hand.holders[0])).head, b"new"), hand.holders[0])
+        await asyncio.sleep(30)
+
+    script()
+    monkeypatch.setattr("tenfold.peers.inquiry.Inquiry.is_acknowledged", lambda *_: True)
+    with pytest.raises(AssertionError, match="pruned early"):
+        script()
+
+
 @simulated()
 async def test_a_deletion_is_freed_although_its_notice_reaches_nobody(world):
     file = await world.device().create(TEXT)
-    lost = world.hold(Announce, where=lambda _: True)
+    lost = world.hold(Announce)
     deleting = file.delete()
     await asyncio.sleep(1)
     file.device.kill()

@@ -31,7 +31,6 @@ CAUGHT_BY = {
     "trust-replaced-holders": ("stale read", "replace_holders"),
     "never-rest": ("storm", None),
     "wait-for-the-notice": ("a replaced version is kept", "lose_a_notice"),
-    "free-without-evidence": ("pruned early", None),
     "revive-deleted": ("deletion undone", "defy_a_deletion"),
     "no-repair": ("shares are not restored", None),
 }
