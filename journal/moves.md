@@ -29,6 +29,10 @@ Two moves that see each other's rows may call both off. Letting the higher token
 but a dead remover's mark must be taken over, and the remover cannot check the mark and edit the child in one save. Going from the
 top down needs no mark: the register already decides between a removal and a new name. It also removed code.
 
+An empty directory is still deleted before it loses its name. There the mark does work, because a mover can stop a dead or slow remover
+by saving the directory. The first try counted the new name before reading down, to look for the mark at the same time. A mover that died in
+between then left a counted ring, which the race tests found at once.
+
 ## Work that is finished late
 
 The save that ends a replaced file has to know whether the file changed after it lost its name.
@@ -55,12 +59,12 @@ Round trips are from the simulator. The time is one run on a busy machine, with 
 | | 0.3.0 | Now |
 |---|---|---|
 | Rename over a file: the first time; later | 3; 4 round trips | 4; 5 |
-| Move a directory that has no others in it | 9 | 11 |
-| Move one with five levels | 8 | 14 |
-| Move one with 101 directories on three levels | 8 | 19 |
+| Move a directory that has no others in it | 9 | 12 |
+| Move one with five levels | 8 | 15 |
+| Move one with 101 directories on three levels | 8 | 20 |
 | `tenfold mv` of 1,011 directories | 0.3 s | 3.0 s |
 
-Reading each directory's trash as well took those four from 10, 13, 13 and 2.5 s. Without it a directory could be moved, through
+Looking for a remover's mark is one round trip of each move. Reading the trashes is 1, 1 and 6 of them, and 0.5 s. Without that a directory could be moved, through
 an alias, into one in its own trash.
 
 The random histories passed with 640 seeds in memory and 34 on the real client in the simulator; the suite runs 40 and 4.

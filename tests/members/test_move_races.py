@@ -107,6 +107,13 @@ async def test_a_directory_is_not_moved_into_one_that_is_in_its_trash(filed):
     assert "into itself" in str(await forest.run("mv a f:a"))
 
 
+async def test_what_was_removed_from_a_directory_that_a_move_replaces_can_be_restored():
+    forest = await Forest.make(0)
+    for command in ("rm-r c/c.txt", "mv a/d c", lambda grid: (grid.path(forest.top) / "c/c.txt").restore()):
+        assert await forest.run(command) is None
+    assert {"c/c.txt", "c/d.txt"} <= (await forest.look()).keys()
+
+
 async def test_a_link_does_not_take_the_place_of_the_empty_directory_that_it_leads_to():
     forest = await Forest.make(0)
     await forest.run("mv c/c.txt c.txt")
@@ -148,6 +155,17 @@ async def test_a_move_that_died_does_not_stand_in_the_way_of_the_opposite_one():
         assert "a/b/b.txt" in await forest.look()
         await forest.assert_all_can_be_freed()
     assert steps > 8
+
+
+async def test_a_row_that_a_dead_move_left_does_not_close_a_ring():
+    for steps in itertools.count():
+        forest = await Forest.make(steps)
+        await forest.run("mv a:d b:d", steps=steps)
+        ended = forest.last.steps >= 0
+        await forest.run("mv a d:a")
+        await forest.assert_all_can_be_freed()
+        if ended:
+            break
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -214,6 +232,27 @@ async def test_what_is_moved_out_of_a_tree_while_that_is_removed_is_whole_or_gon
         outcomes.add(left)
         await forest.assert_all_can_be_freed()
     assert outcomes == {kept, b""} if final else kept in outcomes
+
+
+@pytest.mark.parametrize("cut", [0, 0.5])
+@pytest.mark.parametrize("verb", ["mv", "ln"])
+async def test_an_empty_directory_that_is_removed_during_its_move_leaves_no_dead_name(verb, cut):
+    outcomes = set()
+    for seed in range(200):
+        forest = await Forest.make(seed)
+        await forest.run(lambda grid, forest=forest: (grid.path(forest.top) / "x").mkdir())
+
+        async def remove(grid, forest=forest):
+            for _ in range(forest.rng.randrange(40)):
+                await asyncio.sleep(0)
+            await (grid.path(forest.top) / "x").remove()
+
+        error, _ = await forest.race([f"{verb} x b/x", remove], cut)
+        there = ("b", "x") in await forest.look(survey)
+        assert isinstance(error, OutcomeUnknownError) or there == (error is None)
+        outcomes.add(there)
+        await forest.assert_all_can_be_freed()
+    assert outcomes == {False, True}
 
 
 async def ring(monkeypatch, seed, outer):

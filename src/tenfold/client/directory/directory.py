@@ -30,6 +30,7 @@ from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
 from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
 from tenfold.client.directory.session import new_token
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing, trash_cap
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.client.local.source import Data, Progress
@@ -248,7 +249,7 @@ class Directory(Upkeep):
                 raise IntoItselfError(name) from None  # A link must not take the place of what it leads to.
             if target.cap != self.cap and await nesting.lies_in(self.session, [target._as_entry()], moved):
                 raise IntoItselfError(name) from None
-            await target.remove(new_name, seen=displaced)
+            await target.remove(new_name, seen=displaced, final=await self._has_nothing_to_restore(displaced))
             with finishing(f"the empty directory {new_name!r} is removed, but {name!r} may not have taken its place"):
                 await move()
         self._release(displaced, in_use)
@@ -339,6 +340,15 @@ class Directory(Upkeep):
             return False
         return entry.state is State.NAMED or await presence(self.session.file(entry.write_cap)) is Presence.EXISTS
 
+    async def _has_nothing_to_restore(self, directory: Entry) -> bool:
+        """Whether it is empty, and nothing is in its trash or on the way there."""
+        with suppress(NotFoundError):
+            if directory.counted:
+                _, entries, hidden = await Table(self.session, directory.write_cap).listing()
+                trash = self.session.file(trash_cap(directory.write_cap))
+                return not (entries or hidden) and await presence(trash) is Presence.ABSENT
+        return True
+
     async def _remove_directory(self, entry: Entry, *, recursive: bool, final: bool) -> bool:
         """Does what has to come before the entry is discarded. Returns True if that has taken its name already."""
         assert entry.cap
@@ -359,11 +369,13 @@ class Directory(Upkeep):
                         await Removal(self.session).empty_trash(entry.write_cap, above)
                 if await self._close(entry, version, final=final):
                     return True
+                if await self.has_other_names(entry):
+                    raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
             raise NotEmptyError(f"{label} is not empty")
         return False
 
     async def _close(self, entry: Entry, version: str, *, final: bool) -> bool:
-        """Deletes an empty directory, which takes its name too. Returns False if something was added meanwhile."""
+        """Deletes an empty directory, which takes its name too. Returns False if it was changed or named meanwhile."""
 
         now_us = max(0, self._now_ns() // 1000)
         if not final and self._chores.births.is_recent(entry, now_us):
@@ -387,6 +399,9 @@ class Directory(Upkeep):
         with preparing():
             await self.edit(mark)
         try:
+            # A move counts its name and then looks for the mark, so one of the two sees the other.
+            if entry.register and await self.has_other_names(entry):
+                raise ConflictError
             await self.session.file(entry.write_cap).delete(if_version=version)
         except TenfoldError as error:
             if not isinstance(error, OutcomeUnknownError | NotFoundError):

@@ -29,8 +29,11 @@ from tenfold.client.directory.pointers import hand_over
 from tenfold.client.directory.register import FIRST, Register
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import new_token
+from tenfold.client.directory.table import Table
 from tenfold.client.directory.upkeep import Upkeep
-from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
+from tenfold.format.caps import WriteCap
+from tenfold.format.crypto import KEY_BYTES
 
 ATTEMPTS = 3
 
@@ -100,7 +103,7 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
             raise NoSuchEntryError(f"{name!r} does not exist")
         await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
 
-    async with _unstamping(source, stamped), _counted(stamped, destination, entry, replace=False) as arrival:
+    async with _unstamping(source, stamped), _counted(source, stamped, destination, entry, replace=False) as arrival:
         with preparing():
             await source.edit(confirm)
         await destination.edit(add)
@@ -139,7 +142,7 @@ class Move:
             if entry.kind is Kind.DIRECTORY and trail:
                 with preparing():
                     await _clear_the_way(trail, destination, stamped)
-            async with _counted(stamped, destination, entry, replace=terms.replace) as arrival:
+            async with _counted(source, stamped, destination, entry, replace=terms.replace) as arrival:
                 moved, held = await destination.edit(add)
         leaving: list[Chore] = []
         try:
@@ -196,7 +199,7 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
         if stamped.borrowed_key:
             await source.mend(stamped)
             stamped = await source.edit(stamp)
-        return stamped, token
+        return stamped.but(state=State.NAMED) if stamped.state is State.CLOSING else stamped, token
 
 
 @asynccontextmanager
@@ -216,7 +219,7 @@ async def _unstamping(source: Upkeep, stamped: Entry) -> AsyncIterator[None]:
 
 @asynccontextmanager
 async def _counted(
-    stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool
+    source: Upkeep, stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool
 ) -> AsyncIterator[Arrival | None]:
     """Steps 2 and 3. A symlink or a link frees nothing, so its names need no counting."""
     if not stamped.counted:
@@ -227,6 +230,8 @@ async def _counted(
             if stamped.kind is Kind.DIRECTORY:
                 await _rule_out_a_ring(stamped, destination)
             await Register(destination.session, stamped).add(entry.token, new_key=stamped.register == entry.token)
+            if stamped.kind is Kind.DIRECTORY:
+                await _keep_open(source, stamped)
         yield arrival
 
 
@@ -242,15 +247,27 @@ async def _rule_out_a_ring(directory: Entry, destination: Upkeep) -> None:
     """Calls off any move that would put the destination under the directory. That may have finished meanwhile."""
     session = destination.session
     for _ in range(ATTEMPTS):
-        way = await nesting.way_down(session, directory.write_cap, destination.cap, arriving=True)
+        way = await nesting.way_down(session, directory.write_cap, destination.cap, passing=True)
         if way is None:
             return
-        rivals = [edge for edge in way if edge.entry.state is State.EXPECTED]
+        rivals = [edge for edge in way if edge.entry.state in nesting.PASSING]
         if not rivals:
             raise IntoItselfError(directory.name)
         if error := await asyncio.shield(Upkeep(session, rivals[0].holder).give_up(rivals[0].entry)):
             raise error
     raise ConflictError("someone else is moving the destination")
+
+
+async def _keep_open(source: Upkeep, directory: Entry) -> None:
+    """Whoever is removing an empty directory deletes only the version that they saw, so any save stops them."""
+    session = source.session
+    (now,), _ = await Table(session, source.cap).get_each([directory.name])
+    if not (now and now.names_same(directory)) or now.state is State.CLOSING:
+        nothing = Entry.for_cap("-", WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), owned=True)
+        try:
+            await Upkeep(session, directory.write_cap).edit(lambda rows: rows.discard(nothing))
+        except NotFoundError:
+            raise NoSuchEntryError(f"{directory.name!r} does not exist") from None
 
 
 async def _undo(rows: Rows, moved: Moved, held: Entry | None) -> bool:

@@ -23,6 +23,9 @@ from tenfold.client.directory.trashed import trash_cap
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 
+PASSING = (State.EXPECTED, State.DISCARDED)
+"""The states of rows that are about to become names, or have just ceased to be."""
+
 
 class Edge(NamedTuple):
     """A row that keeps a file or directory alive, and the directory that has it."""
@@ -44,10 +47,10 @@ async def lies_in(session: Session, trail: Sequence[Entry], top: Entry) -> bool:
     return bool(top.counted and top.cap and end and await way_down(session, top.cap, end) is not None)
 
 
-async def way_down(session: Session, top: Cap, end: Cap, *, arriving: bool = False) -> list[Edge] | None:
-    """The rows that lead from `top` to `end`, last first, if any do. With `arriving`, expected rows count too."""
+async def way_down(session: Session, top: Cap, end: Cap, *, passing: bool = False) -> list[Edge] | None:
+    """The rows that lead from `top` to `end`, last first, if any do. With `passing`, rows in those states count too."""
     came_by: dict[bytes, Edge | None] = {top.index: None}
-    async with aclosing(_edges_under(session, top, arriving=arriving)) as edges:
+    async with aclosing(_edges_under(session, top, passing=passing)) as edges:
         while end.index not in came_by:
             if not (edge := await anext(edges, None)):
                 return None
@@ -66,7 +69,7 @@ async def ring_of(session: Session, directory: Entry) -> list[Entry]:
     top = directory.write_cap
 
     async def read() -> list[Edge]:
-        edges = _edges_under(session, top, arriving=False)
+        edges = _edges_under(session, top, passing=False)
         return [edge async for edge in edges if edge.entry.kind is Kind.DIRECTORY]
 
     edges = await read()
@@ -98,9 +101,13 @@ def reachable(edges: Iterable[Edge], tops: Iterable[Cap]) -> set[Cap]:
     return found
 
 
-async def _edges_under(session: Session, top: Cap, *, arriving: bool) -> AsyncGenerator[Edge]:
+async def _edges_under(session: Session, top: Cap, *, passing: bool) -> AsyncGenerator[Edge]:
     """A level at a time. Each directory is entered once."""
-    ignored = (State.DISCARDED,) if arriving else (State.DISCARDED, State.EXPECTED)
+
+    async def counts(row: Entry) -> bool:
+        if row.state is State.DISCARDED and passing:  # It keeps a directory alive until its token is taken out.
+            return bool(row.write_cap.directory and row.register) and row.token in await Register(session, row).tokens()
+        return row.counted and (passing or row.state not in PASSING)
 
     async def edges_of(cap: Cap) -> list[Edge] | None:
         try:
@@ -110,7 +117,7 @@ async def _edges_under(session: Session, top: Cap, *, arriving: bool) -> AsyncGe
         if isinstance(cap, WriteCap) and cap not in trashes:  # It is read next, so a row that is filed is not missed.
             trashes.add(trash := trash_cap(cap))
             hidden.append(Entry.for_cap("", trash, owned=True))
-        return [Edge(cap, row) for row in (*entries, *hidden) if row.counted and row.state not in ignored]
+        return [Edge(cap, row) for row in (*entries, *hidden) if await counts(row)]
 
     holders, trashes = {top: top}, set[Cap]()
     level = [top] if top.directory else []

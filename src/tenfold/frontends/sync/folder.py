@@ -30,7 +30,7 @@ from tenfold.frontends.sync.system import exchange, identity_of, is_open_for_wri
 from tenfold.frontends.sync.trees import Local
 
 LOCK_FILE = "lock"
-CONFLICT = re.compile(r" \(conflict from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?\)[^/]*$")
+CONFLICT = re.compile(r" \(conflict (from [^/]* \d{4}-\d\d-\d\d \d\d\.\d\d\.\d\d( \d+)?|[0-9a-f]{8})\)[^/]*$")
 LINGER_S = 0.25
 """How long a replaced file is kept for a program that was opening it at that very moment."""
 
