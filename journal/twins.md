@@ -45,6 +45,8 @@ every ordinary file, so a save writes one more byte. The lower wins on four *den
 
 - A restart adopts the other twin as a doubt. Without a record, that turned each holder that restarted into one that abstains.
 - Repair can reach an emptied disk before its join ends. So a join that follows a lost disk or another holder's tenure clears the records afterwards.
+- A new holder at first always abstained. One random schedule in 600 then displaced a confirmed twin with no liar: two of its seven holders were killed, and
+  three were stand-ins that gave their slots back. So a slot's next holder now inherits the votes, if the last one answers.
 - Holders on 0.3.0 record nothing, but take versions in ascending order, so the order of their copies stands in.
 
 ## Recording the outcome

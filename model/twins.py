@@ -65,6 +65,8 @@ def steps(holder, pair):
             yield holder._replace(state=taken, acknowledged=acknowledged | {header})
     for told in *combinations(pair, 1), pair:
         yield holder._replace(state=adopted(FileState.decode(state.encode()), told))
+        if set(state.headers()) <= {BASE, *told}:  # It hands its slot over.
+            yield holder._replace(state=accept.with_votes_of(adopted(START, told), state))
         if acknowledged <= set(told):
             for early in BASE, *pair:  # Repair may get there before the join ends.
                 yield Holder(accept.without_votes(adopted(repaired(START, early), told)), acknowledged, True)

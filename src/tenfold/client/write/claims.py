@@ -21,7 +21,7 @@ from tenfold.peers.survey import NO_HINT, Hint, Survey
 from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
-from tenfold.protocol.file.reading import WRITE_QUORUM, Answer, Verdict, forced_floor
+from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor, is_spread
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Propose, Report, Withdraw
 
@@ -48,8 +48,17 @@ class Proposal(Survey):
     displaced: tuple[Snapshot, ...] = ()
     """The twins of its base that must be kept as conflicts before a save."""
 
-    def first_answers(self) -> list[Answer]:
-        return [answer for answer in self._heard() if not answer.again]
+    async def displaced_by(self, base: Header, own: Container[bytes]) -> list[Header]:
+        """The servers that have yet to answer may have a twin's shares, or the denials that rule it out."""
+
+        def at_risk() -> list[Header]:
+            return twins.at_risk(base, self._heard(), self.choice.floor, own)
+
+        await self.signal.until(lambda: not (self.pending and at_risk()), timing.LATE_S - self.elapsed_s())
+        for twin in at_risk():
+            if not is_spread(self.sources(twin)):
+                await self._search(twin)
+        return twins.displaced(base, self._heard(), self.choice.floor, own)
 
     def expects_more(self) -> bool:
         return bool(self.pending)
@@ -195,20 +204,10 @@ class Claims:
         if not proposal.is_settled(header):
             finder.note_saved(forced_floor(list(proposal.answers.values()), header))
         if proposal.choice.floor < header.version:
-            await self._find_displaced(proposal, header)
+            lost = await proposal.displaced_by(header, self.unconfirmed)
+            fetchers = (Fetcher(self._peers, twin, proposal.sources(twin)) for twin in lost)
+            proposal.displaced = tuple(Snapshot(fetcher, Contents(finder.read_key)) for fetcher in fetchers)
         return await finder.snapshot_of(proposal, header, offered=header.id != proposal.have)
-
-    async def _find_displaced(self, proposal: Proposal, base: Header) -> None:
-        """The holders that have yet to answer may have a twin's shares, or the denials that rule it out."""
-        floor, own = proposal.choice.floor, self.unconfirmed
-
-        def is_known() -> bool:
-            return not (twins.at_risk(base, proposal.first_answers(), floor, own) and proposal.pending)
-
-        await proposal.signal.until(is_known, timing.LATE_S - proposal.elapsed_s())
-        for twin in twins.displaced(base, proposal.first_answers(), floor, own):
-            fetcher = Fetcher(self._peers, twin, proposal.sources(twin))
-            proposal.displaced += (Snapshot(fetcher, Contents(self._finder.read_key)),)
 
     def _setback(self, proposal: Proposal) -> Exception:
         if refusal := proposal.lasting_refusal():

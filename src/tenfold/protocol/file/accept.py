@@ -27,7 +27,7 @@ from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, 
 from tenfold.format.tree import Span
 from tenfold.protocol.file import grants
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.twins import Votes, are_twins, has_twin
+from tenfold.protocol.file.twins import Votes, are_twins, has_twin, twinned
 from tenfold.protocol.membership.view import Standing
 
 PROMISED = 16
@@ -77,6 +77,14 @@ def with_votes(before: FileState, after: FileState) -> FileState:
 def without_votes(state: FileState) -> FileState:
     """For a server whose slot may have acknowledged other twins than this disk has."""
     return replace(state, votes=Votes((), state.votes.lost)) if state.votes and state.votes.against else state
+
+
+def with_votes_of(state: FileState, former: FileState) -> FileState:
+    """For a server that takes over a slot, from a holder that is there to say which twins it denies."""
+    known, against = {header.version for header in former.headers()}, former.twin_votes().against
+    twins = [header.version for header in twinned(list(state.headers()), state.floor())]
+    denied = tuple(version for version in twins if version not in known or version in against)
+    return replace(state, votes=Votes(denied, state.twin_votes().lost)) if twins else without_votes(state)
 
 
 def with_losers(state: FileState, lost: tuple[Version, ...]) -> FileState:

@@ -6,20 +6,21 @@ even if it is the lower.
 
 A holder acknowledges only the twin that it knew first. Any two sets of seven share an honest holder, so only one twin
 is ever confirmed. It *denies* a twin that it does not know, and one that came second, which it records in its `Votes`.
-What repair brings later changes no vote. A holder that adopts both at once, as after a lost disk, denies neither.
+What repair brings later changes no vote. A slot's next holder inherits them, and one that has lost its disk has none.
 
 `_beats` chooses between two twins, by the first of these that applies:
 
 1. A notice decides.
-2. Seven denials rule a twin out.
-3. Four holders have recorded the outcome of these rules, which repair does once they cannot change any more.
+2. Four holders have recorded the outcome of these rules, which repair does once it cannot change any more.
+3. Seven denials rule a twin out. If they rule out both, the higher wins.
 4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four hold.
 5. Until the notice is overdue, wait.
 6. The higher wins if four deny the lower. A saved one has those four even among three liars, so no read goes back.
-7. If all ten have answered without that, the higher was not saved. The lower wins if four deny the higher.
+7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise neither was saved, or
+   four of its seven votes have been lost, and the higher wins.
 8. Otherwise wait for more holders.
 
-Under 6, one liar and three holders that missed a confirmed lower twin can displace it. No rule avoids that, since the
+So one liar, or four lost votes, can have a confirmed lower twin displaced. No rule avoids that, since the very
 same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
 `model/twins.py` searches these rules.
 """
@@ -52,7 +53,9 @@ class Votes(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Witness(Protocol):
     """One holder's answer."""
 
+    server: bytes
     counts: bool
+    again: bool
     copies: list[tuple[Header, int]]
     known: dict[Version, Header]
     late: Collection[bytes]
@@ -107,13 +110,12 @@ def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
 
 
 def _is_passed_over(version: Version, witnesses: Sequence[Witness]) -> bool:
-    """Seven denials, as a reader counts them. It goes on to the lower twin, so all others must too."""
-    in_time = [witness for witness in witnesses if version.id not in witness.late]
-    return len(witnesses) - len(in_time) + _denials(version, in_time) >= WRITE_QUORUM
+    """By a reader, which then goes on to the lower twin. So all others must too."""
+    return sum(version not in witness.known or version.id in witness.late for witness in witnesses) >= WRITE_QUORUM
 
 
 def _holders(version: Version, witnesses: Sequence[Witness]) -> int:
-    return sum(any(header.id == version.id for header, _ in witness.copies) for witness in witnesses)
+    return len({witness.server for witness in witnesses for header, _ in witness.copies if header.id == version.id})
 
 
 def _verdicts(winner: Version, loser: Version, witnesses: Sequence[Witness]) -> int:
@@ -131,6 +133,8 @@ def _beats(
         return False
     if _verdicts(higher, lower, witnesses) >= READ_QUORUM:
         return True
+    if against_higher >= WRITE_QUORUM:
+        return False
     if higher.id in own and _holders(lower, witnesses) >= READ_QUORUM:
         return False
     if not (overdue or lower.id in own):
@@ -196,7 +200,7 @@ def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
 
 def at_risk(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
     """The twins that a save on `base` would drop although they may have been saved."""
-    witnesses = [answer for answer in answers if answer.counts]
+    witnesses = [answer for answer in answers if answer.counts and not answer.again]
     known = {version: header for answer in answers for version, header in answer.known.items()}
     below = (known[version] for version in sorted(known) if floor < version < base.version and version.id not in own)
     return [h for h in below if are_twins(h, base) and _denials(h.version, witnesses) < WRITE_QUORUM]

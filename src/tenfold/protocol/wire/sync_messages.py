@@ -9,6 +9,7 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, parse_statement
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.file.summary import SUMMARY_BYTES
+from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import Number, Record, Slot
@@ -82,13 +83,14 @@ class _Listed(Record, frozen=True):
     doubts: list[bytes]
     claim: bytes
     notice: bytes
+    votes: Votes | None = None
 
 
 def pack_state(state: FileState) -> bytes:
-    """A file's signed statements, and the share numbers held. It does not depend on how a store keeps them."""
+    """A file's signed statements, share numbers and votes. It does not depend on how a store keeps them."""
     copies = [(copy.header.raw, copy.share) for copy in state.copies]
     claim, notice = (statement.raw if statement else b"" for statement in (state.claim, state.notice))
-    return msgspec.msgpack.encode(_Listed(copies, [doubt.raw for doubt in state.doubts], claim, notice))
+    return msgspec.msgpack.encode(_Listed(copies, [doubt.raw for doubt in state.doubts], claim, notice, state.votes))
 
 
 def unpack_state(packed: bytes) -> FileState:
@@ -103,6 +105,7 @@ def unpack_state(packed: bytes) -> FileState:
         tuple(map(Header.parse, listed.doubts)),
         Claim.parse(listed.claim) if listed.claim else None,
         None if isinstance(notice, Claim) else notice,
+        votes=listed.votes,
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
-from tenfold.protocol.file.accept import without_votes
+from tenfold.protocol.file.accept import with_votes_of, without_votes
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, has_votes, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
@@ -37,6 +37,20 @@ class Adoption:
         self._has_own_record = local.key in self._holders and seat.memory is Memory.FILES
         self._lost_on: dict[bytes, list[bytes]] = {}
         """For each file whose record this server has lost, the holders that have lost it, including this one."""
+        self._former: bytes | None = None
+        self._inherited: set[bytes] = set()
+
+    async def take_over(self, slot: int) -> None:
+        """As `run`, on a disk that may lack some of what the slot has acknowledged, so that its votes mean nothing.
+
+        It gets the votes on twins of the slot's last holder, if that one answers, and otherwise has none.
+        """
+        former = self._holders.get(key := self._view.servers[slot])
+        self._former = key if former and former.memory is Memory.FILES and key != self._local.key else None
+        await self.run()
+        async for index, summary in table.scan(self._local.store, self._seat.group):
+            if has_votes(summary) and index not in self._inherited:
+                await self._local.files.learn(index, without_votes)
 
     async def run(self) -> list[bytes]:
         """Returns the files whose lost records it has made good."""
@@ -49,12 +63,6 @@ class Adoption:
             seat.adopting = False
         self._check_sources()
         return [index for index, keys in self._lost_on.items() if self._can_spare(keys)]
-
-    async def abstain(self) -> None:
-        """Give up all votes on twins. Call it after `run`, unless this disk has all that the slot has acknowledged."""
-        async for index, summary in table.scan(self._local.store, self._seat.group):
-            if has_votes(summary):
-                await self._local.files.learn(index, without_votes)
 
     def _suffice(self, sources: Collection[bytes]) -> bool:
         return self._are_enough({*sources, self._local.key})
@@ -107,6 +115,8 @@ class Adoption:
             after = adoption.adopt(before, difference.file, sources, all_verified=True)
             for header in adoption.unsettled(before, after, sources):
                 doubts.open_case(self._seat, header)
+            if self._former in states and (after := with_votes_of(after, states[self._former])).votes:
+                self._inherited.add(difference.file)
             return after
 
         await self._local.files.learn(difference.file, adopt)

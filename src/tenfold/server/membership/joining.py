@@ -115,9 +115,7 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         raise Setback("too few holders answered")
     since = seat.view.era if afresh else seat.vouched_since(told)
     adoption = Adoption(seat, _reaching_back(seat, told, since), afresh=afresh)
-    await adoption.run()
-    if not (held and seat.kept == slot):
-        await adoption.abstain()
+    await (adoption.run() if held and seat.kept == slot else adoption.take_over(slot))
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
