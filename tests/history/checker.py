@@ -1,6 +1,6 @@
 """Checks a history against the promises. It imports nothing from Tenfold, so it cannot share a mistake with it."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 from msgspec.structs import replace
@@ -25,7 +25,7 @@ def check(history):
     found = []
     for file, made in calls.items():
         found += _outcomes(made)
-        found += check_lineage(made, history.sizes.get(file))
+        found += check_lineage(made, history.sizes.get(file), _twins(holdings[file]) if history.liars else ())
         found += _watches(made)
         if history.complete:
             found += _quorums(made, holdings[file], SAVED_ON - history.liars)
@@ -53,6 +53,12 @@ def needless_failures(history, unwell):
             able = {holding.server for holding in held if call.version in dict(holding.shares)} - unwell
             if not (call.version and call.error.startswith("FetchError")) or len(able) >= READABLE_ON:
                 yield Violation("failed although seven servers were well", str(call))
+
+
+def _twins(holdings):
+    versions = {version for holding in holdings for version, _ in holding.shares}
+    numbers = Counter(number for number, _ in versions)
+    return {version for version in versions if numbers[version[0]] > 1}
 
 
 def _without_kept(calls, conflicts):

@@ -120,7 +120,8 @@ class Checkpoint:
         return self.sizes <= {len(content or b"")}
 
 
-def check_lineage(calls, sizes=None):
+def check_lineage(calls, sizes=None, contested=()):
+    """A read may show a higher twin in place of a `contested` version, which liars can bring about."""
     created = next(call for call in calls if call.kind == "create")
     edits = sorted((call for call in calls if call.kind in EDITS), key=lambda call: call.start_s)
     by_version = defaultdict(list)
@@ -143,6 +144,8 @@ def check_lineage(calls, sizes=None):
             newest = max(oldest, bisect.bisect_left(signed, call.end_s) - 1)
             if call.version:
                 oldest = newest = bisect.bisect_right(versions, call.version) - 1
+            while versions[oldest] in contested and versions[oldest] != call.version:
+                oldest -= 1
             checkpoints[oldest].first_chance.append(call)
             checkpoints[newest].last_chance.add(call)
     # Most histories are explained with little leeway. Only a search without limits can refuse one.

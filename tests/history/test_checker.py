@@ -192,3 +192,13 @@ def test_a_failed_read_is_excused_only_if_it_was_tied_to_a_version_that_the_well
 ):
     failed = Call("f", "reader", "read", 2, end_s=3, outcome=FAILED, error=error, version=version)
     assert bool(list(needless_failures(History([failed], SEVEN[:holders]), {"s0"}))) != excused
+
+
+@pytest.mark.parametrize(
+    ("liars", "kept", "allowed"), [(1, b"_A", True), (0, b"_A", False), (1, None, False), (1, b"_X", False)]
+)
+def test_a_confirmed_twin_may_be_displaced_only_by_a_liar_and_into_a_conflict(liars, kept, allowed):
+    calls = [Call("f", "a", "create", 0, data=b"_", end_s=0, outcome=DONE), A, edit("copy", 1, 3, b"B", UNKNOWN)]
+    calls += [edit("c", 4, 5, b"C", (2, 3)), read(6, 7, b"_BC")]
+    history = History(calls, liars=liars, siblings=True, conflicts={v(1): (v(1), kept)} if kept else {})
+    assert (not check(history)) == allowed

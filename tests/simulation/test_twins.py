@@ -221,15 +221,16 @@ async def test_an_emptied_disk_gets_no_vote_from_repair(world, higher):
 
 @simulated(servers=16, seeds=range(2))
 async def test_votes_go_with_a_slot_that_is_handed_over(world):
-    cap, holders, starved = await split(world, 7, higher=False)
+    cap, holders, starved = await split(world, 7, higher=False, both=True)
     leaving = holders[:5]
     file = await world.device().open(cap)
     world.retire(*leaving)
     await world.device().create(b"")  # It brings the roster.
     await world.until(lambda: set(world.holders(file)).isdisjoint(leaving), 600)
-    await asyncio.sleep(5)
     starved.release()
     await asyncio.sleep(60)
+    states = [await server.state(cap.index) for server in world.holders(file)]
+    assert [len(state.votes.against) for state in states] == [1] * 10
     assert await quick_read(world, cap) == b"__A"
 
 

@@ -115,7 +115,8 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         raise Setback("too few holders answered")
     since = seat.view.era if afresh else seat.vouched_since(told)
     adoption = Adoption(seat, _reaching_back(seat, told, since), afresh=afresh)
-    await (adoption.run() if held and seat.kept == slot else adoption.take_over(slot))
+    goes_on = seat.kept == slot and seat.view.servers[slot] == local.key
+    await (adoption.run() if goes_on else adoption.take_over(slot))
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
