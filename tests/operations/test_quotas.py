@@ -216,7 +216,7 @@ async def plant(grid):
 
 async def clear(grid, top):
     for entry in await grid.directory(top).tidy():
-        await grid.directory(top).remove(entry.name, recursive=True)
+        await grid.directory(top).remove(entry.name, recursive=True, final=True)
     await grid.chores.finished()
 
 
@@ -246,8 +246,8 @@ async def test_a_device_that_dies_in_the_middle_of_a_save_leaves_nothing_behind(
         lambda root: (root / "a/c/d").mkdir(parents=True),
         lambda root: (root / "link").link(root / "a/b/file"),
         lambda root: (root / "a/b").rename(root / "b"),
-        lambda root: (root / "a" / f"{0:0100}").remove(),
-        lambda root: (root / "a").remove(recursive=True),
+        lambda root: (root / "a" / f"{0:0100}").remove(final=True),
+        lambda root: (root / "a").remove(recursive=True, final=True),
     ):
         device = world.device()
         device.latency_s = 0.05
@@ -270,8 +270,8 @@ async def test_removing_while_four_disks_are_full_leaks_nothing(world):
     for server in world.servers[:4]:
         server.drive.fill()
     file = device.grid.path(top) / "a/b/file"
-    error = await outcome(device.run(file.remove()))
-    await outcome(device.run((device.grid.path(top) / "a").remove(recursive=True)))
+    error = await outcome(device.run(file.remove(final=True)))
+    await outcome(device.run((device.grid.path(top) / "a").remove(recursive=True, final=True)))
     device.kill()
     world.calm()
     heir = world.device()
