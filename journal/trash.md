@@ -29,6 +29,7 @@ knowing of its trash, and so that expiry needs no walk.
 - **"Moments" is known only to the process that made the name.** Entries and headers have no time of birth, and the time of the last save would
   throw away an old file that was just edited.
 - **Only a hard link's last name is kept.** git and mail programs link and unlink every file, and a name in the trash would keep their counts at two.
+  At first any other token in the register counted, and one that a killed move had left made a removal final. Moves now have tokens of their own kind.
 
 ## Making room
 

@@ -209,6 +209,22 @@ async def test_the_last_name_of_a_hard_link_goes_to_the_trash_even_if_both_go_at
         await tree.assert_nothing_leaks()
 
 
+async def test_what_a_move_that_was_cut_off_has_counted_does_not_pass_for_another_name():
+    for steps in itertools.count():
+        tree = await Tree.make(steps)
+        _, ended = await tree.run("mv a/x b/x", steps=steps)
+        for name in ("a/x", "b/x"):
+            if not (await tree.run(f"mv {name} {name}2"))[0]:
+                await tree.do(f"rm {name}2")
+        tree.world.now_s += 3600
+        await tree.names()
+        await tree.do(f"restore {(name := (await tree.trash())[-1])}")
+        assert (await tree.names())[name] == b"x"
+        await tree.assert_nothing_leaks()
+        if ended:
+            break
+
+
 async def test_a_link_is_kept_and_emptying_never_enters_it():
     tree = await Tree.make(0, "rm a/x")
     grid = tree.session()

@@ -26,7 +26,7 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import IntoItselfError, NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.pointers import hand_over
-from tenfold.client.directory.register import FIRST, Register
+from tenfold.client.directory.register import FIRST, MOVE_TOKENS, Register
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
@@ -89,7 +89,7 @@ async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Ent
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
-    stamped, token = await _stamp(source, name)
+    stamped, token = await _stamp(source, name, new_token(source.session))
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
@@ -117,7 +117,7 @@ class Move:
 
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
-        stamped, token = await _stamp(source, self._name)
+        stamped, token = await _stamp(source, self._name, new_token(source.session, MOVE_TOKENS))
         entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
 
         async def add(rows: Rows) -> tuple[Moved, Entry | None]:
@@ -183,9 +183,7 @@ class Move:
         await self._destination.edit(finish)
 
 
-async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
-    token = new_token(source.session)
-
+async def _stamp(source: Upkeep, name: str, token: int) -> tuple[Entry, int]:
     async def stamp(rows: Rows) -> Entry:
         entry = await rows.found(name)
         if entry.next_cap:

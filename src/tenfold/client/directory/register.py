@@ -20,6 +20,8 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 FIRST = 0
+MOVE_TOKENS = 1 << 48
+"""Those of moves are below this. They may stand for a name that is never given, or is already gone."""
 
 
 class Register:
@@ -59,11 +61,12 @@ class Register:
             await self.file.update(lambda _: raw)
 
     async def remove_unless_last(self) -> bool:
-        """Stops counting this entry's name, if another counts. Returns whether one does."""
+        """Stops counting this entry's name, if the file has been linked and another counts. Returns whether so."""
 
         def remove(raw: bytes) -> bytes:
-            left = [token for token in _decode(raw) if token != self._entry.token]
-            if all(token < 0 for token in left):
+            tokens = _decode(raw)
+            left = [token for token in tokens if token != self._entry.token]
+            if all(token < 0 for token in left) or max(self._entry.register, *tokens) < MOVE_TOKENS:
                 raise NotFoundError
             return msgspec.msgpack.encode(left)
 

@@ -30,5 +30,5 @@ class Session(Protocol):
     def file(self, cap: Cap) -> File: ...
 
 
-def new_token(session: Session) -> int:
-    return session.peers.host.random.randrange(1, 1 << 63)
+def new_token(session: Session, below: int = 1 << 63) -> int:
+    return session.peers.host.random.randrange(1, below)
