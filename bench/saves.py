@@ -134,18 +134,22 @@ DATAGRAM_BYTES = [0, 0]
 def count_datagrams() -> None:
     """Sent and received, since the kernel keeps no count for a UDP socket. Earlier releases are not counted."""
     try:
-        from tenfold.net.calls import Calls
+        from tenfold.net import _sockets
     except ImportError:
         return
 
-    def counting(way: int, method: Any) -> Any:
-        def counted(self: Calls, *arguments: object) -> None:
-            DATAGRAM_BYTES[way] += sum(len(packet) for packet in arguments if isinstance(packet, bytes))
-            method(self, *arguments)
+    send, receive = _sockets.send, _sockets.receive
 
-        return counted
+    def counted_send(*arguments):
+        DATAGRAM_BYTES[0] += len(arguments[-1])
+        return send(*arguments)
 
-    Calls.send, Calls.on_data = counting(0, Calls.send), counting(1, Calls.on_data)
+    def counted_receive(*arguments):
+        arrivals = receive(*arguments)
+        DATAGRAM_BYTES[1] += sum(len(data) for data, *_ in arrivals)
+        return arrivals
+
+    _sockets.send, _sockets.receive = counted_send, counted_receive
 
 
 def socket_bytes() -> tuple[int, int]:

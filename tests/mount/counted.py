@@ -19,20 +19,24 @@ def datagram_bytes(pid):
 
 def main():
 
-    from tenfold.net.calls import Calls
+    from tenfold.net import _sockets
 
     os.dup2(os.memfd_create("counts"), _DESCRIPTOR, inheritable=False)
     os.truncate(_DESCRIPTOR, _COUNTS.size)
     counts = memoryview(mmap.mmap(_DESCRIPTOR, _COUNTS.size)).cast("Q")
 
-    def counting(way, method):
-        def counted(self, *arguments):
-            counts[way] += sum(len(data) for data in arguments if isinstance(data, bytes))
-            return method(self, *arguments)
+    send, receive = _sockets.send, _sockets.receive
 
-        return counted
+    def counted_send(*arguments):
+        counts[0] += len(arguments[-1])
+        return send(*arguments)
 
-    Calls.send, Calls.on_data = counting(0, Calls.send), counting(1, Calls.on_data)
+    def counted_receive(*arguments):
+        arrivals = receive(*arguments)
+        counts[1] += sum(len(data) for data, *_ in arrivals)
+        return arrivals
+
+    _sockets.send, _sockets.receive = counted_send, counted_receive
     runpy.run_module("tenfold", run_name="__main__")
 
 

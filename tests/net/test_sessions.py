@@ -291,7 +291,7 @@ async def test_an_address_is_proved_only_for_a_while_however_long_its_session_li
         await asyncio.sleep(30)
         return sum(map(len, got)) / len(data)
 
-    address = address[0], address[1] + 1
+    address = address[0], address[1] ^ 1
     link._session.channel.close = lambda: None
     found = [await amplification(number) for number in range(3, 125)]
     assert found[0] > 100 and found[-1] < 10  # Only the last piece of the reply, out of what has been saved up.

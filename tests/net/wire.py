@@ -133,7 +133,7 @@ class FakeServer:
     def take(self, data, address, way_back):
         if self.up:
             self.listener.way_back = lambda *_: lambda data: way_back(*udp.apart(data))
-            self.listener.on_datagrams(data, address, b"", 0.0)
+            self.listener.on_datagrams([(data, udp.sockaddr(socket.AF_INET, address), b"", 0.0)])
 
     def _accept(self, channel, hello, binding):
         if not self.admits:
@@ -200,11 +200,13 @@ class _Ways:
 class _Socket:
     def __init__(self, host, family, on_data, on_error):
         self._host, self._wire, self._on_data, self._on_error = host, host.wire, on_data, on_error
-        self._port, self._generation = host.wire.random.randrange(65536), host.wire.sockets
+        self.renew()
 
-    def send(self, address, data):
-        for packet in udp.apart(data):
-            self._send(address[0], packet)
+    def renew(self):
+        self._port, self._generation = self._wire.random.randrange(65536), self._wire.sockets
+
+    def sender(self, address):
+        return lambda data: [self._send(address[0], packet) for packet in udp.apart(data)]
 
     def read(self):
         pass
@@ -220,7 +222,7 @@ class _Socket:
         wire.sent["datagrams"] += 1
         wire.recorded.append((packet, server))
         climb_s = wire.climb(len(packet), drops=True)
-        way_back = functools.partial(self._answer, server, address[0])
+        way_back = functools.partial(self._answer, server, address)
         wire.datagram(
             climb_s and climb_s + server.trip_s / 2, packet, lambda data: server.take(data, address, way_back)
         )
@@ -229,10 +231,14 @@ class _Socket:
         self._on_data = self._on_error = lambda data: None
 
     def _answer(self, server, address, *packets):
-        for packet in packets if address == self._host.address else ():
+        for packet in packets if address[0] == self._host.address else ():
             descent_s = self._wire.descend(len(packet), drops=True)
             delay_s = None if descent_s is None else descent_s + server.trip_s / 2
-            self._wire.datagram(delay_s, packet, lambda data: self._on_data(data))
+            self._wire.datagram(delay_s, packet, functools.partial(self._arrive, address[1]))
+
+    def _arrive(self, port, data):
+        if port == self._port:
+            self._on_data([(data, b"", b"", 0.0)])
 
 
 class _Pipe:

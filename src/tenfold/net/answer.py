@@ -10,7 +10,6 @@ from collections.abc import Callable
 
 from tenfold.net.channel import Receiver
 from tenfold.net.packets import (
-    AMPLIFICATION,
     CLOSE,
     ECHO,
     GONE,
@@ -38,7 +37,7 @@ from tenfold.net.pieces import (
     units_in,
 )
 from tenfold.net.tcp import Stream
-from tenfold.net.udp import Address
+from tenfold.net.udp import Send, host_of
 from tenfold.net.uplink import Path, Uplink
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, may_be_replayed
 
@@ -57,19 +56,16 @@ class Route:
 
     reliable = False
 
-    def __init__(self, address: Address, cookies: tuple[int, int], until: float, send: Callable[[bytes], None]) -> None:
+    def __init__(self, address: bytes, cookies: tuple[int, int], until: float, send: Send) -> None:
         self.address, self.cookies, self.until = address, cookies, until
         """The cookie that is sent there until then, and the one before, which is still good."""
         self.allowed_bytes = 0.0
-        self._send = send
-
-    def note(self, length: int, cookie: int) -> None:
-        self.allowed_bytes += math.inf if cookie in self.cookies else AMPLIFICATION * length
+        self.send_freely = send
 
     def send(self, data: bytes) -> None:
         if len(data) <= self.allowed_bytes:
             self.allowed_bytes -= len(data)
-            self._send(data)
+            self.send_freely(data)
 
     def unsent_bytes(self) -> int:
         return 0
@@ -153,7 +149,7 @@ class Answer:
     @property
     def origin(self) -> str:
         if self.route:
-            return str(self.route.address[0])
+            return host_of(self.route.address)
         stream = self.stream.carrier
         return str(stream.peer.address[0]) if isinstance(stream, Stream) and stream.peer else ""
 
@@ -196,9 +192,19 @@ class Answer:
             self.close()
 
     def send(self, number: int, body: bytes) -> None:
-        exchange = self._exchanges.get(number)
-        if exchange:
-            exchange.body, exchange.is_answered = body, True
+        if not (exchange := self._exchanges.get(number)):
+            return
+        exchange.body, exchange.is_answered, route = body, True, self.route
+        if (
+            route
+            and route.allowed_bytes == math.inf
+            and exchange.path is self.datagrams
+            and len(body) <= MAX_DATAGRAM_MESSAGE_BYTES
+        ):
+            route.send_freely(self.keys.pieces(self.epoch, route.cookies[0], number, exchange.tag, body))
+            self._uplink.let_pass(len(body), self._uplink.now(), anyway=True)
+            self._replies.put(exchange, len(body), exchange.drop)
+        else:
             self._send(exchange, ALL)
 
     def is_attached(self) -> bool:
@@ -217,8 +223,8 @@ class Answer:
             self._exchanges.clear()
 
     def seal(self, path: Path, message: Outgoing, units: range, mark: int) -> bytes:
-        seal = self.keys.piece if path is self.stream else self.keys.datagrams
-        return seal(self.epoch, _cookie(path), message.number, message.tag, message.body, units, mark)
+        number, tag, by_stream = message.number, message.tag, path is self.stream
+        return self.keys.pieces(self.epoch, _cookie(path), number, tag, message.body, units, mark, by_stream)
 
     def on_left(self, message: Outgoing) -> None:
         """A stream loses a reply only by breaking, which is too rare to keep it for."""

@@ -22,16 +22,16 @@ _RESERVE = 10.0
 
 class Budget:
     def __init__(self, now: Callable[[], float]) -> None:
+        self.answers = 0
+        """Those that have come since the last `take`."""
         self._now = now
         self._left = _MOST
         self._at = now()
 
-    def earn(self) -> None:
-        self._left += _EARNED
-
     def take(self, cost: float) -> bool:
         now = self._now()
-        self._left, self._at = min(self._left + (now - self._at) * _PER_S, _MOST), now
+        self._left = min(self._left + self.answers * _EARNED + (now - self._at) * _PER_S, _MOST)
+        self._at, self.answers = now, 0
         if self._left < cost + (_RESERVE if cost >= ROUND else 0):
             return False
         self._left -= cost

@@ -47,7 +47,7 @@ _DATAGRAM_WINDOW_BYTES = 2 * MAX_DATAGRAM_MESSAGE_BYTES
 """Of requests and the replies that they expect. Beyond it, TCP's congestion control takes over."""
 _SHORT_WINDOW_BYTES = _DATAGRAM_WINDOW_BYTES + (16 << 10)
 """For requests of one datagram, so that a read or a claim does not queue behind saves on the stream."""
-_LEAST_WEIGHT_BYTES = 512
+_REQUEST_WEIGHT_BYTES = 256
 _USUAL_REPLY_BYTES = 3000
 _STUCK_PROBES = 2
 _STUCK_S = 0.4
@@ -70,10 +70,12 @@ class Call:
         self._caller, self._known, self._requests = caller, caller.known, caller.waiting
         self._calls, self._uplink, self._budget, self._now = calls, calls.uplink, calls.budget, calls.uplink.now
         self._loop = asyncio.get_running_loop()
-        self._unechoed: deque[tuple[int, Request]] = deque()
+        self._unechoed: deque[tuple[int, int]] = deque()
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
         self._carriers = carriers = Carriers(self, ways, calls)
         self._weight = self._epoch = self._reopenings = self._unreturned = 0
+        self._cookie: int | None = None
+        """The last that came in this session. Packets on a stream have none."""
         self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         self._began_at = self._now()
         self._returned_at = self._reopen_at = self._probed_at = -math.inf
@@ -95,29 +97,45 @@ class Call:
     # ---- Sending ----
 
     def send(self, request: Request, after: Request | None, now: float) -> bool:
-        if self._closed:
+        body, known, path = request.body, self._known, self._carriers.datagrams
+        request.tag = tag = int.from_bytes(os.urandom(8))
+        weight = len(body) + request.reply_bytes + _REQUEST_WEIGHT_BYTES
+        if (
+            self._epoch
+            and path.carrier
+            and weight <= MAX_DATAGRAM_MESSAGE_BYTES
+            and self._weight + weight <= _DATAGRAM_WINDOW_BYTES
+            and not (known.needs_stream or self._calls.losses.are_heavy or (after and after.is_delayed))
+            and self._uplink.let_pass(len(body), now)
+        ):
+            path.carrier.send(self._keys.pieces(self._epoch, known.cookie, request.number, tag, body))
+            request.path, request.weight, request.left_at = path, weight, now
+            self._weight += weight
+        elif self._closed or not self._send_with_care(request, weight, after, now):
             return False
+        request.sent_at = now
+        request.due_at = due_at = now + known.round_trip.probe_s
+        self._calls.wake(self, due_at)
+        return True
+
+    def _send_with_care(self, request: Request, weight: int, after: Request | None, now: float) -> bool:
+        """The session is new or in trouble, the request is large, or others are waiting."""
         carriers, length, reply_bytes = self._carriers, len(request.body), request.reply_bytes
-        request.tag = int.from_bytes(os.urandom(8))
-        weight = max(length + reply_bytes, _LEAST_WEIGHT_BYTES)
         if (
             self._known.needs_stream
             or not (carriers.datagrams.carrier or carriers.is_resolving)
-            or length > MAX_DATAGRAM_MESSAGE_BYTES
-            or reply_bytes > MAX_DATAGRAM_MESSAGE_BYTES
+            or max(length, reply_bytes) > MAX_DATAGRAM_MESSAGE_BYTES
             or self._weight + weight > (_SHORT_WINDOW_BYTES if length <= UNIT_BYTES else _DATAGRAM_WINDOW_BYTES)
             or (length > UNIT_BYTES and self._uplink.has_backlog())
             or (after and not after.weight)
         ):
-            path = request.path = carriers.stream
-            request.weight = 0
+            request.path, request.weight = carriers.stream, 0
             carriers.dial()
             self._retest(now)
         else:
-            path = request.path = carriers.datagrams
-            request.weight = weight
+            request.path, request.weight = carriers.datagrams, weight
             self._weight += weight
-            if self._calls.losses.excess and self._are_losses_heavy():
+            if self._are_losses_heavy():
                 self._try_stream()
             if not (self._epoch or self._known.cookie):
                 self._padding_bytes += max(0, reply_bytes // packets.AMPLIFICATION - length)
@@ -125,17 +143,11 @@ class Call:
         if not self._epoch and (not messages.may_be_replayed(request.body) or (after and after.is_held)):
             request.is_held, request.unsent = True, request.whole
             return False
-        if not self._uplink.send(path, request, ALL, now, after):
-            return False
-        request.sent_at, request.due_at = now, now + self._known.round_trip.probe_s
-        self._calls.wake(self, request.due_at)
-        return True
+        return self._uplink.send(request.path, request, ALL, now, after)
 
     def tell(self, body: bytes, after: Request | None) -> bool:
         carrier = self._carriers.datagrams.carrier
-        if not (self._takes_told and carrier and len(body) <= UNIT_BYTES) or self._known.needs_stream:
-            return False
-        if after and (after.unsent or not after.weight):
+        if not (self._takes_told and carrier) or self._known.needs_stream or (after and after.is_delayed):
             return False
         carrier.send(self._keys.seal(TOLD, self._epoch, self._known.cookie, 0, 0, body))
         return True
@@ -162,8 +174,8 @@ class Call:
     def seal(self, path: Path, message: Outgoing, units: range, mark: int) -> bytes:
         if not self._epoch:
             self._requests[message.number].early = True
-        seal = self._keys.datagrams if path is self._carriers.datagrams else self._keys.piece
-        return seal(self._epoch, self._known.cookie, message.number, message.tag, message.body, units, mark)
+        number, tag, by_stream = message.number, message.tag, path is not self._carriers.datagrams
+        return self._keys.pieces(self._epoch, self._known.cookie, number, tag, message.body, units, mark, by_stream)
 
     def on_left(self, message: Outgoing) -> None:
         request, stream = self._requests[message.number], self._carriers.stream
@@ -172,7 +184,7 @@ class Call:
             if request.weight:
                 self._caller.on_left(request, request.left_at)
             else:  # It may yet be long in the kernel.
-                self._unechoed.append((stream.mark + bool(stream.unmarked_bytes), request))
+                self._unechoed.append((stream.mark + bool(stream.unmarked_bytes), request.number))
         self._expect(request)
 
     def _seal(self, kind: int, request: Request | None = None, body: bytes = b"", mark: int = 0) -> bytes:
@@ -214,14 +226,10 @@ class Call:
     # ---- Receiving ----
 
     def on_datagrams(self, data: bytes, now: float) -> None:
-        path = self._carriers.datagrams
-        if len(data) <= DATAGRAM_BYTES:
-            self._take(path, self._keys.unseal(data), data, now)
-        elif packet := self._keys.unseal_together(data):
-            self._take(path, packet, data, now)
+        if not (packet := self._keys.unseal_datagrams(data)) and len(data) > DATAGRAM_BYTES:
+            self._calls.on_data([(datagram, b"", b"", 0.0) for datagram in udp.apart(data)])
         else:
-            for datagram in udp.apart(data):
-                self._calls.on_data(datagram)
+            self._take(self._carriers.datagrams, packet, data, now)
 
     def on_stream_packet(self, data: memoryview) -> None:
         self._take(self._carriers.stream, self._keys.unseal(data), data, self._now())
@@ -233,20 +241,13 @@ class Call:
             elif path is self._carriers.stream and path.carrier:
                 path.carrier.close()
             return
-        kind, _, epoch, cookie, number, tag, length, _, mark, _, body = packet
-        if kind == REJECTED:
-            self._rejected(body)
-            return
-        if epoch != self._epoch and self._epoch:
-            self._end(Ending.FORGOTTEN)
-            return
-        self._heard(path, packet, cookie, now)
-        if self._closed:
+        kind, epoch, cookie, number, tag, length, _, mark, body = packet
+        if kind == PIECE and epoch == self._epoch and cookie == self._cookie and not (mark or self._silent_gap_s):
+            self.heard_at = now  # There is no other news in it.
+        elif not self._heard(path, packet, now):
             return
         if length > MAX_DATAGRAM_MESSAGE_BYTES:
             self._uplink.note_large(packet)
-        if mark:
-            self._take_mark(path, packet)
         request = self._requests.get(number)
         if not request or request.tag != tag:
             if kind == PIECE and self._known.losses.excess:
@@ -266,13 +267,20 @@ class Call:
         elif kind == GONE and path is request.path:
             self._end(Ending.FORGOTTEN)
 
-    def _heard(self, path: Path, packet: Packet, cookie: int, now: float) -> None:
+    def _heard(self, path: Path, packet: Packet, now: float) -> bool:
+        """Whether the session goes on."""
+        if packet.kind == REJECTED:
+            self._rejected(packet.body)
+        elif self._epoch not in (0, packet.epoch):
+            self._end(Ending.FORGOTTEN)
+        if self._closed:
+            return False
         self.heard_at, known, carriers = now, self._known, self._carriers
         if self._silent_gap_s:
             self._end_silence(now)
         if path is carriers.datagrams:
-            known.cookie, known.endpoint, self._refused = cookie, carriers.endpoint, False
-            self._calls.note_heard(now)
+            known.cookie, self._cookie = packet.cookie, packet.cookie or None
+            known.endpoint, self._refused = carriers.endpoint, False
         else:
             carriers.note_stream_answer()
             if not known.needs_stream and self._do_datagrams_fail(now):
@@ -283,6 +291,9 @@ class Call:
             self._takes_told = int.from_bytes(packet.body) >= packets.TOLD_PROTOCOL
         if not self._epoch:
             self._opened(path, packet, now)
+        if packet.mark and not self._closed:
+            self._take_mark(path, packet)
+        return not self._closed
 
     def _opened(self, path: Path, packet: Packet, now: float) -> None:
         self._epoch, self.least_s = packet.epoch, now - self._began_at
@@ -327,11 +338,12 @@ class Call:
             self._unreturned -= 1
             if not self._unreturned:
                 self._known.needs_stream = False
-                self._calls.losses.excess /= 2
+                self._calls.losses.note(-self._calls.losses.excess / 2)
         else:
             self._uplink.echoed(path, packet.mark, packet.body)
             while path is self._carriers.stream and self._unechoed and self._unechoed[0][0] <= packet.mark:
-                self._caller.on_left(self._unechoed.popleft()[1], self.heard_at - self.least_s)
+                if request := self._requests.get(self._unechoed.popleft()[1]):
+                    self._caller.on_left(request, self.heard_at - self.least_s)
 
     def _finish(self, request: Request, body: bytes, now: float) -> None:
         if request.weight:
@@ -497,7 +509,7 @@ class Call:
 
     def on_refused(self) -> None:
         if not self._refused:
-            self._refused = True
+            self._refused, self._cookie = True, None
             self._loop.call_soon(self._leave_datagrams)
 
     def _leave_datagrams(self) -> None:

@@ -4,6 +4,7 @@ So talking to 900 servers takes no more ports or descriptors than talking to a f
 """
 
 import asyncio
+import contextlib
 import math
 import random
 from typing import Protocol
@@ -70,8 +71,8 @@ class Calls:
 
     def leave(self, session: bytes) -> None:
         self.rest(self._members.pop(session))
-        if not self._members:
-            self._close_sockets()
+        while self._sockets and not self._members:
+            self._sockets.popitem()[1].close()
 
     # ---- The socket ----
 
@@ -82,12 +83,6 @@ class Calls:
             self._opened_at = self._now()
         return self._sockets[family]
 
-    def send(self, family: int, address: udp.Address, data: bytes) -> None:
-        try:
-            (self._sockets.get(family) or self.socket(family)).send(address, data)
-        except OSError:
-            self._on_error(data)
-
     def check(self) -> None:
         """Take the errors that the system already knows of."""
         for socket in self._sockets.values():
@@ -96,27 +91,29 @@ class Calls:
     def doubt_socket(self, since: float) -> None:
         """If it once worked and no server has been heard since then, try a new one. A router may be stuck on it."""
         if self._opened_at < self.heard_at < since:
-            self._close_sockets()
+            self._opened_at = self._now()
+            for socket in self._sockets.values():
+                with contextlib.suppress(OSError):
+                    socket.renew()
 
-    def note_heard(self, now: float) -> None:
+    def on_data(self, arrivals: list[udp.Arrival]) -> None:
+        now = self._now()
+        for data, _, _, _ in arrivals:
+            if member := self._members.get(data[SESSION_ID]):
+                if now > self.heard_at + _OUTAGE_S:
+                    self._end_outage(now)
+                self.heard_at = now
+                member.on_datagrams(data, now)
+
+    def _end_outage(self, now: float) -> None:
         """After a silence of all servers, the first answer shows that the others are worth asking again."""
-        silent_s, self.heard_at = now - self.heard_at, now
-        if silent_s > _OUTAGE_S:
-            self.dark_until = now - _OUTAGE_S
-            for member in list(self._waking):
-                member.on_outage_end(now)
-
-    def on_data(self, data: bytes) -> None:
-        if member := self._members.get(data[SESSION_ID]):
-            member.on_datagrams(data, self._now())
+        self.dark_until = now - _OUTAGE_S
+        for member in list(self._waking):
+            member.on_outage_end(now)
 
     def _on_error(self, data: bytes) -> None:
         if member := self._members.get(data[SESSION_ID]):
             member.on_refused()
-
-    def _close_sockets(self) -> None:
-        while self._sockets:
-            self._sockets.popitem()[1].close()
 
     # ---- The timer ----
 
@@ -130,7 +127,7 @@ class Calls:
     def rest(self, member: Member) -> None:
         member.wake_at = math.inf
         self._waking.pop(member, None)
-        if not self._waking:
+        if not self._waking and self._timer:
             self._set_timer(math.inf)
 
     def _set_timer(self, time_s: float) -> None:

@@ -3,12 +3,12 @@
 import asyncio
 import math
 from collections.abc import Awaitable
-from functools import partial
 from typing import Protocol
 
 from tenfold.net.calls import Calls
 from tenfold.net.names import Endpoint
 from tenfold.net.tcp import Stream, ignore
+from tenfold.net.udp import Send
 from tenfold.net.uplink import Carrier, Owner, Path
 
 STREAM_S = 2.0
@@ -32,6 +32,8 @@ class Session(Owner, Protocol):
 
     def on_stream_packet(self, data: memoryview) -> None: ...
 
+    def on_refused(self) -> None: ...
+
     def uses(self, path: Path) -> bool: ...
 
     def leave(self, path: Path) -> None:
@@ -44,8 +46,8 @@ class Session(Owner, Protocol):
 class Datagrams:
     reliable = False
 
-    def __init__(self, calls: Calls, endpoint: Endpoint) -> None:
-        self.send = partial(calls.send, *endpoint)
+    def __init__(self, send: Send) -> None:
+        self.send = send
 
     def unsent_bytes(self) -> int:
         return 0
@@ -126,7 +128,12 @@ class Carriers:
 
     def _aim(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
-        self._open(self.datagrams, Datagrams(self._calls, endpoint))
+        try:
+            send = self._calls.socket(endpoint.family).sender(endpoint.address)
+        except OSError:  # This machine may lack IPv6.
+            self._session.on_refused()
+        else:
+            self._open(self.datagrams, Datagrams(send))
 
     async def _open_stream(self) -> None:
         await self._calls.take_stream(self)

@@ -58,6 +58,11 @@ class Request(Outgoing, eq=False, kw_only=True):
     heard_at: float = 0.0
     """When the last piece of an unfinished reply came."""
 
+    @property
+    def is_delayed(self) -> bool:
+        """Whether a datagram that left now might overtake it."""
+        return bool(self.unsent) or not self.weight
+
     def start_again(self) -> None:
         """For a new session."""
         self.repeated += 1
@@ -78,15 +83,13 @@ class Losses:
 
     def __init__(self, limit: float) -> None:
         self.excess = 0.0
+        self.are_heavy = False
         self._limit = limit
-
-    @property
-    def are_heavy(self) -> bool:
-        return self.excess >= self._limit
 
     def note(self, datagrams: float) -> None:
         """Less than none for those that arrive. One burst is not enough, however long."""
         self.excess = max(0.0, min(self.excess + min(datagrams, _SERVER_LOSSES - 1), 1.5 * self._limit))
+        self.are_heavy = self.excess >= self._limit
 
 
 class Acquaintance:
@@ -104,7 +107,7 @@ class Acquaintance:
     def shun_datagrams(self, now: float) -> None:
         if now > self._retest_at + _RETEST_S[1]:
             self._retest_s = _RETEST_S[0]
-        self.needs_stream, self.losses.excess = True, 0.0
+        self.needs_stream, self.losses = True, Losses(_SERVER_LOSSES)
         self._retest_at = now + self._retest_s
 
     def may_retest(self, now: float) -> bool:
@@ -149,7 +152,7 @@ class Channel(Protocol):
         """Whether the request left at once. It does not overtake `after`, unless that is lost."""
 
     def tell(self, body: bytes, after: Request | None) -> bool:
-        """Send a request that needs no reply and may be lost. False if it has to go as any other."""
+        """Send a request of one datagram that needs no reply and may be lost. False if it has to go as any other."""
 
     def is_refused(self) -> bool:
         """Whether the system has already said that the opening did not get there."""

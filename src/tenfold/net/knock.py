@@ -32,19 +32,19 @@ async def _by_udp(server: ServerEntry, identity: Identity) -> None:
     opening, keys = new_session(identity, server.key)
     answered = asyncio.Event()
 
-    def on_packet(data: bytes) -> None:
-        if keys.unseal(data):
+    def on_data(arrivals: list[udp.Arrival]) -> None:
+        if any(keys.unseal(data) for data, *_ in arrivals):
             answered.set()
 
     with contextlib.ExitStack() as stack:
-        sockets = []
+        senders = []
         for endpoint in await names.resolve(server.address):
             with contextlib.suppress(OSError):  # This machine may lack IPv6.
-                opened = udp.open_socket(endpoint.family, on_packet, lambda data: None)
-                sockets.append((stack.enter_context(contextlib.closing(opened)), endpoint.address))
+                opened = udp.open_socket(endpoint.family, on_data, lambda data: None)
+                senders.append(stack.enter_context(contextlib.closing(opened)).sender(endpoint.address))
         while not answered.is_set():
-            for socket, address in sockets:
-                socket.send(address, opening)
+            for send in senders:
+                send(opening)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_REPEAT_S):
                     await answered.wait()

@@ -28,11 +28,7 @@ RELAY_S = (0.5, 60.0)
 _RELAY_CHOICES = 3
 _MOST_REPEATS = 2
 _MOST_REQUESTS = 1 << 24
-"""In one session, which keeps its keys far from the limit for random nonces."""
-
-
-def _reply_bytes(request: Message) -> int:
-    return request.count * (SALT_BYTES if request.salts else RECORD_BYTES) if isinstance(request, Fetch) else 0
+"""In one session, roughly, which keeps its keys far from the limit for random nonces."""
 
 
 class _Session:
@@ -44,23 +40,21 @@ class _Session:
         self.identity, self.known = link.identity, Acquaintance() if relayed else link.known
         self.relayed = relayed
         self.open = False
-        self.silent = False
-        """Probes have gone unanswered since the last reply."""
         self.number = 0
+        self.good_until = 0.0
+        """Until then it need not be checked for being idle or worn out."""
         self.waiting: dict[int, Request] = {}
         self.on_left, self.on_frame = link.on_left, link.on_frame
         self._link = link
 
     def on_open(self, round_trip_s: float) -> None:
-        self.open, self.silent = True, False
+        self.open = True
         if round_trip_s:
             self.known.round_trip.add(round_trip_s)
         self._link.on_open(self)
 
     def on_silent(self) -> None:
-        self.silent = True
-        if not self.relayed:
-            self._link.try_relay()
+        self._link.on_silent(self)
 
     def on_rejected(self, refusal: Refused) -> None:
         self._link.on_close(self, Ending.UNREACHABLE, refusal)
@@ -80,7 +74,7 @@ class Link:
         """The last session failed, and none has worked since."""
         self.fellows: tuple[bytes, ...] = ()
         """The holders of the file that it was last asked about."""
-        self._host, self._now = host, host.now
+        self._host, self._now, self._budget, self._downlink = host, host.now, host.budget, host.downlink
         self._links = links if identity.admission.role == Role.MEMBER else None
         self._session: _Session | None = None
         self._trial: _Session | None = None
@@ -91,6 +85,8 @@ class Link:
         self._owed = 0
         """The part of the backlog that has left this machine."""
         self._round_trip = self.known.round_trip
+        self._silent = False
+        """Probes have gone unanswered since the last reply."""
         self._rejection: Refused | None = None
         self._heard_at = self._dial_at = self._relay_at = 0.0
         self._redial_s, self._relay_s = REDIAL_S[0], RELAY_S[0]
@@ -118,9 +114,7 @@ class Link:
 
     @property
     def answers(self) -> bool:
-        session = self._session
-        is_open = session is not None and session.open and not session.silent
-        return is_open and self.silent_s() <= max(self.overdue_s(), RELAY_S[0] / 2)
+        return self.connected and not self._silent and self.silent_s() <= max(self.overdue_s(), RELAY_S[0] / 2)
 
     def overdue_s(self) -> float:
         """How long after a request has left its reply counts as late."""
@@ -167,14 +161,18 @@ class Link:
         A server may sit on a `patient` request without seeming slow. `reply_bytes` is about how much data the reply
         will have. Requests `about` one file leave in order.
         """
-        if isinstance(request, bytes):
-            body = request
-        else:
-            body, reply_bytes = messages.encode(request), _reply_bytes(request) or reply_bytes
-        asked = Request(body, on_reply=on_reply, patient=patient, reply_bytes=reply_bytes, about=about)
-        now = self._now()
+        if not isinstance(request, bytes):
+            if isinstance(request, Fetch):
+                reply_bytes = request.count * (SALT_BYTES if request.salts else RECORD_BYTES)
+            request = messages.encode(request)
+        asked = Request(request, on_reply=on_reply, patient=patient, reply_bytes=reply_bytes, about=about)
+        now, session = self._now(), self._session
         self.backlog += not patient
-        if not reply_bytes or self._host.downlink.window(asked).enter(asked, self._round_trip, self._start, now):
+        if reply_bytes and not self._downlink.window(asked).enter(asked, self._round_trip, self._start, now):
+            return asked
+        if session and now < session.good_until and len(self._waiting) < QUIET_REQUESTS:
+            self._hand_over(session, asked, now)
+        else:
             self._start(asked, now)
         return asked
 
@@ -234,11 +232,9 @@ class Link:
             self._try_direct()
         elif self._trial and not session.relayed:
             self._end_trial()
-        self._rejection, self._relay_s, self._relay_at = None, RELAY_S[0], 0.0
+        self._rejection, self._relay_s, self._relay_at, self._silent = None, RELAY_S[0], 0.0, False
 
     def on_left(self, asked: Request, time_s: float) -> None:
-        if self._waiting.get(asked.number) is not asked:
-            return
         if not (asked.owed_at or asked.patient):
             if not self._owed and not asked.repeated:
                 self._heard_at = time_s
@@ -247,34 +243,34 @@ class Link:
 
     def on_frame(self, asked: Request, body: bytes, now: float) -> None:
         del self._waiting[asked.number]
-        reply: Message | None
         try:
-            reply = messages.decode_reply(body)
+            reply: Message | None = messages.decode_reply(body)
         except Refusal:
             reply = None
-        assert self._session
-        self._heard_at, self._session.silent = now, False
-        if self._trial and self._trial.relayed:
-            self._end_trial()
-        if self.down:
-            self.down, self._rejection, self._redial_s = False, None, REDIAL_S[0]
-        if asked.about and self._last_about.get(asked.about) is asked:
+        self._heard_at = now
+        if self.down or self._silent:
+            self._recover()
+        if self._last_about.get(asked.about) is asked:
             del self._last_about[asked.about]
         length, asked.body = len(asked.body), b""
         self._waiting_bytes -= length
         if not asked.patient:
             self.backlog -= 1
-            if asked.owed_at:
+            if owed_at := asked.owed_at:
                 self._owed -= 1
                 if asked.probes:
-                    self._round_trip.back_off(now - asked.owed_at)
+                    self._round_trip.back_off(now - owed_at)
                 elif not asked.resends and len(body) + length <= MAX_DATAGRAM_MESSAGE_BYTES:
-                    self._round_trip.add(now - asked.owed_at)
-        if type(reply) is not Refused:
-            self._host.budget.earn()
+                    self._round_trip.add(now - owed_at)
+        self._budget.answers += type(reply) is not Refused
         if asked.reply_bytes:
-            self._host.downlink.window(asked).leave(asked, now, answered=True)
+            self._downlink.window(asked).leave(asked, now, answered=True)
         asked.on_reply(reply)
+
+    def on_silent(self, session: _Session) -> None:
+        self._silent |= session is self._session
+        if not session.relayed:
+            self.try_relay()
 
     def on_close(self, session: _Session, ending: Ending, refusal: Refused | None = None) -> None:
         if session is self._trial:
@@ -286,7 +282,7 @@ class Link:
         elif (
             ending is Ending.FORGOTTEN
             and all(asked.repeated < _MOST_REPEATS for asked in self._waiting.values())
-            and self._host.budget.take(budget.DIAL)
+            and self._budget.take(budget.DIAL)
         ):
             self._use(self._dial())
         else:
@@ -298,6 +294,12 @@ class Link:
 
     # ---- Sessions ----
 
+    def _recover(self) -> None:
+        if self._trial and self._trial.relayed:
+            self._end_trial()
+        self.down = self._silent = False
+        self._rejection, self._redial_s = None, REDIAL_S[0]
+
     def _start(self, asked: Request, now: float) -> None:
         session = self._ensure_session(now)
         if not session or (len(self._waiting) >= QUIET_REQUESTS and self._congested()):
@@ -307,7 +309,7 @@ class Link:
 
     def _fail(self, asked: Request, rejection: Refused | None = None) -> None:
         def report() -> None:
-            self._host.downlink.window(asked).leave(asked, self._now(), answered=False)
+            self._downlink.window(asked).leave(asked, self._now(), answered=False)
             asked.on_reply(rejection)
 
         asked.body = b""
@@ -317,6 +319,7 @@ class Link:
     def _ensure_session(self, now: float) -> _Session | None:
         session = self._session
         if session and session.number < _MOST_REQUESTS and (self._waiting or now < self._heard_at + IDLE_S):
+            session.good_until = self._heard_at + IDLE_S
             return session
         if self._closed or (not session and now < self._dial_at):
             return None
@@ -325,12 +328,11 @@ class Link:
         return self._session
 
     def _hand_over(self, session: _Session, asked: Request, now: float) -> None:
-        asked.number = session.number = session.number + 1
-        self._waiting[asked.number] = asked
+        asked.number = session.number = number = session.number + 1
+        session.waiting[number], after = asked, None
         self._waiting_bytes += len(asked.body)
-        after = None
-        if asked.about:
-            after, self._last_about[asked.about] = self._last_about.get(asked.about), asked
+        if about := asked.about:
+            after, self._last_about[about] = self._last_about.get(about), asked
         if session.channel.send(asked, after, now):
             self.on_left(asked, now)
 
@@ -382,9 +384,7 @@ class Link:
         if self._trial or not self._links or now < self._relay_at or not (relay := self._links.find_relay(self)):
             return
         trial = _Session(self, relayed=True)
-        if self._host.budget.take(2 * budget.DIAL) and (
-            channel := self._host.dial_through(relay, self.server.key, trial)
-        ):
+        if self._budget.take(2 * budget.DIAL) and (channel := self._host.dial_through(relay, self.server.key, trial)):
             trial.channel, self._trial = channel, trial
             self._relay_at, self._relay_s = now + self._relay_s, min(4 * self._relay_s, RELAY_S[1])
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import os
 from collections.abc import Callable
 from functools import partial
@@ -13,6 +14,7 @@ from tenfold.net import packets, tcp, udp
 from tenfold.net.answer import Answer, Route, Shelf
 from tenfold.net.channel import KEPT_S, Accept
 from tenfold.net.packets import (
+    AMPLIFICATION,
     CLOSE,
     DATAGRAM_BYTES,
     OPENING,
@@ -61,7 +63,7 @@ class Listener:
         self._shelves = Shelf(unfinished_bytes), Shelf(MAX_KEPT_REPLY_BYTES)
         self._sweeping = self._loop.call_later(_SWEEP_S, self._sweep)
         self._sockets = contextlib.ExitStack()
-        self.way_back: Callable[[udp.Address, bytes], Callable[[bytes], None]]
+        self.way_back: Callable[[bytes, bytes], udp.Send]
 
     async def listen(self, address: str) -> None:
         """On the same port for both TCP and UDP. Raises OSError."""
@@ -84,31 +86,26 @@ class Listener:
         for stream in list(self._strangers):
             stream.close()
 
-    def on_datagrams(self, data: bytes, address: udp.Address, called: bytes, waited_s: float) -> None:
-        """One datagram, or several full ones that came together."""
-        answer, _ = self._sessions.get(data[SESSION_ID], _NO_SESSION)
-        if len(data) > DATAGRAM_BYTES:
-            if not (answer and (packet := answer.keys.unseal_together(data))):
-                for datagram in udp.apart(data):
-                    self.on_datagrams(datagram, address, called, waited_s)
-                return
-        else:
-            packet = answer.keys.unseal(data) if answer else None
-        if not (answer and packet and packet.epoch == answer.epoch and answer.is_proved):
-            answer = self._find(data, packet, self.way_back(address, called))
-            if not answer:
-                return
-        route = answer.route
-        answer.heard_at, answer.waited_s = (now := self._now()), waited_s
-        if not route or route.address != address or now >= route.until:
-            period = now // _COOKIE_S
-            cookies = self._cookie(address[0], period), self._cookie(address[0], period - 1)
-            answer.use_route(route := Route(address, cookies, (period + 1) * _COOKIE_S, self.way_back(address, called)))
-        route.note(len(data), packet.cookie if packet else 0)
-        if packet:
-            answer.receive(packet, answer.datagrams)
-        else:
-            answer.welcome(answer.datagrams)
+    def on_datagrams(self, arrivals: list[udp.Arrival]) -> None:
+        for data, address, called, waited_s in arrivals:
+            answer, _ = self._sessions.get(data[SESSION_ID], _NO_SESSION)
+            packet = answer.keys.unseal_datagrams(data) if answer else None
+            if not packet and len(data) > DATAGRAM_BYTES:
+                self.on_datagrams([(datagram, address, called, waited_s) for datagram in udp.apart(data)])
+                continue
+            if not (answer and packet and packet.epoch == answer.epoch and answer.is_proved):
+                answer = self._find(data, packet, self.way_back(address, called))
+                if not answer:
+                    continue
+            route = answer.route
+            answer.heard_at, answer.waited_s = (now := self._now()), waited_s
+            if not route or route.address != address or now >= route.until:
+                answer.use_route(route := self._route(address, called, now))
+            route.allowed_bytes += math.inf if packet and packet.cookie in route.cookies else AMPLIFICATION * len(data)
+            if packet:
+                answer.receive(packet, answer.datagrams)
+            else:
+                answer.welcome(answer.datagrams)
 
     def adopt(self, stream: Stream) -> Stream:
         if len(self._strangers) >= MAX_STRANGERS:
@@ -166,7 +163,7 @@ class Listener:
             answer.use_stream(None)
         stream.close()
 
-    def _find(self, data: bytes | memoryview, packet: Packet | None, reply: Callable[[bytes], None]) -> Answer | None:
+    def _find(self, data: bytes | memoryview, packet: Packet | None, reply: udp.Send) -> Answer | None:
         """The session that this opens or belongs to. `packet` is what the session of its id made of it."""
         if len(data) < OVERHEAD_BYTES:
             return None
@@ -185,7 +182,7 @@ class Listener:
             del self._unproved[answer]
         return answer
 
-    def _open(self, opening: bytes, reply: Callable[[bytes], None]) -> Answer | None:
+    def _open(self, opening: bytes, reply: udp.Send) -> Answer | None:
         if len(opening) > DATAGRAM_BYTES or not (unsealed := packets.unseal_opening(self._private_key, opening)):
             return None
         secret, hello = unsealed
@@ -208,6 +205,11 @@ class Listener:
         if isinstance(stream := answer.stream.carrier, Stream):
             self._drop(stream)
         self._loop.call_soon(answer.receiver.on_close)
+
+    def _route(self, address: bytes, called: bytes, now: float) -> Route:
+        host, period = udp.host_of(address), now // _COOKIE_S
+        cookies = self._cookie(host, period), self._cookie(host, period - 1)
+        return Route(address, cookies, (period + 1) * _COOKIE_S, self.way_back(address, called))
 
     def _cookie(self, host: str, period: float) -> int:
         about = f"{host} {period}".encode()

@@ -9,9 +9,7 @@ repeats a nonce nor takes the reply to its other self's request for its own.
 """
 
 import functools
-import os
-import struct
-from typing import Final, NamedTuple
+from typing import Final
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
@@ -21,6 +19,8 @@ from nacl import bindings
 from nacl.exceptions import CryptoError
 
 from tenfold.format.crypto import Signer, tagged_hash
+from tenfold.net import _packets
+from tenfold.net._packets import Packet as Packet
 
 DATAGRAM_BYTES = 1350
 """Small enough for PPPoE, IPv6 and most tunnels."""
@@ -53,56 +53,36 @@ RETEST_MARK = 0xFFFFFFFF
 
 ID_BYTES = 8
 SESSION_ID = slice(1, 1 + ID_BYTES)
-_HEAD = struct.Struct(f">B{ID_BYTES}sQQIQIHI12s")
-_HEAD_BYTES = _HEAD.size
-_OWN = struct.Struct(">HI12s")
-_SAME_BYTES = _HEAD_BYTES - _OWN.size
-"""The heads of a message's pieces differ only after this."""
-_NONCE_BYTES = 12
-OVERHEAD_BYTES = _HEAD_BYTES + 16
+OVERHEAD_BYTES = 75
 UNIT_BYTES = DATAGRAM_BYTES - OVERHEAD_BYTES
 """A message is cut only at multiples of this."""
+
+EVERY_UNIT = range(1 << 16)
 
 AMPLIFICATION = 3
 """An address that has not shown its cookie is sent at most this many times what has come from it."""
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _INFO = b"tenfold/1/opening"
+_ANY_BYTES = 1 << 29
 _KEY_BYTES = 32
 SECRET_BYTES = 2 * _KEY_BYTES
-
-
-class Packet(NamedTuple):
-    kind: int
-    session: bytes
-    epoch: int
-    """Drawn by the server as it accepts an opening. 0 until the caller has heard it."""
-    cookie: int
-    """The server's proof that it can reach the caller's address, which the caller shows again."""
-    number: int
-    tag: int
-    """Drawn by the caller for each request."""
-    length: int
-    """Of the whole message."""
-    first: int
-    """The unit at which the body begins."""
-    mark: int
-    nonce: bytes
-    body: bytes
-
-
-_new = tuple.__new__
 
 
 class Keys:
     """One end's keys for one session."""
 
-    __slots__ = ("_decrypt", "_encrypt", "session")
+    __slots__ = ("_seal", "session", "unseal", "unseal_datagrams")
 
     def __init__(self, opening: bytes, secret: bytes, *, calling: bool) -> None:
         self.session = opening[SESSION_ID]
         forth, back = AESGCM(secret[:_KEY_BYTES]), AESGCM(secret[_KEY_BYTES:])
-        self._encrypt, self._decrypt = (forth.encrypt, back.decrypt) if calling else (back.encrypt, forth.decrypt)
+        own, other = (forth, back) if calling else (back, forth)
+        self._seal = own.encrypt_into
+        self.unseal = functools.partial(_packets.unseal, other.decrypt_into, InvalidTag, False)
+        """None unless the other end sealed it."""
+        self.unseal_datagrams = functools.partial(_packets.unseal, other.decrypt_into, InvalidTag, True)
+        """The same for one datagram, or as one piece for several that follow each other in one message."""
 
     def seal(
         self,
@@ -116,50 +96,26 @@ class Keys:
         first: int = 0,
         mark: int = 0,
     ) -> bytes:
-        nonce = os.urandom(_NONCE_BYTES)
-        head = _HEAD.pack(kind, self.session, epoch, cookie, number, tag, length, first, mark, nonce)
-        return head + self._encrypt(nonce, body, head)
+        head = kind, epoch, cookie, number, tag, length, first, mark
+        return _packets.seal(self._seal, self.session, *head, body, 0, _ANY_BYTES, _ANY_BYTES)
 
-    def datagrams(self, epoch: int, cookie: int, number: int, tag: int, body: bytes, units: range, mark: int) -> bytes:
-        """These units of a message, each in a packet of its own, end to end. The last has the mark."""
-        parts: list[bytes] = []
-        nonces, length = os.urandom(_NONCE_BYTES * len(units)), len(body)
-        for unit in units:
-            nonce, nonces, at = nonces[:_NONCE_BYTES], nonces[_NONCE_BYTES:], unit * UNIT_BYTES
-            head = _HEAD.pack(
-                PIECE, self.session, epoch, cookie, number, tag, length, unit, 0 if nonces else mark, nonce
-            )
-            parts += head, self._encrypt(nonce, body[at : at + UNIT_BYTES], head)
-        return b"".join(parts)
-
-    def piece(self, epoch: int, cookie: int, number: int, tag: int, body: bytes, units: range, mark: int) -> bytes:
-        """The same in one packet, for a stream."""
-        part, nonce = memoryview(body)[units.start * UNIT_BYTES : units.stop * UNIT_BYTES], os.urandom(_NONCE_BYTES)
-        head = _HEAD.pack(PIECE, self.session, epoch, cookie, number, tag, len(body), units.start, mark, nonce)
-        return head + self._encrypt(nonce, part, head)
-
-    def unseal(self, data: bytes | memoryview) -> Packet | None:
-        """None unless the other end sealed it."""
-        try:
-            head = _HEAD.unpack_from(data)
-            return _new(Packet, (*head, self._decrypt(head[-1], data[_HEAD_BYTES:], data[:_HEAD_BYTES])))
-        except (struct.error, InvalidTag):
-            return None
-
-    def unseal_together(self, data: bytes) -> Packet | None:
-        """What `datagrams` made, as one piece. None for anything else, such as datagrams of several messages."""
-        bodies, same = list[bytes](), data[:_SAME_BYTES]
-        try:
-            first = _HEAD.unpack_from(data)
-            for at in range(0, len(data), DATAGRAM_BYTES):
-                head = data[at : at + _HEAD_BYTES]
-                unit, mark, nonce = _OWN.unpack(head.removeprefix(same))
-                if unit != first[7] + len(bodies):
-                    return None
-                bodies.append(self._decrypt(nonce, data[at + _HEAD_BYTES : at + DATAGRAM_BYTES], head))
-        except (struct.error, InvalidTag):
-            return None
-        return _new(Packet, (*first[:8], mark, nonce, b"".join(bodies))) if first[0] == PIECE else None
+    def pieces(
+        self,
+        epoch: int,
+        cookie: int,
+        number: int,
+        tag: int,
+        body: bytes,
+        units: range = EVERY_UNIT,
+        mark: int = 0,
+        by_stream: bool = False,
+    ) -> bytes:
+        """These units of a message: in one packet, or each in a datagram, end to end. The last has the mark."""
+        first = units.start
+        return _packets.seal(
+            self._seal, self.session, PIECE, epoch, cookie, number, tag, len(body), first, mark,
+            body, first * UNIT_BYTES, units.stop * UNIT_BYTES, _ANY_BYTES if by_stream else UNIT_BYTES,
+        )  # fmt: skip
 
 
 def binding(server_key: bytes, secret: bytes) -> bytes:

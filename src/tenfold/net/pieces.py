@@ -39,6 +39,9 @@ class Outgoing(Struct, eq=False):
     def last_unit(self) -> int:
         return 1 << (units_in(len(self.body)) - 1)
 
+    def length_of(self, units: int) -> int:
+        return len(self.body) if units == ALL else min(len(self.body), units.bit_count() * UNIT_BYTES)
+
     def lacking(self, have: bytes) -> int:
         return self.whole & ~int.from_bytes(have, "little")
 

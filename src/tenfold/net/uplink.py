@@ -12,7 +12,7 @@ from typing import Protocol
 
 from tenfold.net.cap import Cap
 from tenfold.net.pace import NEAR_S, Flight, Pace
-from tenfold.net.packets import DATAGRAM_BYTES, OVERHEAD_BYTES, RETEST_MARK, UNIT_BYTES, Packet
+from tenfold.net.packets import DATAGRAM_BYTES, EVERY_UNIT, OVERHEAD_BYTES, RETEST_MARK, UNIT_BYTES, Packet
 from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Outgoing
 
 MAX_PIECE_BYTES = 400 * UNIT_BYTES
@@ -27,14 +27,15 @@ _FLIGHT_S = 0.06
 """What is on its way may be a round trip's worth and this much more."""
 _MOST_FLIGHT_BYTES = 4 << 20
 _IP_BYTES = 28
-_IP_FACTOR = 1 + _IP_BYTES / DATAGRAM_BYTES
+_WIRE_FACTOR = (DATAGRAM_BYTES + _IP_BYTES) / UNIT_BYTES
+_ONE_DATAGRAM = DATAGRAM_BYTES + _IP_BYTES + OVERHEAD_BYTES + 1
 
 
 class Carrier(Protocol):
     reliable: bool
     """A stream, which loses nothing and takes packets of any size."""
 
-    def send(self, data: bytes) -> None:
+    def send(self, data: bytes, /) -> object:
         """One packet, or datagrams end to end that are all full but the last."""
 
     def unsent_bytes(self) -> int: ...
@@ -112,14 +113,10 @@ class Uplink:
 
     def send(self, path: Path, message: Outgoing, units: int, now: float, after: Outgoing | None = None) -> bool:
         """Whether these units left at once. If not, the owner hears when they have. They never overtake `after`."""
-        carrier, length = path.carrier, len(message.body)
+        carrier = path.carrier
         by_datagrams = carrier and not carrier.reliable
-        if by_datagrams and (
-            after not in path.small
-            if length <= UNIT_BYTES
-            else not self._datagrams and max(self._free_at - now, 0.0) + length / self.pace.line_bytes_s < _BURST_S
-        ):
-            self.send_now(path, message, units, now)
+        if by_datagrams and after not in path.small and self.let_pass(message.length_of(units), now):
+            self._send_units(path, message, units, now)
             return True
         message.unsent = units & message.whole
         if message not in path:
@@ -137,22 +134,35 @@ class Uplink:
         waiting_bytes = sum(len(message.body) for _, message in self._datagrams) if self._datagrams else 0
         return waiting_bytes > self.pace.line_bytes_s * _MOST_OWED_S
 
+    def let_pass(self, length: float, now: float, *, anyway: bool = False) -> bool:
+        """Whether so many bytes may leave now as datagrams, past the queue. If so, they are taken to."""
+        length = length * _WIRE_FACTOR + OVERHEAD_BYTES
+        free_at = self._free_at if self._free_at > now else now
+        sent_at = free_at + length / self.pace.line_bytes_s
+        if not (anyway or length < _ONE_DATAGRAM) and (self._datagrams or sent_at > now + _BURST_S):
+            return False
+        if now < self._piece_at + _MAKING_WAY_S:
+            self._total += int(length)
+            self._paced_at = min(self._paced_at + length / self.pace.bytes_s, now + _MOST_OWED_S)
+        if free_at < now + _MOST_OWED_S:
+            self._free_at = sent_at
+        return True
+
     def send_now(self, path: Path, message: Outgoing, units: int, now: float) -> None:
         """Send datagrams past the queue."""
+        self.let_pass(message.length_of(units), now, anyway=True)
+        self._send_units(path, message, units, now)
+
+    def _send_units(self, path: Path, message: Outgoing, units: int, now: float) -> None:
         assert path.carrier
         if units == ALL:
-            data = path.owner.seal(path, message, range(-(-len(message.body) // UNIT_BYTES) or 1), 0)
+            data = path.owner.seal(path, message, EVERY_UNIT, 0)
         else:
             data, message.unsent = b"", units
             while message.unsent:
                 data += path.owner.seal(path, message, message.take(units.bit_count()), 0)
         path.carrier.send(data)
-        message.unsent, message.left_at, length = 0, now, len(data) * _IP_FACTOR
-        if now < self._piece_at + _MAKING_WAY_S:
-            self._total += int(length)
-            self._paced_at = min(self._paced_at + length / self.pace.bytes_s, now + _MOST_OWED_S)
-        if self._free_at < now + _MOST_OWED_S:
-            self._free_at = max(self._free_at, now) + length / self.pace.line_bytes_s
+        message.unsent, message.left_at = 0, now
 
     def open(self, path: Path) -> None:
         """The path now has a carrier for what has been waiting."""
