@@ -9,13 +9,13 @@ from tenfold.format.refusal import Reason
 from tenfold.net import budget
 from tenfold.net.link import Link
 from tenfold.peers.crowding import REFUSED_S
+from tenfold.peers.groups import Holders
 from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S, MOMENT_S, quorum_round_trip_s
 from tenfold.protocol.file.accounting import over_quota_numbers
 from tenfold.protocol.file.reading import LIARS, READ_QUORUM, WRITE_QUORUM
 from tenfold.protocol.file.witnesses import Witnesses
-from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import Look, Message, Refused, Stored
 
 _LASTING_REFUSALS = {
@@ -50,17 +50,18 @@ async def wait_for_room(peers: Peers, index: bytes, patience: Patience) -> None:
         await patience.wait_out_overload(budget.REQUEST)
 
 
-class Round:
+class Round(Witnesses):
     def __init__(self, peers: Peers, index: bytes) -> None:
+        self._view = partial(peers.groups.view, index)
+        super().__init__(view := self._view())
         self.peers = peers
         self.index = index
-        self.holders = peers.groups.holders(index)
+        self.holders = Holders(view.stamp, view.bidders)
         self.pending: dict[bytes, int] = {}
         """How many replies each server owes. One that has bid for a second slot is asked for both."""
         self.replies: dict[bytes, Message] = {}
         self.signal = Signal()
         self.started_at = peers.host.now()
-        self._witnesses = Witnesses(peers.groups.view(index))
         self._shed: set[bytes] = set()
 
     def expect(self, key: bytes) -> Link:
@@ -77,18 +78,17 @@ class Round:
         if owed := self.pending.pop(key) - 1:
             self.pending[key] = owed
         if reply:
-            self.replies[key] = reply
-            if is_shed(reply):
+            self.replies[key], peers = reply, self.peers
+            if type(reply) is Stored:
+                peers.crowding.note(key, overloaded=reply.overloaded)
+            elif is_shed(reply):
                 self._shed.add(key)
-                self.peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
-            if isinstance(reply, Stored):
-                self.peers.crowding.note(key, overloaded=reply.overloaded)
+                peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
             agrees = self.agrees(key, reply)
-            standing: Standing | None = getattr(reply, "standing", None)
-            if standing:
-                self.peers.groups.learn(self.index, key, standing)
+            if standing := getattr(reply, "standing", None):
+                peers.groups.learn(self.index, key, standing)
                 if agrees:
-                    self._witnesses.add(key, standing, self.peers.groups.view(self.index))
+                    self.add(key, standing, self._view)
         self.signal.check()
 
     def agrees(self, key: bytes, reply: Message) -> bool:
@@ -101,29 +101,13 @@ class Round:
         return len(self._shed)
 
     @property
-    def counted(self) -> dict[bytes, Standing]:
-        return self._witnesses.counted
-
-    @property
-    def complete(self) -> bool:
-        return self._witnesses.complete
-
-    @property
-    def least_sequence(self) -> int:
-        return self._witnesses.least_sequence
-
-    @property
     def hopeless(self) -> bool:
         return len(self.counted) + len(self.pending) < WRITE_QUORUM or self.misaddressed
 
     @property
     def misaddressed(self) -> bool:
         """Some of those asked have been replaced, most likely because they no longer answer."""
-        return (
-            not self.complete
-            and len(self.replies) >= READ_QUORUM
-            and self.peers.groups.holders(self.index).servers != self.holders.servers
-        )
+        return not self.complete and len(self.replies) >= READ_QUORUM and self._view().bidders != self.holders.servers
 
     def expects_more(self) -> bool:
         return any(self.peers.link(key).silent_s() < LATE_S for key in self.pending)

@@ -4,6 +4,8 @@ A *witness* is a holder that has caught up since it started. It counts only in i
 witnesses that know of no higher bid for that slot. Equal stamps show that. `membership/quorum.py` has the argument.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from tenfold.protocol.file.reading import WRITE_QUORUM
@@ -15,25 +17,23 @@ class Witnesses:
     def __init__(self, asked_with: View) -> None:
         self.counted: dict[bytes, Standing] = {}
         """The largest set that said yes under one view."""
+        self.complete = False
         self._asked_with = asked_with
         self._by_stamp: dict[int, dict[bytes, Standing]] = {}
-
-    @property
-    def complete(self) -> bool:
-        return len(self.counted) >= WRITE_QUORUM
 
     @property
     def least_sequence(self) -> int:
         """They vouch for no version below this number."""
         return eras.least_sequence(self._asked_with, self.counted.values())
 
-    def add(self, key: bytes, standing: Standing, known: View) -> None:
-        """A server has said yes. `known` is the highest view that has been believed so far."""
+    def add(self, key: bytes, standing: Standing, known: Callable[[], View]) -> None:
+        """A server has said yes. `known` gives the highest view that has been believed so far."""
         if standing.witness and standing.slot >= 0 and self._asked_with.bidders[standing.slot] == key:
             same = self._by_stamp.setdefault(standing.stamp, {})
             same[key] = standing
-            across = self._across_views(known) if len(self._by_stamp) > 1 else {}
-            self.counted = max(self.counted, same, across, key=len)
+            if len(self._by_stamp) > 1:
+                same = max(self.counted, same, self._across_views(known()), key=len)
+            self.counted, self.complete = same, len(same) >= WRITE_QUORUM
 
     def _across_views(self, known: View) -> dict[bytes, Standing]:
         """Bids for other slots do not matter. If they did, one holder that kept bidding would stop every save."""
