@@ -38,6 +38,7 @@ async def cut_off(request, shared_grid, port):
     """A client that cannot reach four of the ten servers, and its peers."""
     device = load_device(shared_grid.home)
     with socket.socket() as nowhere, socket.socket(type=socket.SOCK_DGRAM) as deaf:
+        nowhere.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)  # An earlier test's streams may linger there.
         nowhere.bind(("127.0.0.1", port))
         if request.param == "unanswered":
             nowhere.listen()
