@@ -16,9 +16,9 @@ from collections import deque
 
 from tenfold.format.refusal import Refusal
 from tenfold.net import budget, packets, udp
-from tenfold.net.calls import Calls
+from tenfold.net.calls import Calls, Need
 from tenfold.net.carriers import STREAM_S, Carriers, Ways
-from tenfold.net.channel import BEARABLE_LOSS, Caller, Ending, Request
+from tenfold.net.channel import BEARABLE_LOSS, COOKIE_S, Caller, Ending, Request
 from tenfold.net.hello import new_session
 from tenfold.net.packets import (
     CLOSE,
@@ -76,8 +76,10 @@ class Call:
         self._weight = self._epoch = self._reopenings = self._unreturned = 0
         self._cookie: int | None = None
         """The last that came in this session. Packets on a stream have none."""
-        self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         self._began_at = self._now()
+        if self._began_at > self._known.cookie_at + COOKIE_S:
+            self._known.cookie = 0
+        self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
         self._returned_at = self._reopen_at = self._probed_at = -math.inf
         self._silent_gap_s = 0.0
         self._closed = self._refused = self._takes_told = False
@@ -280,7 +282,7 @@ class Call:
             self._end_silence(now)
         if path is carriers.datagrams:
             known.cookie, self._cookie = packet.cookie, packet.cookie or None
-            known.endpoint, self._refused = carriers.endpoint, False
+            known.cookie_at, known.endpoint, self._refused = now, carriers.endpoint, False
         else:
             carriers.note_stream_answer()
             if not known.needs_stream and self._do_datagrams_fail(now):
@@ -314,6 +316,13 @@ class Call:
     def on_outage_end(self, now: float) -> None:
         if self._silent_gap_s >= _SILENT_GAP_S / 4:
             self._end_silence(now)
+
+    def on_new_port(self, now: float) -> None:
+        """The server would send what it holds to the old one."""
+        for request in self._requests.values():
+            if request.weight and request.arrived:
+                request.due_at = now
+                self._calls.wake(self, now)
 
     def _unknown(self, path: Path, now: float) -> None:
         """Before the welcome, the opening has been lost or overtaken. Each piece behind it gets this answer."""
@@ -442,7 +451,7 @@ class Call:
         """A server that did not answer the last probe gets only one, after twice as long."""
         carriers = self._carriers
         if stuck := [request.sent_at for request in due if self._is_stuck(request, now)]:
-            self._calls.doubt_socket(min(stuck) + self.least_s)
+            self._calls.doubt_socket(min(stuck))
         if stuck or self._is_unopened(now):
             self._try_stream()
             self._caller.on_silent()
@@ -531,8 +540,9 @@ class Call:
             path.carrier.send(self._opening)
             self._pad()
 
-    def uses(self, path: Path) -> bool:
-        return not self._epoch or any(request.path is path for request in self._requests.values())
+    def need(self, path: Path) -> Need:
+        patience = [request.patient for request in self._requests.values() if request.path is path]
+        return Need.URGENT if not (self._epoch and all(patience)) else Need.PATIENT if patience else Need.NONE
 
     def leave(self, path: Path) -> None:
         was_stream = path is not self._carriers.datagrams
@@ -546,7 +556,8 @@ class Call:
             self._move_to_stream(request)
 
     def on_unreachable(self, *, only_stream: bool) -> None:
-        if not only_stream or self.uses(self._carriers.stream):
+        self._known.needs_stream &= not only_stream
+        if not only_stream or self.need(self._carriers.stream):
             self._end(Ending.UNREACHABLE)
 
     def _end(self, ending: Ending) -> None:

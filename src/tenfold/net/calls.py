@@ -5,6 +5,7 @@ So talking to 900 servers takes no more ports or descriptors than talking to a f
 
 import asyncio
 import contextlib
+import enum
 import math
 import random
 from typing import Protocol
@@ -19,6 +20,8 @@ from tenfold.net.uplink import Uplink
 MOST_STREAMS = 512
 _ROOM_POLL_S = 0.02
 _TIMER_SLACK_S = 0.005
+_SUSPENDED_S = 1.0
+"""The event loop's timers stand still while the machine sleeps, so one that is this late is set again."""
 _OUTAGE_S = 0.4
 _NETWORK_LOSSES = 20.0
 """More than three poor servers can cause. Beyond it every session tries a stream."""
@@ -36,10 +39,20 @@ class Member(Protocol):
 
     def on_outage_end(self, now: float) -> None: ...
 
+    def on_new_port(self, now: float) -> None: ...
+
+
+class Need(enum.IntEnum):
+    """Of a stream."""
+
+    NONE = 0
+    PATIENT = 1
+    URGENT = 2
+
 
 class StreamUser(Protocol):
-    def idle_since(self) -> float:
-        """Infinity while its stream is in use."""
+    def need(self) -> tuple[Need, float]:
+        """And when its server was last heard."""
 
     def drop_stream(self) -> None: ...
 
@@ -64,7 +77,6 @@ class Calls:
         self._timer_at = math.inf
         self._streams: dict[StreamUser, None] = {}
         self._most_streams = min(MOST_STREAMS, system.most_descriptors() // 4)
-        self._entering = asyncio.Lock()
 
     def join(self, session: bytes, member: Member) -> None:
         self._members[session] = member
@@ -95,6 +107,8 @@ class Calls:
             for socket in self._sockets.values():
                 with contextlib.suppress(OSError):
                     socket.renew()
+            for member in list(self._waking):
+                member.on_new_port(self._opened_at)
 
     def on_data(self, arrivals: list[udp.Arrival]) -> None:
         now = self._now()
@@ -123,6 +137,8 @@ class Calls:
             member.wake_at, self._waking[member] = time_s, None
             if time_s < self._timer_at - _TIMER_SLACK_S:
                 self._set_timer(time_s)
+        if -math.inf < self._timer_at < self._now() - _SUSPENDED_S:
+            self._set_timer(self._now())
 
     def rest(self, member: Member) -> None:
         member.wake_at = math.inf
@@ -138,10 +154,11 @@ class Calls:
             self._timer = asyncio.get_running_loop().call_later(max(time_s - self._now(), 0.001), self._tick)
 
     def _tick(self) -> None:
-        for socket in list(self._sockets.values()):
-            socket.read()  # If this process is behind, the replies may be here already.
-        now, self._timer_at = self._now(), -math.inf
+        self._timer_at = -math.inf
         try:
+            for socket in list(self._sockets.values()):
+                socket.read()  # If this process is behind, the replies may be here already.
+            now = self._now()
             for member in [member for member in self._waking if member.wake_at <= now]:
                 member.wake_at = math.inf
                 self._waking.pop(member, None)
@@ -152,15 +169,14 @@ class Calls:
     # ---- Streams ----
 
     async def take_stream(self, user: StreamUser) -> None:
-        """Wait for room, which the stream that has been idle for longest gives up."""
-        async with self._entering:
-            while len(self._streams) >= self._most_streams:
-                oldest = min(self._streams, key=lambda other: other.idle_since())
-                if oldest.idle_since() < math.inf:
-                    oldest.drop_stream()
-                else:
-                    await asyncio.sleep(_ROOM_POLL_S)
-            self._streams[user] = None
+        """Wait for room, which the stream that is needed least gives up."""
+        while len(self._streams) >= self._most_streams:
+            least = min(self._streams, key=lambda other: other.need())
+            if least.need()[0] < max(user.need()[0], Need.PATIENT):
+                least.drop_stream()
+            else:
+                await asyncio.sleep(_ROOM_POLL_S)
+        self._streams[user] = None
 
     def free_stream(self, user: StreamUser) -> None:
         self._streams.pop(user, None)

@@ -5,7 +5,7 @@ import math
 from collections.abc import Awaitable
 from typing import Protocol
 
-from tenfold.net.calls import Calls
+from tenfold.net.calls import Calls, Need
 from tenfold.net.names import Endpoint
 from tenfold.net.tcp import Stream, ignore
 from tenfold.net.udp import Send
@@ -34,7 +34,7 @@ class Session(Owner, Protocol):
 
     def on_refused(self) -> None: ...
 
-    def uses(self, path: Path) -> bool: ...
+    def need(self, path: Path) -> Need: ...
 
     def leave(self, path: Path) -> None:
         """What is on this path must go on by the stream."""
@@ -68,7 +68,7 @@ class Carriers:
         self._stream_s = STREAM_S
         self._dialling: asyncio.Task[None] | None = None
         self._resolving: asyncio.Future[Endpoint] | None = None
-        self._closed = False
+        self._closed = self._is_connecting = False
 
     @property
     def has_stream(self) -> bool:
@@ -97,8 +97,8 @@ class Carriers:
             self._stream_s *= 2
             self.drop_stream()
 
-    def idle_since(self) -> float:
-        return self._session.heard_at if self.stream.carrier and not self._session.uses(self.stream) else math.inf
+    def need(self) -> tuple[Need, float]:
+        return Need.URGENT if self._is_connecting else self._session.need(self.stream), self._session.heard_at
 
     def drop_stream(self) -> None:
         self._close_path(old := self.stream)
@@ -137,16 +137,16 @@ class Carriers:
 
     async def _open_stream(self) -> None:
         await self._calls.take_stream(self)
-        dialled_at = self._uplink.now()
+        dialled_at, self._is_connecting = self._uplink.now(), True
         self._wanted_since = min(self._wanted_since, dialled_at)
         try:
             stream = await self._ways.stream()
         except OSError:
             self._calls.free_stream(self)
-            self._dialling, self._wanted_since = None, math.inf
+            self._dialling, self._is_connecting, self._wanted_since = None, False, math.inf
             self._session.on_unreachable(only_stream=self._session.heard_at >= dialled_at)
             return
-        self._dialling = None
+        self._dialling, self._is_connecting = None, False
         stream.on_packet, stream.on_end = self._session.on_stream_packet, self._on_stream_end
         self._open(self.stream, stream)
         # Datagrams may work again, or at the address of the name that has just worked.

@@ -20,6 +20,8 @@ IDLE_S = 45.0
 """A caller does not use a session again after so long a silence."""
 KEPT_S = 60.0
 """A server keeps a session until it has been silent for this long."""
+COOKIE_S = 1800
+"""A cookie is good for once to twice this. Whoever once had an address cannot have replies sent there for ever."""
 BEARABLE_LOSS = 0.08
 _SERVER_LOSSES = 4.0
 _RETEST_S = (1.0, 60.0)
@@ -97,7 +99,7 @@ class Acquaintance:
 
     def __init__(self) -> None:
         self.round_trip = RoundTrip()
-        self.cookie = 0
+        self.cookie, self.cookie_at = 0, 0.0
         self.endpoint: Endpoint | None = None
         self.losses = Losses(_SERVER_LOSSES)
         self.needs_stream = False

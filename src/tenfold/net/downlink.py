@@ -28,6 +28,7 @@ _GROWTH = 1 / 8
 _MOST_BYTES = 256 << 20
 _PASSING_BYTES_S = 20_000
 """A request may pass one that has waited less than its own saving of bytes would take at this rate."""
+_IDLE_S = 0.375
 _REVIEW_S = 0.02
 
 
@@ -41,7 +42,7 @@ class Window:
         self._turns = asyncio.Lock()
         self._order = itertools.count()
         self._done_bytes = self._bad_bytes = 0
-        self._cut_at = 0.0
+        self._cut_at = self._answered_at = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     @property
@@ -73,6 +74,7 @@ class Window:
         length, (entered_at, round_trip) = request.reply_bytes, entry
         is_limit = 2 * self._inside_bytes > self.size_bytes
         self._inside_bytes -= length
+        self._answered_at = now if answered else self._answered_at
         if answered and entered_at > self._cut_at and (is_limit or self._done_bytes):
             delay_s = 0.0 if request.patient else now - entered_at - round_trip.least_s
             is_late = request.probes or delay_s > self._late_s
@@ -106,8 +108,10 @@ class Window:
     def _review(self) -> None:
         """A reply that is not coming takes no room on the line."""
         self._timer, now = None, self._now()
+        is_idle = now > max((self._answered_at, *(request.heard_at for request in self._inside))) + _IDLE_S
+        wait_s = _IDLE_S if is_idle else 1.5 * self._late_s
         for request, (entered_at, round_trip) in list(self._inside.items()):
-            if now > max(entered_at, request.heard_at) + round_trip.probe_s + 1.5 * self._late_s:
+            if now > max(entered_at, request.heard_at) + round_trip.probe_s + wait_s:
                 self.leave(request, now, answered=False)
         self._review_later()
 

@@ -159,7 +159,7 @@ class Link:
         """Send a request, which may be encoded already. `on_reply` is called once, later.
 
         A server may sit on a `patient` request without seeming slow. `reply_bytes` is about how much data the reply
-        will have. Requests `about` one file leave in order.
+        will have. Requests `about` one file leave in order, except that one with `reply_bytes` may be overtaken.
         """
         if not isinstance(request, bytes):
             if isinstance(request, Fetch):

@@ -12,7 +12,7 @@ from tenfold.format.crypto import Signer
 from tenfold.format.refusal import Refusal
 from tenfold.net import packets, tcp, udp
 from tenfold.net.answer import Answer, Route, Shelf
-from tenfold.net.channel import KEPT_S, Accept
+from tenfold.net.channel import COOKIE_S, KEPT_S, Accept
 from tenfold.net.packets import (
     AMPLIFICATION,
     CLOSE,
@@ -38,8 +38,6 @@ MAX_UNFINISHED_BYTES = 256 << 20
 MAX_KEPT_REPLY_BYTES = 16 << 20
 MAX_UNPROVED = 4096
 """Sessions that may be mere replays. The oldest makes way, so they cannot use up what their member is allowed."""
-_COOKIE_S = 1800
-"""A cookie is good for at most twice this. Whoever once had an address cannot have replies sent there for ever."""
 _UNSENT_BYTES = 256 << 10
 """A stream is not read while more than this waits to be written to it."""
 _SWEEP_S = 5.0
@@ -207,9 +205,9 @@ class Listener:
         self._loop.call_soon(answer.receiver.on_close)
 
     def _route(self, address: bytes, called: bytes, now: float) -> Route:
-        host, period = udp.host_of(address), now // _COOKIE_S
+        host, period = udp.host_of(address), now // COOKIE_S
         cookies = self._cookie(host, period), self._cookie(host, period - 1)
-        return Route(address, cookies, (period + 1) * _COOKIE_S, self.way_back(address, called))
+        return Route(address, cookies, (period + 1) * COOKIE_S, self.way_back(address, called))
 
     def _cookie(self, host: str, period: float) -> int:
         about = f"{host} {period}".encode()
