@@ -179,7 +179,7 @@ def test_a_fetched_file_has_its_directorys_group_and_no_privilege(a, team):
 
 def test_writes_to_a_memory_map_are_seen_although_they_leave_the_stamp_alone(a, team):
     with (a / "other").open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        memory[:] = b"first"
+        memory[:] = b"other"  # No change, so no sending syncs the page and makes the next write show.
         time.sleep(SETTLED_NS / 1e9)
         a.once()
         memory[:] = b"later"

@@ -17,6 +17,9 @@ from tenfold.client.directory.path import GridPath
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
 
+GATHER_S = 0.03
+"""While many steps run, a read waits this long for more questions. A lone step never waits."""
+
 
 class ElsewhereError(TenfoldError):
     def __init__(self) -> None:
@@ -59,7 +62,9 @@ class Share:
         return task
 
     async def _read(self, holder: Cap) -> dict[str, Entry | None]:
-        async with self._turns.setdefault(holder, asyncio.Lock()):
+        if (turn := self._turns.setdefault(holder, asyncio.Lock())).locked():
+            await asyncio.sleep(GATHER_S)
+        async with turn:
             names = list({*self._next.pop(holder)[0]})
             try:
                 return dict(zip(names, await self._grid.directory(holder).get_each(names), strict=True))
