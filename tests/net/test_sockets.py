@@ -10,6 +10,7 @@ import sys
 import pytest
 import uvloop
 
+from tenfold.grid import ports
 from tenfold.net import udp
 from tenfold.net.host import Host
 from tenfold.net.link import Link
@@ -24,8 +25,16 @@ def entry(port):
     return ServerEntry(SERVER.key, f"127.0.0.1:{port}", 0, "")
 
 
+@pytest.fixture
+def closed_port(tmp_path, port):
+    """For UDP as well as TCP, and not one that the kernel may hand to another program's socket."""
+    reserved = ports.reserve_new(tmp_path / "other", 1)
+    yield reserved[0]
+    ports.release(tmp_path / "other", reserved)
+
+
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run])
-def test_a_closed_port_is_known_at_once_and_harms_no_other_call(run, port, unused_tcp_port):
+def test_a_closed_port_is_known_at_once_and_harms_no_other_call(run, port, closed_port):
     async def main():
         host = Host()
         with (
@@ -33,7 +42,7 @@ def test_a_closed_port_is_known_at_once_and_harms_no_other_call(run, port, unuse
             contextlib.closing(Link(host, MEMBER, entry(port))) as live,
         ):
             for turn in range(20):
-                with contextlib.closing(Link(host, MEMBER, entry(unused_tcp_port))) as dead:
+                with contextlib.closing(Link(host, MEMBER, entry(closed_port))) as dead:
                     assert turn % 2 or not dead.connect()
                     replies = await asyncio.gather(dead.ask(REQUEST, 60), live.ask(REQUEST, 60))
                     assert replies == [None, messages.decode_reply(REQUEST)]
