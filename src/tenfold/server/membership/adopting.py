@@ -92,6 +92,7 @@ class Adoption:
             one
             for one in differences
             if any(_digest(theirs) not in (b"", _digest(one.own)) for theirs in one.theirs.values())
+            or (self._former and any(map(has_votes, one.theirs.values())))
         ]
         for at in range(0, len(news), MAX_STATES):
             batch = news[at : at + MAX_STATES]

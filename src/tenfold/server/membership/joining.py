@@ -37,7 +37,9 @@ async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | N
     return answers
 
 
-async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | None = None) -> Answers:
+async def publish(
+    seat: Seat, view: View, wanted: Callable[[Answers], bool] | None = None, also_awaited: Sequence[bytes] = ()
+) -> Answers:
     """Get the council to hold a view, and poll it afterwards. Returns the last answers of those that hold it.
 
     A server may record the view and then restart on an older disk. So it counts only if it answers two rounds
@@ -76,7 +78,7 @@ async def publish(seat: Seat, view: View, wanted: Callable[[Answers], bool] | No
         boots, holds = {key: seen.boot for key, seen in holding(answers).items()}, {}
         patience_s = OTHER_HOLDERS_S if wanted else 0.0
         # A holder whose slot another has bid for is most likely away.
-        awaited = set(seat.view.servers).intersection(seat.view.bidders)
+        awaited = set(seat.view.servers).intersection(seat.view.bidders).union(also_awaited)
         answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=awaited)
         if is_published(answers):
             seat.inform()
@@ -96,7 +98,9 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
         if seat.view.bids[slot].rank != term.rank:
             raise Setback("outbid")
 
-    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from)
+    # Unless it is being replaced for its absence, the slot's last holder has votes on twins to hand over.
+    former = [] if seat.invitation and seat.invitation.urgent else [seat.view.servers[slot]]
+    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from, former)
     check_highest()
     if _is_outdated(seat, slot, term.tenure):
         raise Setback("the generation has changed")
