@@ -27,9 +27,9 @@ that is saved next has to be built on the edit, and the full servers cannot take
 ## What I had missed
 
 - **The settling version is a version.** A synced folder at a full quota would have seen the grid's file change at
-  each refusal, and made a conflict copy; `if_version` would have failed on the retry. So it carries its base's id and
-  time, and members are shown those. Only `sequence` moves. Showing the old number too would have made `check` report
-  servers going back.
+  each refusal, and made a conflict copy; `if_version` would have failed on the retry. So it carries its base's time,
+  and the id of the last real change, which the synced folder, WebDAV and `if_version` go by. I first showed members that id as
+  the version's own. The audit rightly demands that an id means one number.
 - **Most attempts in vain are not refusals but stale standing claims.** Counting used to close them. Now the rival's
   saved version does, so a conflict still saves nothing.
 - **The first seven answers to the claim are too few.** If they include the three that kept the edit, the writer builds on

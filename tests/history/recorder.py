@@ -67,7 +67,7 @@ class RecordedFile:
         condition, options = {}, {}
         if if_read:
             stat, content = if_read
-            condition = {"if_version": _version_in(stat), "if_digest": digest_of(content)}
+            condition = {"if_version": (stat.sequence, stat.version), "if_digest": digest_of(content)}
             options = {"if_version": stat.version}
         with self._call(kind, offset=offset, data=data, **condition) as call:
             return _note(call, await getattr(self.file, kind)(*args, **options))
@@ -131,13 +131,8 @@ class RecordedFile:
 
 
 def _note(call, stat):
-    call.version, call.size = _version_in(stat), stat.size
+    call.version, call.size = (stat.sequence, stat.version), stat.size
     return stat
-
-
-def _version_in(stat):
-    """As the servers know it. One that only settled a failed edit shows members its base's id."""
-    return version_of(Header.parse(stat.header).version)
 
 
 def version_of(version):

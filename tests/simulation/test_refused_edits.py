@@ -110,7 +110,7 @@ async def test_a_refusal_that_cannot_be_settled_is_an_unknown_outcome_that_names
 
 
 @simulated(converges=False)
-async def test_a_refused_edit_leaves_the_version_and_the_time(world):
+async def test_a_refused_edit_does_not_count_as_a_change(world):
     """A synced folder or a conditional edit would otherwise find a conflict with nobody."""
     file = await world.device().create(bytes(CHUNK_BYTES))
     await set_quota(world, 0)
@@ -121,8 +121,12 @@ async def test_a_refused_edit_leaves_the_version_and_the_time(world):
         assert error.reason == Reason.OVER_QUOTA
     other = await world.device().open(file.cap)
     after = await other.stat()
-    assert (after.version, after.modified_ns, after.size) == (before.version, before.modified_ns, before.size)
-    assert (await other.write(0, b"L", await other.snapshot())).version != before.version
+    assert (after.last_change, after.modified_ns, after.size) == (before.version, before.modified_ns, before.size)
+    read = await other.snapshot()
+    assert (await outcome(other.append(b"x", read))).reason == Reason.OVER_QUOTA
+    changed = await other.write(0, b"L", read)
+    assert changed.last_change == changed.version
+    assert isinstance(await outcome(other.write(0, b"l", read)), ConflictError)
 
 
 @simulated()

@@ -129,8 +129,8 @@ class Header(Statement, frozen=True, gc=False):
         return unpack(self.raw[_SECTIONS_AT:-SIGNATURE_BYTES]).get(tag, b"") if self.tags else b""
 
     @property
-    def shown_id(self) -> bytes:
-        """The id that members see. A version that was saved only to settle a failed edit has that of its base."""
+    def last_change(self) -> bytes:
+        """Its own id, unless it was saved only to settle a failed edit: then that of the version that it repeats."""
         section = self.section(Tag.UNCHANGED)
         # The number tells the section from a copy of it, which release 0.3.0 puts into its next version.
         return (

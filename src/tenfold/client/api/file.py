@@ -453,8 +453,11 @@ def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Calla
         raise BadInputError("a version is the 64 hexadecimal digits that stat gives")
 
     def checked(draft: Draft) -> Awaitable[object]:
-        if draft.base.version != wanted:
-            raise ConflictError(f"the file has changed: it is now at version {draft.base.version}")
+        base = draft.base
+        # A version that only settled a failed edit stands for its parent, and for the one that last changed the file.
+        parent = draft.snapshot.header.parent.hex() if draft.snapshot and base.last_change != base.version else ""
+        if wanted not in (base.version, base.last_change, parent):
+            raise ConflictError(f"the file has changed: it is now at version {base.version}")
         return apply(draft)
 
     return checked

@@ -105,7 +105,7 @@ class _Inspection:
         bygone = not chosen.deleted and chosen.sequence < least_sequence(
             groups.view(inquiry.index), inquiry.counted.values()
         )
-        return Health(shares, servers, chosen.sequence, chosen.shown_id.hex(), chosen.deleted, damaged, bygone)
+        return Health(shares, servers, chosen.sequence, chosen.id.hex(), chosen.deleted, damaged, bygone)
 
     async def _candidates(self) -> list[Header]:
         """The versions that a read could return, newest first.
@@ -160,7 +160,7 @@ class _Inspection:
         newest = [copy for copy in copies[:TOTAL_SHARES] if copy[0].version == copies[0][0].version]
         for header, share in newest:
             if await self._gaps(key, header, share) == [] or offered:
-                return Holding(key.hex(), share, header.sequence, header.shown_id.hex())
+                return Holding(key.hex(), share, header.sequence, header.id.hex())
         return None
 
 

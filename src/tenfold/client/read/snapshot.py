@@ -43,9 +43,14 @@ class Stat:
         has_sections = self.header[:1] == _WITH_SECTIONS
         return len(Header.parse(self.header).section(Tag.CONFLICTS)) // NAME_BYTES if has_sections else 0
 
+    @property
+    def last_change(self) -> str:
+        """The same as `version`, except that a failed edit leaves it as it was."""
+        return Header.parse(self.header).last_change.hex() if self.header[:1] == _WITH_SECTIONS else self.version
+
     @classmethod
     def of(cls, header: Header) -> "Stat":
-        return cls(header.size, header.sequence, header.shown_id.hex(), 1000 * header.modified_us, header.raw)
+        return cls(header.size, header.sequence, header.id.hex(), 1000 * header.modified_us, header.raw)
 
 
 def check_place(offset: int, length: int | None = None) -> None:

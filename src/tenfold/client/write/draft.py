@@ -53,10 +53,10 @@ class Draft(ChunkDraft):
         """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
 
     def stand_for_base(self, sequence: int) -> None:
-        """For a draft without changes: members will see the base's id and time in the version with this number."""
+        """For a draft without changes: the version with this number says that it only repeats its base."""
         if self.snapshot and not (base := self.snapshot.header).deleted:
             self.modified_us = base.modified_us
-            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + base.shown_id
+            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + base.last_change
 
     def mark(self) -> Mark:
         changing = {"sections": self.sections.copy(), "whole": self.whole.copy(), "patches": self.patches.copy()}

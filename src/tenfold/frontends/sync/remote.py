@@ -218,7 +218,7 @@ class RemoteTree:
         if log_of(file):
             self._with_logs.add(identity)
         if not cap.directory:
-            changed = not before or before.version != stat.version
+            changed = not before or before.last_change != stat.last_change
         if self.stats.get(identity) is before:
             self.stats[identity] = stat
         else:
@@ -294,7 +294,7 @@ class RemoteTree:
         if was and identity not in self.stats:
             self.stats[identity] = Stat(0, 0, "" if was.content == UNKNOWN else was.content.decode())
             self._unchecked.add(identity)
-        version = self.stats[identity].version if identity in self.stats else ""
+        version = self.stats[identity].last_change if identity in self.stats else ""
         return node_of(entry, version, self._revivals.get(identity, was.revival if was else b""))
 
 

@@ -84,7 +84,7 @@ class Steps:
                 file, version = self._grid.file(entry.write_cap), step.remote.content.decode()
                 saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
-        await self._agree_on_save(step, entry, step.local, node_of(entry, saved.version, step.remote.revival))
+        await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
 
     async def _agree_on_save(self, step: Step, entry: Entry, sent: Local, saved: Remote) -> None:
         self._remote.announce(saved.identity)
@@ -112,7 +112,7 @@ class Steps:
                 file = self._grid.file(entry.write_cap)
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
-                    version = saved.version
+                    version = saved.last_change
         await check_holder()
         self._record.put({step.path: Synced(step.local, node_of(entry, version))})
 
@@ -224,7 +224,7 @@ class Steps:
                 # It was fetched between transactions if none is under way now, and it has not changed since.
                 await self._check.idle_on_grid(step.path, entry)
                 with self._remote.doubting(remote.identity):
-                    if (await self._grid.file(entry.cap).stat()).version != remote.content.decode():
+                    if (await self._grid.file(entry.cap).stat()).last_change != remote.content.decode():
                         raise ChangedError
             self._check.place(step)
             if mine:
@@ -253,7 +253,7 @@ class Steps:
                     async for part in parts:
                         await asyncio.to_thread(out.write, part)
                 node = await asyncio.to_thread(_finish, out, entry.modified_ns(snapshot.stat))
-            remote = node_of(entry, snapshot.stat.version, snapshot.header.section(Tag.REVIVAL))
+            remote = node_of(entry, snapshot.stat.last_change, snapshot.header.section(Tag.REVIVAL))
             self._remote.note(identity, snapshot.stat, remote.revival)
             return node, remote
 

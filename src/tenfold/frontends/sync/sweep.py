@@ -106,7 +106,9 @@ class Sweep:
         if cap and identity not in self._remote.failures:
             headers = await self._glance(cap)
             known = self._remote.stats.get(identity)
-            if known and any(new.sequence >= known.sequence and new.shown_id.hex() != known.version for new in headers):
+            if known and any(
+                new.sequence >= known.sequence and new.last_change.hex() != known.last_change for new in headers
+            ):
                 self._remote.suspect(identity, unannounced=True)
                 self._wake()
                 await asyncio.sleep(READ_REQUESTS * GAP_S)

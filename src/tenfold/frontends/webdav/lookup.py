@@ -47,7 +47,7 @@ class Lookup:
             with suppress(TenfoldError):
                 if trail[-1].cap == guess:
                     stat = await asked
-                    return trail, Info(trail[-1], stat.size, trail[-1].modified_ns(stat), stat.version)
+                    return trail, Info(trail[-1], stat.size, trail[-1].modified_ns(stat), stat.last_change)
             return trail, None
         finally:
             abandon([asked])

@@ -146,7 +146,7 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
         if self.environ["REQUEST_METHOD"] != "GET":
             return self.provider.grid.thread.run(self.describe)
         stat = self._reader.stat
-        return Info(self.entry, stat.size, self.entry.modified_ns(stat), stat.version)
+        return Info(self.entry, stat.size, self.entry.modified_ns(stat), stat.last_change)
 
     @cached_property
     def _reader(self) -> Reader:
@@ -194,7 +194,7 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
             file = self.provider.grid.open(self.provider.grid.thread.run(self._create))
             self.provider.note_made(self.path, file.cap)
             stat = file.twin.last_seen or file.stat()
-        self.info = Info(self.entry, stat.size, stat.modified_ns, stat.version)
+        self.info = Info(self.entry, stat.size, stat.modified_ns, stat.last_change)
 
     async def _create(self) -> Cap:
         holder, replace = self.trail[-2].write_cap, "HTTP_IF_NONE_MATCH" not in self.environ
