@@ -250,7 +250,8 @@ async def remove_unless_changed(holder: Directory, entry: Entry, version: str) -
     session, file = holder.session, holder.session.file(entry.write_cap)
 
     async def has_changed() -> bool:
-        return await presence(file) is Presence.EXISTS and bool(file.last_seen and file.last_seen.version != version)
+        now = file.last_seen if await presence(file) is Presence.EXISTS else None
+        return bool(now and version not in (now.version, now.last_change))
 
     async def here() -> Directory:
         return holder
