@@ -23,11 +23,10 @@ from tenfold.net.uplink import Uplink
 from tenfold.protocol.membership.roster import Identity, ServerEntry
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import PROTOCOL, Hashes
+from tests.net.parts import Pipe, Queue
 from tests.simulation.loop import Loop, Scheduler
 
 COOPERATIVE = Signer(bytes(32))
-QUEUE_S = 0.1
-SEGMENT_BYTES = 1448
 
 
 def wired(*, seeds=(0,), **options):
@@ -73,7 +72,7 @@ class Wire:
         """Streams and sockets of an earlier one carry nothing, as when the router has forgotten them."""
         self.reports_errors = False
         """Whether such a socket fails aloud, as when the machine has left its network."""
-        self._free_at = self._down_free_at = 0.0
+        self._up, self._down = Queue(mbit_s), Queue(mbit_s)
         self.servers = [FakeServer(self, rng.uniform(*trips_s)) for _ in range(servers)]
 
     def now(self):
@@ -87,24 +86,19 @@ class Wire:
 
     def climb(self, length, *, drops):
         """How long a packet takes to get through the household's uplink, or None if the queue is full."""
-        wait_s = max(0.0, self._free_at - self.now())
         self.sent["bytes"] += length
-        if drops and wait_s > QUEUE_S:
-            return None
-        self.waits_s.append(wait_s)
-        self._free_at = self.now() + wait_s + (length + 40) / self.bytes_s
-        return self._free_at - self.now()
+        self._up.bytes_s, wait_s = self.bytes_s, max(0.0, self._up.free_at - self.now())
+        if through_s := self._up.carry(length, self.now(), drops=drops):
+            self.waits_s.append(wait_s)
+        return through_s
 
     def descend(self, length, *, drops):
         """The same for the downlink, which has no limit unless one is given."""
         if not self.down_bytes_s:
             return 0.0
-        wait_s = max(0.0, self._down_free_at - self.now())
         self.sent["bytes down"] += length
-        if drops and wait_s > QUEUE_S:
-            return None
-        self._down_free_at = self.now() + wait_s + (length + 40) / self.down_bytes_s
-        return self._down_free_at - self.now()
+        self._down.bytes_s = self.down_bytes_s
+        return self._down.carry(length, self.now(), drops=drops)
 
     def datagram(self, delay_s, data, deliver):
         if self.udp and delay_s is not None and self.random.random() >= self.loss:
@@ -189,10 +183,9 @@ class _Ways:
         for _ in range(int(CONNECT_S)):
             if wire.tcp and server.up:
                 await asyncio.sleep(server.trip_s)
-                ends = Stream(), server.listener.adopt(Stream())
-                for end, other in ends, ends[::-1]:
-                    end.connection_made(_Pipe(wire, server, end, other, climbs=end is ends[0]))
-                return ends[0]
+                pipe = _Pipe(wire, server, Stream(), wire.climb)
+                pipe.join(_Pipe(wire, server, server.listener.adopt(Stream()), wire.descend))
+                return pipe.stream
             await asyncio.sleep(1)
         raise TimeoutError
 
@@ -241,42 +234,18 @@ class _Socket:
             self._on_data([(data, b"", b"", 0.0)])
 
 
-class _Pipe:
-    """One direction of a TCP connection."""
+class _Pipe(Pipe):
+    """It never recovers from an outage."""
 
-    def __init__(self, wire, server, end, other, *, climbs):
-        self._wire, self._server, self._end, self._other, self._climbs = wire, server, end, other, climbs
-        self._generation, self._arrives_at = wire.generation, 0.0
+    def __init__(self, wire, server, stream, line):
+        super().__init__(loop := asyncio.get_running_loop(), loop, stream, (server, 1))
+        self._wire, self._server, self._line, self._generation = wire, server, line, wire.generation
 
-    def writelines(self, pieces):
-        data = b"".join(pieces)
-        for at in range(0, len(data), SEGMENT_BYTES):
-            segment = data[at : at + SEGMENT_BYTES]
-            climb_s = (self._wire.climb if self._climbs else self._wire.descend)(len(segment), drops=False)
-            self._deliver(climb_s + self._server.trip_s * (self._wire.random.random() < self._wire.loss), segment)
+    def delay_s(self, length):
+        trips = 0.5 + (length and self._wire.random.random() < self._wire.loss)
+        return (length and self._line(length, drops=False)) + trips * self._server.trip_s
 
-    def abort(self):
-        asyncio.get_running_loop().call_soon(self._end.connection_lost, None)
-        self._deliver(0.0, None)
-
-    def _deliver(self, delay_s, segment):
-        self._arrives_at = max(self._arrives_at, self._wire.now() + delay_s + self._server.trip_s / 2) + 1e-7
-        asyncio.get_running_loop().call_later(self._arrives_at - self._wire.now(), self._arrive, segment)
-
-    def _arrive(self, segment):
+    def passes(self):
         if not (self._wire.tcp and self._server.up):
             self._generation = None
-        if self._generation == self._wire.generation and not self._other.closed:
-            self._other.data_received(segment) if segment else self._other.connection_lost(None)
-
-    def get_extra_info(self, name):
-        return self._server, 1
-
-    def get_write_buffer_size(self):
-        return 0
-
-    def set_write_buffer_limits(self, high, low):
-        pass
-
-    def is_closing(self):
-        return False
+        return self._generation == self._wire.generation

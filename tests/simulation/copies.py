@@ -20,8 +20,8 @@ from tests.simulation.world import World
 
 
 def run_schedule(seed):
-    world = World(seed)
-    return world, world.run(lambda world: Copies(world).run())
+    world = World(seed, packets=True)
+    return world, world.run(lambda world: Copies(world).play())
 
 
 class Turncoat(Liar):

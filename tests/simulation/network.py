@@ -1,6 +1,6 @@
 """A simulated network of sessions. Messages arrive in order, and loss shows as delay or as a lost session.
 
-What is below that, packets and probes, has a simulation of its own in tests/net/wire.py.
+Scripts can count on it message by message. `packets.py` has the network on which the product's own transport runs.
 """
 
 import asyncio
@@ -12,19 +12,17 @@ from tenfold.net.channel import KEPT_S, Ending
 from tenfold.net.hello import hello
 from tenfold.net.host import Host
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused, may_be_replayed
+from tests.net.parts import QUEUE_S, RETRANSMIT_S
 from tests.simulation.loop import Loop
 
 EPOCH_US = 1_800_000_000_000_000
-RETRANSMIT_S = 0.2
-QUEUE_S = 0.1
-"""How much a line's router buffers. TCP holds the rest back, each connection by itself."""
 PACKET_OVERHEAD = 1.05
 FRAME_OVERHEAD_BYTES = 100
 BINDING = bytes(32)
 
 
 class Line:
-    """One direction of a machine's line, which its busy connections share evenly."""
+    """One direction of a machine's line, which its busy connections share evenly. TCP holds back what the router cannot."""
 
     def __init__(self, mbit_s):
         self._bytes_s = mbit_s * 1e6 / 8
@@ -42,6 +40,8 @@ class Line:
 
 
 class Network:
+    line = Line
+
     def __init__(self, scheduler, rng):
         self.scheduler = scheduler
         self.random = rng
@@ -59,6 +59,12 @@ class Network:
         self.trace = hashlib.sha256()
         self.cut = set()
         self._stalled = []
+
+    def patches(self):
+        return []
+
+    def host_for(self, machine):
+        return SimHost(machine)
 
     def partition(self, sources, targets, *, one_way=False):
         for source in sources:
@@ -101,6 +107,7 @@ class Machine:
         self.network = network
         self.name = name
         self.address = f"{name}:1"
+        self.ip = "10.0.{}.{}".format(*divmod(len(network.machines), 256))
         self.latency_s = 0.0005
         """One way, to the middle of the network."""
         self.downlink = self.uplink = None
@@ -122,10 +129,10 @@ class Machine:
         return self.host is not None
 
     def set_line(self, down_mbit_s, up_mbit_s):
-        self.downlink, self.uplink = Line(down_mbit_s), Line(up_mbit_s)
+        self.downlink, self.uplink = self.network.line(down_mbit_s), self.network.line(up_mbit_s)
 
     def boot(self):
-        self.host = SimHost(self)
+        self.host = self.network.host_for(self)
         if not self.powered:
             self.powered = True
             self.network.retry()
@@ -133,12 +140,11 @@ class Machine:
     def kill(self, *, power=False):
         """End the process. After a power cut the machine is silent, so its peers notice nothing."""
         host, self.host = self.host, None
+        self.powered &= not power
         if host:
             host.loop.kill()
             for end in list(host.ends):
                 end.vanish()
-        if power:
-            self.powered = False
 
     def pause(self, *, suspend=False):
         if self.host:

@@ -15,6 +15,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.liars import LIES, Liar
 from tests.simulation.loop import KilledError, StuckError
 from tests.simulation.network import settle_at_home
+from tests.simulation.packets import POOR_PATHS, leaks
 from tests.simulation.staying import StayWatch
 from tests.simulation.storms import StormWatch
 from tests.simulation.world import World
@@ -22,14 +23,18 @@ from tests.simulation.world import World
 LONGEST_CALL_S = 600.0
 CRAMPED = 0.2
 MILD = 0.15
+ONE_RING = 0.15
+"""These keep the placement of the first release, as a grid does until its roster is next changed."""
+POOR = 0.2
+"""Before so many rounds, some routers begin to spoil datagrams. TCP works, so that excuses nothing and outlasts the calm."""
 AT_HOME_TRIP_S = 0.1
 """Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
 
 def run_schedule(seed, only=None):
-    """Returns the world and the violations. `only` names the one kind of fault to use."""
-    world = World(seed)
-    return world, world.run(lambda world: Schedule(world, only).run())
+    """Returns the world and the violations. `only` names the one kind of fault to use. Else odd seeds have packets."""
+    world = World(seed, packets=not only and seed % 2 == 1)
+    return world, world.run(lambda world: Schedule(world, only).play())
 
 
 class Schedule:
@@ -39,7 +44,7 @@ class Schedule:
         self.random = rng = world.random
         (self.server_count,) = rng.choices((10, 11, 12, 14, 16, 24), (72, 6, 4, 12, 4, 2))
         (world.group_bits,) = rng.choices((0, 1, 2, 16), (800, 180, 19, 1))
-        world.one_ring = bool(only) or world.group_bits < 2
+        world.one_ring = bool(only) or rng.random() < ONE_RING
         self.lying = only in ("outvote", "run_out_of_room") if only else rng.random() < 0.12
         if only == "replace_holders":
             self.server_count = 16
@@ -56,6 +61,14 @@ class Schedule:
         )
         self._busy = {}
         self._watchers = []
+        self._watching = []
+
+    async def play(self):
+        await self.run()
+        if self.world.packets:
+            self.world.found += await leaks(
+                self.world, [device for device in self.world.devices if device not in self._watching]
+            )
 
     async def run(self):
         world, rng = self.world, self.random
@@ -91,6 +104,7 @@ class Schedule:
             world.network.resets = rng.choice((0, 0, 0, 0.01))
         if rng.random() < 0.15:
             file = await world.device().open(files[0].cap)
+            self._watching.append(file.device)
             watching = file.watch(seen := [])
             watching.add_done_callback(lambda done: done.exception())
             self._watchers.append((watching, seen))
@@ -119,8 +133,15 @@ class Schedule:
             device.latency_s = 0.001
             device.set_line(100, 20)
 
+    def _spoil_datagrams(self, machines):
+        poor = {machine: self.random.choice(list(POOR_PATHS)) for machine in machines}
+        self.world.note(f"spoil datagrams: {poor}")
+        self.world.network.poor = {machine: POOR_PATHS[how] for machine, how in poor.items()}
+
     async def _round(self, devices, faults):
         rng = self.random
+        if self.world.packets and rng.random() < POOR:
+            self._spoil_datagrams(rng.sample(self.world.servers, rng.choice((0, 1, 4))) + devices[: rng.randint(1, 4)])
         for device in devices:
             if rng.random() < 0.85 and (device not in self._busy or self._busy[device].done()):
                 self._busy[device] = asyncio.create_task(self._work(device, self._busy.get(device)))

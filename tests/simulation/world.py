@@ -37,6 +37,7 @@ from tests.history.record import History, Violation
 from tests.simulation.loop import Loop, Scheduler, StuckError
 from tests.simulation.machines import SimDevice, SimServer
 from tests.simulation.network import Network
+from tests.simulation.packets import PacketNetwork
 from tests.simulation.taps import Observer, Rule
 
 COOPERATIVE = Signer(bytes(32))
@@ -58,7 +59,7 @@ class World:
     So a world has at most `2 ** group_bits` groups. Pass 16 for the product's own number.
     """
 
-    def __init__(self, seed, group_bits=1):
+    def __init__(self, seed, group_bits=1, *, packets=False):
         self.group_bits = group_bits
         self.one_ring = True
         """The placement of the first release, in which scripts can foresee the stand-ins."""
@@ -67,7 +68,9 @@ class World:
         self.random = random.Random(seed)
         self.scheduler = Scheduler()
         self.loop = Loop(self.scheduler, "the script")
-        self.network = Network(self.scheduler, random.Random(self.random.getrandbits(64)))
+        self.packets = packets
+        network = PacketNetwork if packets else Network
+        self.network = network(self.scheduler, random.Random(self.random.getrandbits(64)))
         self.network.taps.append(Observer(self))
         self.history = History(complete=True)
         self.servers = []
@@ -218,6 +221,8 @@ class World:
                 ),
                 mock.patch.multiple(logger, handlers=[handler], propagate=False),
             ):
+                for patch in self.network.patches():
+                    self.patches.enter_context(patch)
                 self.scheduler.run(self.loop.create_task(script(self)), LIMIT_S)
         except StuckError as error:
             self.found.append(Violation("stuck", str(error)))
@@ -248,7 +253,7 @@ class _LogHandler(logging.Handler):
                 loop.call_exception_handler({"exception": record.exc_info[1]})
 
 
-def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None):
+def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_bytes_s=None, packets=False):
     """Turn `async def test(world, ...)` into a test that runs once for each seed."""
 
     def decorate(script):
@@ -263,7 +268,7 @@ def simulated(servers=10, seeds=(0,), converges=True, group_bits=1, bandwidth_by
                     await world.converge()
 
             for seed in seeds:
-                world = World(seed, group_bits)
+                world = World(seed, group_bits, packets=packets)
                 try:
                     violations = world.run(whole)
                     assert not violations, "\n".join(map(str, violations))
