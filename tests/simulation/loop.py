@@ -209,6 +209,8 @@ class Loop(asyncio.AbstractEventLoop):
         # A task that failed in this very moment has callbacks waiting, which would have taken its exception.
         waiting = *self.scheduler.ready, *(self.held or ())
         awaited = {id(argument) for handle in waiting for argument in handle.args or ()}
+        # `gather` takes exceptions only once all of its tasks have ended.
+        awaited |= {id(child) for task in self._tasks for child in getattr(task._fut_waiter, "_children", ())}
         for task in self._tasks:
             if self.alive and task.done() and task._log_traceback and id(task) not in awaited:
                 self.call_exception_handler({"exception": task.exception()})

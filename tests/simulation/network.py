@@ -22,7 +22,7 @@ BINDING = bytes(32)
 
 
 class Line:
-    """One direction of a machine's line, which its busy connections share evenly. TCP holds back what the router cannot."""
+    """One direction of a machine's line, which its busy connections share evenly. TCP holds back the excess."""
 
     def __init__(self, mbit_s):
         self._bytes_s = mbit_s * 1e6 / 8

@@ -24,9 +24,9 @@ LONGEST_CALL_S = 600.0
 CRAMPED = 0.2
 MILD = 0.15
 ONE_RING = 0.15
-"""These keep the placement of the first release, as a grid does until its roster is next changed."""
+"""These keep the placement of the first release."""
 POOR = 0.2
-"""Before so many rounds, some routers begin to spoil datagrams. TCP works, so that excuses nothing and outlasts the calm."""
+"""Before so many rounds, some routers begin to spoil datagrams. TCP works, so that outlasts the calm."""
 AT_HOME_TRIP_S = 0.1
 """Schedules of this pace have hard disks and home lines: limited bandwidth, and round trips of 20 to 250 ms."""
 
