@@ -4,6 +4,21 @@
 
 enum { MAX_LEVEL = 40 };
 
+/* Raises a Refusal with the Reason of this name. */
+static PyObject *refuse(const char *name, const char *detail) {
+    PyObject *module = PyImport_ImportModule("tenfold.format.refusal");
+    PyObject *reasons = module ? PyObject_GetAttrString(module, "Reason") : NULL;
+    PyObject *reason = reasons ? PyObject_GetAttrString(reasons, name) : NULL;
+    PyObject *refusal = reason ? PyObject_CallMethod(module, "Refusal", "Ns", reason, detail) : NULL;
+    if (refusal) PyErr_SetObject((PyObject *)Py_TYPE(refusal), refusal);
+    Py_XDECREF(refusal);
+    Py_XDECREF(reasons);
+    Py_XDECREF(module);
+    return NULL;
+}
+
+static PyObject *refuse_length(void) { return refuse("BAD_PROOF", "the proof has the wrong length"); }
+
 static PyObject *new_node(int level, long long index) {
     PyObject *a = PyLong_FromLong(level), *b = PyLong_FromLongLong(index);
     PyObject *node = a && b ? PyTuple_Pack(2, a, b) : NULL;
@@ -23,21 +38,98 @@ static int widest(long long at, long long count) {
     return at && __builtin_ctzll(at) < level ? __builtin_ctzll(at) : level;
 }
 
-static PyObject *cover(PyObject *module, PyObject *args) {
-    long long at, count, end = 1LL << MAX_LEVEL;
-    if (!PyArg_ParseTuple(args, "LL|L", &at, &count, &end)) return NULL;
-    if (count > 0 && (!check_range(at) || !check_range(count))) return NULL;
-    PyObject *nodes = PyList_New(0);
-    while (nodes && count > 0 && at < end) {
-        int level = widest(at, count);
+static int height_of(long long chunks) { return chunks > 1 ? 64 - __builtin_clzll(chunks - 1) : 0; }
+
+static PyObject *height(PyObject *module, PyObject *argument) {
+    long long chunks = PyLong_AsLongLong(argument);
+    return PyErr_Occurred() ? NULL : PyLong_FromLong(height_of(chunks));
+}
+
+/* ---- Spans ---- */
+
+/* Returns 0 at the end and on an error, also an earlier one. */
+static int next_span(PyObject *spans, long long *first, long long *count) {
+    PyObject *span = PyErr_Occurred() ? NULL : PyIter_Next(spans);
+    int good = span && PyArg_Parse(span, "(LL)", first, count);
+    Py_XDECREF(span);
+    return good;
+}
+
+static PyObject *total(PyObject *module, PyObject *argument) {
+    long long first, count, sum = 0;
+    PyObject *spans = PyObject_GetIter(argument);
+    while (next_span(spans, &first, &count)) sum += count;
+    Py_XDECREF(spans);
+    return PyErr_Occurred() ? NULL : PyLong_FromLongLong(sum);
+}
+
+/* Reads the arguments (spans, chunks), and returns an iterator. */
+static PyObject *spans_in(PyObject *args, long long *chunks) {
+    PyObject *spans;
+    return PyArg_ParseTuple(args, "OL", &spans, chunks) && check_range(*chunks) ? PyObject_GetIter(spans) : NULL;
+}
+
+static PyObject *check_spans(PyObject *module, PyObject *args) {
+    long long chunks, first, count, at = 0;
+    PyObject *spans = spans_in(args, &chunks);
+    while (next_span(spans, &first, &count))
+        if (first < at || count < 1 || count > chunks - first)
+            refuse("MALFORMED", "chunks are out of order or outside the file");
+        else
+            at = first + count;
+    Py_XDECREF(spans);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+/* Appends the fewest nodes that cover the chunks from `at` up to `stop`, except those that start from `end` on. */
+static void add_cover(PyObject *nodes, long long at, long long stop, long long end) {
+    if (PyErr_Occurred() || at >= stop || !check_range(at) || !check_range(stop)) return;
+    for (int good = 1; good && at < stop && at < end;) {
+        int level = widest(at, stop - at);
         PyObject *node = new_node(level, at >> level);
-        if (!node || PyList_Append(nodes, node) < 0) Py_CLEAR(nodes);
+        good = node && PyList_Append(nodes, node) == 0;
         Py_XDECREF(node);
         at += 1LL << level;
-        count -= 1LL << level;
     }
+}
+
+static PyObject *finished(PyObject *nodes, PyObject *spans) {
+    Py_XDECREF(spans);
+    if (PyErr_Occurred()) Py_CLEAR(nodes);
     return nodes;
 }
+
+static PyObject *cover(PyObject *module, PyObject *args) {
+    long long at, count;
+    if (!PyArg_ParseTuple(args, "LL", &at, &count)) return NULL;
+    PyObject *nodes = PyList_New(0);
+    if (count > 0 && check_range(at) && check_range(count)) add_cover(nodes, at, at + count, at + count);
+    return finished(nodes, NULL);
+}
+
+static PyObject *inside(PyObject *module, PyObject *args) {
+    long long chunks, first, count, at = 0, stop = 0;
+    PyObject *spans = spans_in(args, &chunks), *nodes = spans ? PyList_New(0) : NULL;
+    if (!spans) return NULL;
+    while (next_span(spans, &first, &count) && check_range(first) && check_range(count)) {
+        if (first > stop) add_cover(nodes, at, stop, chunks), at = first;
+        stop = first + count < chunks ? first + count : chunks;
+    }
+    add_cover(nodes, at, stop, chunks);
+    return finished(nodes, spans);
+}
+
+static PyObject *around(PyObject *module, PyObject *args) {
+    long long chunks, first, count, at = 0;
+    PyObject *spans = spans_in(args, &chunks), *nodes = spans ? PyList_New(0) : NULL;
+    if (!spans) return NULL;
+    for (; next_span(spans, &first, &count) && check_range(first) && check_range(count); at = first + count)
+        add_cover(nodes, at, first, first);
+    add_cover(nodes, at, 1LL << height_of(chunks), chunks);
+    return finished(nodes, spans);
+}
+
+/* ---- Hashes ---- */
 
 static void hash_leaves(u8 *out, const u8 *leaves, int level) {
     u8 pair[2 * HASH];
@@ -66,19 +158,26 @@ static PyObject *cover_hashes(PyObject *module, PyObject *args) {
     return nodes;
 }
 
-static PyObject *pair_up(PyObject *module, PyObject *args) {
+static PyObject *unpack(PyObject *module, PyObject *args) {
     PyObject *nodes;
     const char *hashes;
     Py_ssize_t length;
-    if (!PyArg_ParseTuple(args, "O!y#", &PyTuple_Type, &nodes, &hashes, &length)) return NULL;
-    if (length != PyTuple_Size(nodes) * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
+    if (!PyArg_ParseTuple(args, "Oy#", &nodes, &hashes, &length)) return NULL;
+    if (length != PySequence_Size(nodes) * HASH) return PyErr_Occurred() ? NULL : refuse_length();
     PyObject *tiling = PyDict_New();
     for (Py_ssize_t i = 0; tiling && i < length / HASH; i++) {
         PyObject *value = PyBytes_FromStringAndSize(hashes + i * HASH, HASH);
-        if (!value || PyDict_SetItem(tiling, PyTuple_GetItem(nodes, i), value) < 0) Py_CLEAR(tiling);
+        PyObject *node = value ? PySequence_GetItem(nodes, i) : NULL;
+        if (!node || PyDict_SetItem(tiling, node, value) < 0) Py_CLEAR(tiling);
+        Py_XDECREF(node);
         Py_XDECREF(value);
     }
     return tiling;
+}
+
+static const u8 *read_hash(PyObject *value) {
+    if (PyBytes_Check(value) && PyBytes_Size(value) == HASH) return (const u8 *)PyBytes_AsString(value);
+    return PyErr_Format(PyExc_ValueError, "a hash has %d bytes", HASH), NULL;
 }
 
 static int hash_of(u8 *out, PyObject *tiling, int level, long long index, long long chunks) {
@@ -89,13 +188,10 @@ static int hash_of(u8 *out, PyObject *tiling, int level, long long index, long l
     u8 pair[2 * HASH];
     int good = 0;
     if (known) {
-        good = PyBytes_Check(known) && PyBytes_Size(known) == HASH;
-        if (good)
-            memcpy(out, PyBytes_AsString(known), HASH);
-        else
-            PyErr_Format(PyExc_ValueError, "a hash has %d bytes", HASH);
+        const u8 *value = read_hash(known);
+        if ((good = value != NULL)) memcpy(out, value, HASH);
     } else if (!level) {
-        if (!PyErr_Occurred()) PyErr_Format(PyExc_LookupError, "chunk %lld is missing", index);
+        if (!PyErr_Occurred()) refuse("INCOMPLETE", "a chunk is missing");
     } else if (!PyErr_Occurred() && hash_of(pair, tiling, level - 1, 2 * index, chunks) &&
                hash_of(pair + HASH, tiling, level - 1, 2 * index + 1, chunks)) {
         parent(out, pair);
@@ -109,12 +205,10 @@ static int hash_of(u8 *out, PyObject *tiling, int level, long long index, long l
 
 static PyObject *fold(PyObject *module, PyObject *args) {
     PyObject *tiling;
-    int height;
     long long chunks;
     u8 root[HASH];
-    if (!PyArg_ParseTuple(args, "O!iL", &PyDict_Type, &tiling, &height, &chunks)) return NULL;
-    if (height < 0 || height > MAX_LEVEL) return PyErr_Format(PyExc_ValueError, "no file has such a tree");
-    if (!hash_of(root, tiling, height, 0, chunks)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!L", &PyDict_Type, &tiling, &chunks) || !check_range(chunks)) return NULL;
+    if (!hash_of(root, tiling, height_of(chunks), 0, chunks)) return NULL;
     return PyBytes_FromStringAndSize((const char *)root, HASH);
 }
 
@@ -141,41 +235,51 @@ static int fold_tiles(u8 *out, const Tile **next, int level, long long start, lo
            fold_tiles(pair + HASH, next, level - 1, start + (1LL << (level - 1)), chunks) && (parent(out, pair), 1);
 }
 
-static PyObject *root(PyObject *module, PyObject *args) {
-    PyObject *nodes;
+static PyObject *root_of(PyObject *module, PyObject *args) {
+    PyObject *nodes, *others = NULL, *node, *value = NULL;
     const u8 *hashes;
-    Py_ssize_t length;
-    int height, good = 1;
+    Py_ssize_t length, place = 0;
+    int good = 1;
     long long chunks, index;
     u8 top[HASH];
-    if (!PyArg_ParseTuple(args, "O!y#iL", &PyList_Type, &nodes, &hashes, &length, &height, &chunks)) return NULL;
-    Py_ssize_t count = PyList_Size(nodes);
-    if (length != count * HASH) return PyErr_Format(PyExc_ValueError, "not one hash for each node");
-    if (height < 0 || height > MAX_LEVEL) return PyErr_Format(PyExc_ValueError, "no file has such a tree");
+    if (!PyArg_ParseTuple(args, "O!y#L|O!", &PyList_Type, &nodes, &hashes, &length, &chunks, &PyDict_Type, &others) ||
+        !check_range(chunks))
+        return NULL;
+    Py_ssize_t listed = PyList_Size(nodes), count = listed + (others ? PyDict_Size(others) : 0);
+    if (length != listed * HASH) return refuse_length();
     Tile *tiles = PyMem_New(Tile, count + 1);
     if (!tiles) return PyErr_NoMemory();
     for (Py_ssize_t i = 0; good && i < count; i++) {
-        tiles[i].hash = hashes + i * HASH;
-        if ((good = read_node(PyList_GetItem(nodes, i), MAX_LEVEL, &tiles[i].level, &index)))
+        if (i < listed)
+            node = PyList_GetItem(nodes, i);
+        else
+            PyDict_Next(others, &place, &node, &value);
+        tiles[i].hash = i < listed ? hashes + i * HASH : read_hash(value);
+        if ((good = tiles[i].hash && read_node(node, MAX_LEVEL, &tiles[i].level, &index)))
             tiles[i].start = index << tiles[i].level;
     }
     if (good) {
         const Tile *next = tiles;
         qsort(tiles, count, sizeof *tiles, by_start);
         tiles[count].start = -1;
-        good = fold_tiles(top, &next, height, 0, chunks) && next == tiles + count;
-        if (!good) PyErr_SetString(PyExc_LookupError, "the nodes do not cover the file exactly once");
+        good = fold_tiles(top, &next, height_of(chunks), 0, chunks) && next == tiles + count;
+        if (!good) refuse("INCOMPLETE", "the nodes do not cover the file exactly once");
     }
     PyMem_Free(tiles);
     return good ? PyBytes_FromStringAndSize((const char *)top, HASH) : NULL;
 }
 
 static PyMethodDef methods[] = {
-    {"cover_hashes", cover_hashes, METH_VARARGS, NULL},
-    {"root", root, METH_VARARGS, NULL},
+    {"height", height, METH_O, NULL},
+    {"total", total, METH_O, NULL},
+    {"check_spans", check_spans, METH_VARARGS, NULL},
     {"cover", cover, METH_VARARGS, NULL},
-    {"pair_up", pair_up, METH_VARARGS, NULL},
+    {"inside", inside, METH_VARARGS, NULL},
+    {"around", around, METH_VARARGS, NULL},
+    {"cover_hashes", cover_hashes, METH_VARARGS, NULL},
+    {"unpack", unpack, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
+    {"root_of", root_of, METH_VARARGS, NULL},
     {NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_tree", NULL, -1, methods};

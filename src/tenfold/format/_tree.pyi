@@ -1,14 +1,30 @@
-def cover(first: int, count: int, end: int = ..., /) -> list[tuple[int, int]]:
-    """The fewest nodes that cover exactly these chunks, from left to right, except those that start from `end` on."""
+from collections.abc import Iterable, Sequence
 
-def pair_up(nodes: tuple[tuple[int, int], ...], hashes: bytes, /) -> dict[tuple[int, int], bytes]:
-    """Raises ValueError unless there is one hash for each node."""
+Node = tuple[int, int]
+Span = tuple[int, int]
 
-def fold(tiling: dict[tuple[int, int], bytes], height: int, chunks: int, /) -> bytes:
-    """Raises LookupError if no node covers some chunk."""
+def height(chunks: int, /) -> int: ...
+def total(spans: Iterable[Span], /) -> int: ...
+def check_spans(spans: Iterable[Span], chunks: int, /) -> None:
+    """Raises a refusal unless they are in order, apart, not empty, and inside the file."""
 
-def cover_hashes(first: int, leaves: bytes, /) -> dict[tuple[int, int], bytes]:
+def cover(first: int, count: int, /) -> list[Node]:
+    """The fewest nodes that cover exactly these chunks, from left to right."""
+
+def inside(spans: Iterable[Span], chunks: int, /) -> list[Node]:
+    """The same for those chunks of these sorted spans that the file has."""
+
+def around(spans: Iterable[Span], chunks: int, /) -> list[Node]:
+    """The nodes that complete a tiling of the file beside these sorted spans, from left to right."""
+
+def cover_hashes(first: int, leaves: bytes, /) -> dict[Node, bytes]:
     """The hashes of the nodes that cover consecutive leaves."""
 
-def root(nodes: list[tuple[int, int]], hashes: bytes, height: int, chunks: int, /) -> bytes:
-    """Raises ValueError unless there is one hash for each node, and LookupError unless the nodes tile the file."""
+def unpack(nodes: Sequence[Node], hashes: bytes, /) -> dict[Node, bytes]:
+    """Pair nodes with their hashes as they came over the wire. Raises a refusal unless there is one for each."""
+
+def fold(tiling: dict[Node, bytes], chunks: int, /) -> bytes:
+    """The root above a tiling. Adds every node between them to `tiling`. Raises a refusal if a chunk is left out."""
+
+def root_of(nodes: list[Node], hashes: bytes, chunks: int, others: dict[Node, bytes] = ..., /) -> bytes:
+    """The same, adding nothing, for a tiling given as nodes in any order with their hashes, and any others."""

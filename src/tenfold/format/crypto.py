@@ -1,23 +1,16 @@
 """Tagged hashes and signatures. Every kind has its own tag, so none can stand in for another."""
 
 import functools
-import hashlib
 
 from nacl import bindings
-from nacl.exceptions import CryptoError
+from nacl._sodium import ffi, lib
 
+from tenfold.format._crypto import tagged_hash as tagged_hash
 from tenfold.format.refusal import Reason, Refusal
 
 KEY_BYTES = 32
 SIGNATURE_BYTES = 64
-
-
-def _tagged(tag: str, data: bytes) -> bytes:
-    return b"tenfold/1/" + tag.encode() + b"\0" + data
-
-
-def tagged_hash(tag: str, data: bytes) -> bytes:
-    return hashlib.sha256(_tagged(tag, data)).digest()
+_TAGGED = b"tenfold/1/%b\0%b"
 
 
 def xor(data: bytes, mask: bytes) -> bytes:
@@ -40,15 +33,14 @@ class Signer:
         self.key, self._secret = bindings.crypto_sign_seed_keypair(seed)
 
     def sign(self, tag: str, data: bytes) -> bytes:
-        return bindings.crypto_sign(_tagged(tag, data), self._secret)[:SIGNATURE_BYTES]
+        return bindings.crypto_sign(_TAGGED % (tag.encode(), data), self._secret)[:SIGNATURE_BYTES]
 
 
 def verify(key: bytes, tag: str, data: bytes, signature: bytes) -> None:
     """Raise a refusal unless `key` signed `data` under `tag`."""
-    # PyNaCl's low-level call does not check the key's length itself.
     if len(key) != KEY_BYTES or len(signature) != SIGNATURE_BYTES:
         raise Refusal(Reason.MALFORMED, f"the {tag}'s key or signature has the wrong length")
-    try:
-        bindings.crypto_sign_open(signature + _tagged(tag, data), key)
-    except CryptoError:
-        raise Refusal(Reason.BAD_SIGNATURE, f"the {tag}'s signature is wrong") from None
+    signed = signature + _TAGGED % (tag.encode(), data)
+    # PyNaCl's own wrapper makes two buffers for a copy of the message, which libsodium skips when given none.
+    if lib.crypto_sign_open(ffi.NULL, ffi.NULL, signed, len(signed), key):
+        raise Refusal(Reason.BAD_SIGNATURE, f"the {tag}'s signature is wrong")

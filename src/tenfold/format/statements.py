@@ -6,6 +6,7 @@ over its id. Parsing checks the shape only. Nothing from a peer is believed befo
 
 import struct
 from collections.abc import Mapping
+from functools import partial
 from typing import ClassVar, NamedTuple, Self
 
 import msgspec
@@ -42,6 +43,8 @@ class Version(NamedTuple):
 
 
 NO_VERSION = Version(0, NO_ID)
+_version = partial(tuple.__new__, Version)
+"""As `Version._make`, without a call of Python code."""
 
 
 class Statement(msgspec.Struct, frozen=True, gc=False):
@@ -70,7 +73,7 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
 
     @classmethod
     def parse(cls, raw: bytes) -> Self:
-        if raw[:1] > bytes([FORMAT]) and raw[0] not in cls.formats:
+        if raw and raw[0] > FORMAT and raw[0] not in cls.formats:
             raise Refusal(Reason.UNKNOWN_FORMAT, f"format {raw[0]} needs a newer release of Tenfold")
         if len(raw) < _START.size + SIGNATURE_BYTES:
             raise Refusal(Reason.MALFORMED, f"the {cls.tag} is cut short")
@@ -182,21 +185,22 @@ class Header(Statement, frozen=True, gc=False):
         entries, extra = divmod(listed_bytes, _EDITOR.size)
         if extra or not 0 <= entries <= MAX_EDITORS:
             raise Refusal(Reason.MALFORMED, "the header has the wrong length")
-        fields = _HEADER.unpack_from(raw, _START.size)
-        needed, total, deleted, size, modified_us, root, parent, saved_sequence, saved_id = fields[:9]
-        deed, forgotten, session = fields[9:]
-        if (needed, total) != (NEEDED_SHARES, TOTAL_SHARES):
+        needed, total, deleted, size, modified_us, root, parent, saved_sequence, saved_id, deed, forgotten, session = (
+            _HEADER.unpack_from(raw, _START.size)
+        )
+        if needed != NEEDED_SHARES or total != TOTAL_SHARES:
             raise Refusal(Reason.UNKNOWN_FORMAT, f"{needed}-of-{total} coding is not supported")
         chunks = int.from_bytes(raw[_EDITORS_AT:_SECTIONS_AT]) if tags else chunk_count(size)
         if size > MAX_FILE_BYTES or chunks > MAX_CHUNKS:
             raise Refusal(Reason.TOO_LARGE, f"a file holds at most {MAX_FILE_BYTES} bytes")
         if raw[_DELETED_AT] > 1 or (deleted and (size or chunks)) or saved_sequence >= sequence:
             raise Refusal(Reason.MALFORMED, "the header contradicts itself")
-        start = raw, own_id, key, index, sequence, Version(sequence, own_id)
-        saved = Version(saved_sequence, saved_id) if saved_sequence else NO_VERSION
+        saved = _version((saved_sequence, saved_id)) if saved_sequence else NO_VERSION
         plain = not tags or (tags[0] >= FIRST_OPTIONAL and chunks == chunk_count(size))
-        rest = deed, forgotten, session, tags, plain
-        return cls(*start, deleted, size, chunks, modified_us, root, parent, saved, *rest)
+        return cls(
+            raw, own_id, key, index, sequence, _version((sequence, own_id)), deleted, size, chunks, modified_us,
+            root, parent, saved, deed, forgotten, session, tags, plain,
+        )  # fmt: skip
 
 
 class Claim(Statement, frozen=True, gc=False):
@@ -230,7 +234,7 @@ class Notice(Statement, frozen=True, gc=False):
 
     @classmethod
     def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
-        return cls(raw, own_id, key, index, sequence, Version(sequence, cls._only_field(raw, len(NO_ID))))
+        return cls(raw, own_id, key, index, sequence, _version((sequence, cls._only_field(raw, len(NO_ID)))))
 
 
 def parse_statement(raw: bytes) -> Header | Claim | Notice:

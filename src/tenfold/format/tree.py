@@ -11,7 +11,6 @@ from itertools import pairwise
 
 from tenfold.format import _tree
 from tenfold.format.chunks import HASH_BYTES
-from tenfold.format.refusal import Reason, Refusal
 
 Node = tuple[int, int]
 Span = tuple[int, int]
@@ -19,29 +18,20 @@ Span = tuple[int, int]
 
 EMPTY = bytes(HASH_BYTES)
 
+height = _tree.height
+total = _tree.total
 cover = _tree.cover
+inside = _tree.inside
+around = _tree.around
 cover_hashes = _tree.cover_hashes
-
-
-def height(chunks: int) -> int:
-    return (chunks - 1).bit_length() if chunks else 0
+unpack = _tree.unpack
+fold = _tree.fold
+root_of = _tree.root_of
 
 
 def span_of(node: Node) -> Span:
     level, index = node
     return index << level, 1 << level
-
-
-def around(spans: Iterable[Span], chunks: int) -> list[Node]:
-    """The nodes that complete a tiling of the file beside these sorted spans, from left to right."""
-    nodes = []
-    at = 0
-    for first, count in spans:
-        nodes += cover(at, first - at)
-        at = first + count
-    if at < chunks:
-        nodes += cover(at, (1 << height(chunks)) - at, chunks)
-    return nodes
 
 
 def merge(spans: Iterable[Span]) -> list[Span]:
@@ -95,35 +85,5 @@ def cut(span: Span, by: Iterable[Sequence[Span]]) -> list[Span]:
     return [(first, stop - first) for first, stop in pairwise(sorted(edges))]
 
 
-def total(spans: Iterable[Span]) -> int:
-    return sum(count for _, count in spans)
-
-
-def unpack(nodes: Sequence[Node], hashes: bytes) -> dict[Node, bytes]:
-    """Pair nodes with their hashes as they came over the wire."""
-    try:
-        return _tree.pair_up(tuple(nodes), hashes)
-    except ValueError:
-        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length") from None
-
-
 def leaf_hashes(first: int, leaves: bytes) -> dict[Node, bytes]:
     return unpack([(0, number) for number in range(first, first + len(leaves) // HASH_BYTES)], leaves)
-
-
-def fold(tiling: dict[Node, bytes], chunks: int) -> bytes:
-    """The root above a tiling. Adds every node between them to `tiling`."""
-    try:
-        return _tree.fold(tiling, height(chunks), chunks)
-    except LookupError as error:
-        raise Refusal(Reason.INCOMPLETE, str(error)) from None
-
-
-def root_of(nodes: list[Node], hashes: bytes, chunks: int) -> bytes:
-    """The same, for a tiling given as nodes in any order and their hashes."""
-    try:
-        return _tree.root(nodes, hashes, height(chunks), chunks)
-    except ValueError:
-        raise Refusal(Reason.BAD_PROOF, "the proof has the wrong length") from None
-    except LookupError as error:
-        raise Refusal(Reason.INCOMPLETE, str(error)) from None

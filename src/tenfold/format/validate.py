@@ -6,11 +6,13 @@ A whole share is proved as a change from a base (`Change`): what is new, togethe
 
 from collections.abc import Sequence
 
-from tenfold.format import chunks, tree
+from tenfold.format import _tree, chunks, tree
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
+
+check_spans = _tree.check_spans
 
 
 def leaves_of(records: bytes, share: int) -> bytes:
@@ -22,28 +24,14 @@ def leaves_of(records: bytes, share: int) -> bytes:
     return chunks.leaves(records, share)
 
 
-def check_spans(spans: Sequence[Span], chunk_count: int) -> None:
-    """Spans must be in order, apart, not empty, and inside the file."""
-    at = 0
-    for first, count in spans:
-        if first < at or count < 1 or first + count > chunk_count:
-            raise Refusal(Reason.MALFORMED, "chunks are out of order or outside the file")
-        at = first + count
-
-
-def _check_root(header: Header, root: bytes) -> None:
-    if root != header.root:
-        raise Refusal(Reason.BAD_PROOF, "the data does not lead to the signed root")
-
-
-def _check_beside(header: Header, nodes: list[Node], hashes: bytes, known: dict[Node, bytes]) -> None:
-    """As `check_tiling`, for whoever has no use for the nodes in between."""
-    _check_root(header, tree.root_of([*known, *nodes], b"".join([*known.values(), hashes]), header.chunks))
+def _wrong_root() -> Refusal:
+    return Refusal(Reason.BAD_PROOF, "the data does not lead to the signed root")
 
 
 def check_tiling(header: Header, tiling: dict[Node, bytes]) -> None:
     """Check that a tiling folds to the signed root. Afterwards it also holds the nodes in between."""
-    _check_root(header, tree.fold(tiling, header.chunks))
+    if tree.fold(tiling, header.chunks) != header.root:
+        raise _wrong_root()
 
 
 def check_leaves(header: Header, first: int, leaves: bytes, proof: bytes, *, each: bool = False) -> dict[Node, bytes]:
@@ -67,7 +55,8 @@ def check_records(
     spans = [(first, len(leaves) // HASH_BYTES)]
     check_spans(spans, header.chunks)
     covering = tree.cover_hashes(first, leaves)
-    _check_beside(header, tree.around(spans, header.chunks), proof, covering)
+    if tree.root_of(tree.around(spans, header.chunks), proof, header.chunks, covering) != header.root:
+        raise _wrong_root()
     return leaves, covering
 
 
@@ -80,20 +69,18 @@ class Change:
     __slots__ = ("holes", "kept", "replaced")
 
     def __init__(self, old_chunks: int, new_chunks: int, written: Sequence[Span], holes: Sequence[Span] = ()) -> None:
-        check_spans(sorted([*written, *holes]), new_chunks)
+        check_spans(changed := sorted([*written, *holes]), new_chunks)
         self.holes = list(holes)
         """Every chunk of the new version that is neither kept nor written."""
-        changed = [*written, *holes]
         if new_chunks > old_chunks:
             gained = old_chunks, new_chunks - old_chunks
             self.holes = tree.merge([*holes, *tree.subtract([gained], sorted(written))])
-            changed.append(gained)
+            changed = tree.merge([*changed, gained])
         elif new_chunks < old_chunks:
             changed.append((new_chunks, old_chunks - new_chunks))
-        changed = tree.merge(changed)
         self.kept = tree.around(changed, max(old_chunks, new_chunks))
         """Nodes that both trees share. None straddles the end of just one of them."""
-        self.replaced = [node for first, count in changed for node in tree.cover(first, min(count, old_chunks - first))]
+        self.replaced = tree.inside(changed, old_chunks)
         """The nodes that complete a tiling of the base."""
 
     def new_tiling(self, kept: dict[Node, bytes], written: dict[Node, bytes]) -> dict[Node, bytes]:
@@ -105,10 +92,12 @@ class Change:
     def check_kept(self, base: Header | None, hashes: bytes) -> bytes:
         """Check a sender's hashes of the kept and then the replaced nodes against the base. Returns the kept ones."""
         root = tree.root_of(self.kept + self.replaced, hashes, base.chunks if base else 0)
-        if base:
-            _check_root(base, root)
+        if base and root != base.root:
+            raise _wrong_root()
         return hashes[: len(self.kept) * HASH_BYTES]
 
     def check(self, header: Header, kept: bytes, written: dict[Node, bytes]) -> None:
         """Check that the base's kept nodes and the written ones make up the version."""
-        _check_beside(header, self.kept, kept, self.new_tiling({}, written) if self.holes else written)
+        new = self.new_tiling({}, written) if self.holes else written
+        if tree.root_of(self.kept, kept, header.chunks, new) != header.root:
+            raise _wrong_root()
