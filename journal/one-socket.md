@@ -20,7 +20,8 @@ silence and a refused dial. Three things were not obvious:
 
 - A queued error fails the *next* send, to whichever server, so a send is repeated after the queue has been read.
 - libuv stops polling a socket that has reported an error, so under uvloop the reader is added again.
-- A router can get stuck on one socket. It is replaced only if no server at all has been heard since the stuck request left.
+- A router can get stuck on one socket. It is replaced only if no server at all has been heard since the stuck request left, or since
+  datagrams were last retested. Without the second rule, one late reply kept a device on TCP for good, which random faults found (`tests/net/test_anything.py`).
 
 Streams are bounded, at a quarter of the descriptors.
 

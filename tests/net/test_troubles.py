@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from tests.net.test_sessions import ask
 from tests.net.wire import request, wired
 
@@ -79,3 +81,19 @@ async def test_a_device_that_shunned_datagrams_uses_them_when_only_they_work(wir
     while not await link.ask(request(wire.random, 100, 100), 60):
         await asyncio.sleep(0.1)
     assert wire.now() - began_at < 10
+
+
+@pytest.mark.parametrize("next_too", [False, True])
+@wired(servers=2)
+async def test_a_socket_that_sticks_is_replaced_though_a_last_reply_came_or_the_next_sticks_too(wire, next_too):
+    first, second = wire.device()
+    await asyncio.gather(ask(wire, first), ask(wire, second))
+    last = asyncio.ensure_future(ask(wire, first))
+    await asyncio.sleep(0.1 if next_too else 0.01)
+    wire.sockets += 1
+    await asyncio.gather(last, ask(wire, second))
+    wire.sockets += next_too
+    for _ in range(60):
+        await ask(wire, second)
+        await asyncio.sleep(1)
+    assert not second.known.needs_stream

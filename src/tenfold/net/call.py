@@ -80,7 +80,7 @@ class Call:
         if self._began_at > self._known.cookie_at + COOKIE_S:
             self._known.cookie = 0
         self._padding_bytes = 0 if self._known.cookie else _USUAL_REPLY_BYTES // packets.AMPLIFICATION
-        self._returned_at = self._reopen_at = self._probed_at = -math.inf
+        self._returned_at = self._reopen_at = self._probed_at = self._retested_at = -math.inf
         self._silent_gap_s = 0.0
         self._closed = self._refused = self._takes_told = False
         try:
@@ -204,7 +204,8 @@ class Call:
         """Datagrams are used again once several full ones in a row have come back."""
         carrier = self._carriers.datagrams.carrier
         if self._known.needs_stream and carrier and self._known.may_retest(now):
-            self._unreturned = _RETEST_DATAGRAMS
+            self._calls.doubt_socket(self._retested_at)
+            self._unreturned, self._retested_at = _RETEST_DATAGRAMS, now
             for _ in range(_RETEST_DATAGRAMS):
                 carrier.send(self._seal(PADDING, body=bytes(UNIT_BYTES), mark=RETEST_MARK))
 

@@ -23,6 +23,8 @@ _TIMER_SLACK_S = 0.005
 _SUSPENDED_S = 1.0
 """The event loop's timers stand still while the machine sleeps, so one that is this late is set again."""
 _OUTAGE_S = 0.4
+_TRIAL_S = 5.0
+"""A socket that has never worked is kept for this long, since its first answers may be on their way."""
 _NETWORK_LOSSES = 20.0
 """More than three poor servers can cause. Beyond it every session tries a stream."""
 
@@ -101,8 +103,8 @@ class Calls:
             socket.check()
 
     def doubt_socket(self, since: float) -> None:
-        """If it once worked and no server has been heard since then, try a new one. A router may be stuck on it."""
-        if self._opened_at < self.heard_at < since:
+        """If no server has been heard since then, try a new one. A router may be stuck on it."""
+        if self.heard_at < since and (self._opened_at < self.heard_at or self._opened_at + _TRIAL_S < since):
             self._opened_at = self._now()
             for socket in self._sockets.values():
                 with contextlib.suppress(OSError):
