@@ -1,11 +1,13 @@
 """What is left to do after a save has returned: reach the last three holders, and tell all that it was saved.
 
-One holder's word is then enough to keep a reader from an older version, and servers can drop those. A deletion's
-notice also makes it final, so its caller waits until seven holders have that on disk.
+One holder's word is then enough to keep a reader from an older version, and servers can drop those. Holders make up
+for a lost notice, so it gets no reply. But a deletion's notice makes it final, so its caller waits until seven holders
+have that on disk. A device that closes waits too, since its last notices may not have left yet.
 """
 
 import asyncio
 from collections import deque
+from typing import NamedTuple
 
 from tenfold.base.waiting import abandon
 from tenfold.client.write.spool import Spool
@@ -23,17 +25,23 @@ from tenfold.protocol.wire.messages import Announce, Done
 
 _MAX_STRAGGLERS = 3
 """Each keeps its spool on this device's disk. A holder that is given up on fetches the version from the others."""
+_REMEMBERED = 256
+_REPEATED = 16
+"""Requests to a server leave in order, so the replies to the last few notices also speak for those before."""
+
+
+class _Told(NamedTuple):
+    time_s: float
+    header: Header
+    request: bytes
 
 
 class _Notification(Round):
-    """The round that sends a notice."""
+    """The round that sends a notice and hears the replies."""
 
-    def __init__(self, peers: Peers, signer: Signer, header: Header) -> None:
+    def __init__(self, peers: Peers, header: Header, request: bytes) -> None:
         super().__init__(peers, header.index)
         self.version = header.version
-        notice = Notice.sign(signer, header.version)
-        peers.trust(notice)
-        request = messages.encode(Announce(notice.raw, header.raw if header.deleted else b""))
         for key in self.holders.servers:
             self.send(key, request)
 
@@ -48,24 +56,32 @@ class Announcer:
     def __init__(self, peers: Peers) -> None:
         self._peers = peers
         self._due: dict[bytes, tuple[Signer, Header]] = {}
-        self._gaps: dict[bytes, asyncio.TimerHandle] = {}
-        self._sent: deque[_Notification] = deque(maxlen=256)
+        self._timers: dict[bytes, asyncio.Handle] = {}
+        self._told: dict[bytes, _Told] = {}
+        """Each file's last notice, the oldest first."""
+        self._sent: deque[_Notification] = deque(maxlen=_REMEMBERED)
         self._stragglers: dict[asyncio.Task[None], float] = {}
 
     def saved(self, signer: Signer, header: Header) -> None:
-        """The notice leaves at once, unless the file's last one has only just left and this is no deletion."""
-        self._due[header.index] = signer, header
-        if header.deleted and header.index in self._gaps:
-            self._gaps.pop(header.index).cancel()
-        if header.index not in self._gaps:
-            self._announce(header.index)
+        """The notice leaves as soon as the caller has its result, unless the file's last one has only just left."""
+        index, loop = header.index, asyncio.get_running_loop()
+        if header.deleted:
+            self._due.pop(index, None)
+            self._sent.append(_Notification(self._peers, header, self._request(signer, header)))
+            return
+        self._due[index] = signer, header
+        if index not in self._timers:
+            last = self._told.get(index)
+            wait_s = last.time_s + NOTICE_GAP_S - self._peers.host.now() if last else 0.0
+            timer = loop.call_later(wait_s, self._tell, index) if wait_s > 0 else loop.call_soon(self._tell, index)
+            self._timers[index] = timer
 
     async def make_final(self, signer: Signer, deletion: Header) -> None:
         """Return once seven holders have the notice of a saved deletion on disk. The caller may then drop the key."""
         peers, patience = self._peers, Patience(self._peers.host, self._peers.timeout_s)
         sent = next((sent for sent in reversed(self._sent) if sent.version == deletion.version), None)
         while True:
-            sent = sent or _Notification(peers, signer, deletion)
+            sent = sent or _Notification(peers, deletion, self._request(signer, deletion))
             await sent.signal.until(sent.has_ended, LATE_S)
             if sent.is_taken():
                 return
@@ -95,11 +111,12 @@ class Announcer:
         if self._stragglers:
             await asyncio.wait(list(self._stragglers), timeout=CLOSING_S / 4 + max(self._stragglers.values()) / 4)
             abandon(list(self._stragglers))
-        for index in list(self._due):
-            self._gaps[index].cancel()
-            self._announce(index)
-        for timer in self._gaps.values():
+        for timer in self._timers.values():
             timer.cancel()
+        since = self._peers.host.now() - LATE_S
+        last = [told[1:] for index, told in self._told.items() if told.time_s > since and index not in self._due]
+        due = [(header, self._request(signer, header)) for signer, header in self._due.values()]
+        self._sent += [_Notification(self._peers, *notice) for notice in last[-_REPEATED:] + due]
         deadline = self._peers.host.now() + CLOSING_S
         for sent in list(self._sent):
             await sent.signal.until(sent.has_ended, deadline - self._peers.host.now())
@@ -110,12 +127,20 @@ class Announcer:
         self.stop(delivery)
         spool.close()
 
-    def _announce(self, index: bytes) -> None:
-        if index not in self._due:
-            del self._gaps[index]
-            return
-        self._gaps[index] = asyncio.get_running_loop().call_later(NOTICE_GAP_S, self._announce, index)
-        self._sent.append(_Notification(self._peers, *self._due.pop(index)))
+    def _request(self, signer: Signer, header: Header) -> bytes:
+        notice = Notice.sign(signer, header.version)
+        self._peers.trust(notice)
+        return messages.encode(Announce(notice.raw, header.raw if header.deleted else b""))
+
+    def _tell(self, index: bytes) -> None:
+        del self._timers[index]
+        if due := self._due.pop(index, None):
+            peers, told, request = self._peers, self._told, self._request(*due)
+            for key in peers.groups.holders(index).servers:
+                peers.link(key).tell(request, index)
+            if not told.pop(index, None) and len(told) >= _REMEMBERED:
+                del told[next(iter(told))]
+            told[index] = _Told(peers.host.now(), due[1], request)
 
 
 async def _until_sent(delivery: Delivery) -> None:
