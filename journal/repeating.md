@@ -22,7 +22,11 @@ devices copy the section along. It costs 20 bytes of header for each name, and n
 were weighed, not measured.
 
 Numbers may have no gaps. With gaps, a lower number could be an edit that was skipped, and "already applied" would be a
-guess. And a file that has lost its record, as when an editor has saved another in its place, then gives an error for
-every number but 1.
+guess. And a file that has lost its record, as a copy has, then gives an error for every number but 1.
+
+At first the record was also lost by `unshare`, and when an editor saved the file by renaming. An independent check found
+that `till:1` was then applied twice, and that every later number failed for ever. Names had been hashed with the read
+key, so the record could not move. They are now hashed with a salt that goes along. An heir with a record of its own
+keeps that: merging by the higher number would silently skip the edits of a program that counts for the new file.
 
 A 65th name is refused. Dropping the oldest would let its first edit be applied again.

@@ -17,6 +17,7 @@ from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUn
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.sections import Tag
 
 
 class Content:
@@ -24,7 +25,7 @@ class Content:
 
     def __init__(self, data=b""):
         self.data = bytearray(data)
-        self.sections = {}
+        self.sections, self.displaced = {}, ()
         self.chunks_read = self.chunks_written = 0
 
     @property
@@ -81,9 +82,12 @@ class MemoryFile:
         raise NotFoundError("the file was never made")
 
     def _header(self):
-        section, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
+        def section(tag):
+            return leads_to if tag == Tag.SUCCESSOR else b""
+
+        leads_to, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
         data, version = self._state()
-        return SimpleNamespace(index=index, version=version, size=len(data), section=lambda _: section, modified_us=0)
+        return SimpleNamespace(index=index, version=version, size=len(data), section=section, modified_us=0)
 
     def _followed(self):
         if self.cap.index not in self.grid.world.pointers:
@@ -166,7 +170,7 @@ class MemoryFile:
         seen = None
         while before and (now := self._versions.get(file.cap.index)) != seen and now[0] is not None:
             seen = now
-            await before(SimpleNamespace(snapshot=file._content()))
+            await before(SimpleNamespace(snapshot=file._content(), displaced=()))
         if missing_ok and self._versions.get(file.cap.index, (b"",))[0] is None:
             return
         if (file.cap.index in self._versions or not missing_ok) and if_version not in (str(file._state()[1]), None):

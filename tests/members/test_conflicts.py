@@ -105,6 +105,31 @@ def test_conflicts_outlast_a_save_by_renaming(cli, grid, root, split):
     assert [grid.open(cap).read() for cap in cli("conflicts", place).text.split()] == [twins.lower.plaintext]
 
 
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "twins unshare",
+        "twins rename unshare",
+        "twins rename rename",
+        "rename twins rename",
+        "rename twins append rename rename",
+    ],
+)
+def test_a_twin_outlasts_whatever_gives_its_file_another_key(cli, grid, root, split, steps):
+    place = f"{root.cap()}/ledger"
+    cli("put", "-", place)
+    for step in steps.split():
+        if step == "twins":
+            file = grid.open((root / "ledger").entry().cap)
+            twins = split(5, Built(file.cap, Header.parse(file.stat().header), b"", [], None, []))
+        elif step == "rename":
+            cli("put", "-", f"{place}.new")
+            cli("mv", "-f", f"{place}.new", place)
+        else:
+            cli(step, place, *["-"] * (step == "append"), stdin=b"next")
+    assert [grid.open(cap).read() for cap in cli("conflicts", place).text.split()] == [twins.lower.plaintext]
+
+
 def test_a_directorys_conflict_can_be_listed(cli, grid, split):
     listings = {}
     for name in "ab":

@@ -1,7 +1,12 @@
 """Repeating a command that may or may not have been applied, on real servers."""
 
 import json
+from functools import partial
 
+from tenfold.client.write import once, placing
+from tenfold.format import conflicts
+from tenfold.format.extents import Extent, Layout
+from tenfold.format.sections import Tag, pack, unpack
 from tests.live_grid import LiveGrid
 
 
@@ -36,3 +41,37 @@ def test_so_does_the_blocking_api(grid):
     file = grid.create(b"")
     stats = [file.commit(lambda draft: draft.write(draft.size, b"x"), once="job:1") for _ in range(2)]
     assert ([stat.repeated for stat in stats], file.read()) == ([False, True], b"x")
+
+
+def test_the_counts_outlast_unsharing_and_saves_by_renaming(cli, root):
+    def save_by_renaming():
+        cli("put", "-", f"{place}.new", stdin=cli("get", place).stdout)
+        cli("mv", "-f", f"{place}.new", place)
+
+    cli("put", "-", place := f"{root.cap()}/ledger")
+    for number, change in enumerate((save_by_renaming, lambda: cli("unshare", place), *[save_by_renaming] * 2), 1):
+        pay = partial(cli, "append", place, "-", "--once", f"till:{number}", stdin=b"%d" % number)
+        pay()
+        change()
+        assert b"already been applied" in pay().stderr
+    assert cli("get", place).stdout == b"1234"
+
+
+def test_a_file_with_counts_of_its_own_keeps_them_when_it_replaces_another(root):
+    old, new = (root / "ledger").create(b""), (root / "next").create(b"")
+    for file, number in (old, 1), (old, 2), (new, 1):
+        file.append(b"x", once=f"till:{number}")
+    (root / "next").rename(root / "ledger")
+    assert not (root / "ledger").open().append(b"y", once="till:2").repeated
+
+
+def test_a_header_has_room_for_every_section_at_its_longest():
+    longest = {
+        Tag.EXTENTS: Layout(1, 1, 0, [Extent(0, 1)] * placing._ROOT_ENTRIES).sealed(bytes(32)),
+        Tag.ONCE: bytes(once._SALT_BYTES + once.MAX_NAMES * once._ENTRY.size),
+        Tag.CONFLICTS: bytes(conflicts.MAX_CONFLICTS * conflicts.NAME_BYTES),
+        Tag.UNCHANGED: bytes(40),
+        Tag.REVIVAL: bytes(8),
+        Tag.OVERDRAFT: bytes(1),
+    }
+    assert unpack(pack(longest)) == longest

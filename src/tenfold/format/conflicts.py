@@ -8,7 +8,8 @@ from tenfold.format.crypto import tagged_hash
 
 NAME_BYTES = 8
 """A conflict's name is the start of the twin's id."""
-MAX_CONFLICTS = 64
+MAX_CONFLICTS = 16
+"""As many as fit in a header beside all its other sections at their longest."""
 
 
 def names_in(section: bytes) -> list[bytes]:

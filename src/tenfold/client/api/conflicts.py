@@ -17,6 +17,7 @@ from tenfold.errors import DeletedError, NotFoundError, RefusedError
 from tenfold.format.caps import Cap, ReadCap
 from tenfold.format.conflicts import MAX_CONFLICTS, NAME_BYTES, cap_of, names_in
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 if TYPE_CHECKING:
     from tenfold.client.api.file import File
@@ -42,17 +43,18 @@ class Conflicts:
 
     async def keep(self, twin: Snapshot, draft: Draft) -> None:
         """A deletion or a pointer has no content to keep."""
-        name = twin.header.id[:NAME_BYTES]
         if not (twin.header.deleted or twin.header.section(Tag.SUCCESSOR)):
-            await self._add(name, twin, draft)
+            await self._add(twin.header.id[:NAME_BYTES], twin, draft)
             log.warning("two copies of a device saved this file at once; 'tenfold conflicts' lists the other version")
 
-    async def take_over(self, version: Snapshot, old: "Conflicts", draft: Draft) -> None:
-        """For a copy of a version under a fresh key."""
-        for name in names_in(version.header.section(Tag.CONFLICTS)):
+    async def take_over(self, old: Cap, last: Header, displaced: Iterable[Snapshot], draft: Draft) -> None:
+        """From a file whose place this one takes: those that it lists, and the twins that its last save displaces."""
+        for name in names_in(last.section(Tag.CONFLICTS)):
             with suppress(NotFoundError):
-                async with old._file(name).snapshot() as kept:
+                async with self._open(cap_of(old.write_cap(), name)).snapshot() as kept:
                     await self._add(name, kept, draft)
+        for twin in displaced:
+            await self.keep(twin, draft)
 
     async def free(self, names: Iterable[bytes]) -> None:
         for name in names:

@@ -11,13 +11,17 @@ from typing import NamedTuple
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import MAX_POINTERS, Entry, Kind
+from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import FIRST, Register, has_other_names
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.once import rekeyed
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 
 class Handover(NamedTuple):
@@ -36,7 +40,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
-        replaced_at[old.write_cap] = await _sequence(rows.session, old.write_cap)
+        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir.write_cap)
     kept = [old.write_cap] if ends and (old.given or not old.pointers) else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
@@ -59,12 +63,12 @@ async def point(session: Session, entry: Entry, rescue: Callable[[int], Callable
 
         async def section(draft: Draft) -> bytes:
             if draft.snapshot and pointer.turn_of(draft.snapshot.header) >= entry.turn:
-                raise _Pointed
+                raise _NeedlessError
             await keep_changes(draft)
             return pointer.leading(cap.write_cap(), entry.write_cap, entry.turn)
 
         # Replacing a file that is lost must succeed, though its cap cannot be saved.
-        with suppress(_Pointed, NotFoundError, BygoneError):
+        with suppress(_NeedlessError, NotFoundError, BygoneError):
             await session.file(cap).point(section)
 
     await each(entry.pointers, point_one)
@@ -84,16 +88,31 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
     return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
 
 
-async def _sequence(session: Session, cap: Cap) -> int:
-    """A file that cannot be asked is taken to be at its first version, so that all it has is kept."""
-    with suppress(TenfoldError):
-        return (await session.file(cap).stat()).sequence
-    return 1
+async def _take_leave(session: Session, old: Cap, heir: Cap) -> int:
+    """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
+
+    A file that cannot be asked is taken to be at its first version, so that all it has is kept.
+    """
+
+    async def inherit(draft: Draft) -> None:
+        if draft.sections.get(Tag.ONCE):
+            raise _NeedlessError
+        draft.sections[Tag.ONCE] = rekeyed(record, old.read_cap().read_key, heir.read_cap().read_key)
+        draft.modified_us = draft.base.modified_ns // 1000
+
+    try:
+        stat = await session.file(old).stat()
+    except TenfoldError:
+        return 1
+    if record := stat.header and Header.parse(stat.header).section(Tag.ONCE):
+        with preparing(), suppress(_NeedlessError, NotFoundError):
+            await session.file(heir).edit(inherit)
+    return stat.sequence
 
 
 async def _discard(rows: Rows, name: str, cap: Cap) -> None:
     await rows.discard(Entry.for_cap(name, cap, owned=True))
 
 
-class _Pointed(Exception):
+class _NeedlessError(Exception):
     pass

@@ -3,23 +3,28 @@
 A replaced file's caps lead to it until its pointers have moved, and a device that dies can leave that for later. Edits
 are confirmed meanwhile. So the rename notes the file's sequence number, and the save that ends the file, by deleting
 it or making it a pointer, first copies any later version to a name beside the old one.
+
+A replaced file's conflicts stay with it if it becomes a pointer, and go to its heir if it is deleted.
 """
 
 import os
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from typing import Protocol
 
-from tenfold.client.directory.entry import HIDDEN, Entry
+from tenfold.client.api.conflicts import Conflicts
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, fold
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
-from tenfold.format.caps import WriteCap
+from tenfold.errors import NotFoundError
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
 from tenfold.format.sections import Tag
+from tenfold.format.statements import Header
 
 
 class Holder(Protocol):
@@ -38,6 +43,21 @@ class Rescue:
     def __init__(self, holder: Holder, name: str, sequence: int) -> None:
         self._holder, self._name, self._sequence = holder, name.partition(HIDDEN)[0], sequence
         self._copy: Entry | None = None
+
+    async def before_deleting(self, cap: WriteCap, draft: Draft) -> None:
+        async def inherit(heir: Cap, last: Header, into: Draft) -> None:
+            await Conflicts(heir, files).take_over(cap, last, draft.displaced, into)
+            into.modified_us = into.base.modified_ns // 1000
+
+        await self(draft)
+        files, version, gone = self._holder.session.file, draft.snapshot, None
+        while version and (version.stat.conflicts or draft.displaced):
+            heir = await self._holder.get(self._name)
+            if not (heir and heir.kind is Kind.FILE and heir.counted) or heir.cap in (cap, gone):
+                return
+            with suppress(NotFoundError):
+                return await files(heir.write_cap).edit(partial(inherit, heir.write_cap, version.header))
+            gone = heir.cap  # It may just have been replaced in its turn.
 
     async def __call__(self, draft: Draft) -> None:
         version, holder = draft.snapshot, self._holder

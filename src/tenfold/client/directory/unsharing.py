@@ -36,6 +36,7 @@ from tenfold.client.directory.trashed import earlier_row, is_bound_for_trash, tr
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
+from tenfold.client.write.once import rekeyed
 from tenfold.errors import ConflictError, DeletedError, NotFoundError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, ReadCap, WriteCap
@@ -194,24 +195,29 @@ class _Copy:
 
     async def _close(self, draft: Draft) -> bytes:
         assert draft.snapshot
-        await self._copy(draft.snapshot)
+        await self._copy(draft.snapshot, draft.displaced)
         if self._entry.register:
             if {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
                 raise NoSuchEntryError
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names))
         return pointer.closed(self._cap)
 
-    async def _copy(self, version: Snapshot) -> None:
+    async def _copy(self, version: Snapshot, displaced: Sequence[Snapshot] = ()) -> None:
         async def copy(draft: Draft) -> None:
             if draft.base != self._known:
                 raise ConflictError
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
-            await Conflicts(self._cap, opener).take_over(version, Conflicts(self._old.cap, opener), draft)
+            keys = self._old.cap.read_cap().read_key, self._cap.read_cap().read_key
+            draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
+            await conflicts.take_over(self._old.cap, version.header, displaced, draft)
+            for cap in self._entry.pointers:
+                with suppress(NotFoundError):
+                    await conflicts.take_over(cap, await self._session.file(cap).own_header(), (), draft)
 
-        opener = self._session.file
+        conflicts = Conflicts(self._cap, self._session.file)
         if version.header.index != self._old.cap.index or version.header.section(Tag.SUCCESSOR):
             raise DeletedError("the file has been replaced")
-        if self._copied != version.stat:
+        if self._copied != version.stat or displaced:
             with self._old.pinned(version):
                 self._known, self._copied = await self._new.commit(copy), version.stat
 

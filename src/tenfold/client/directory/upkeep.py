@@ -412,7 +412,8 @@ class Upkeep:
             if row.turning:  # A replaced file stays until no pointer leads to it.
                 await self._take_over_pointing(row)
             rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
-            await Removal(self.session).free(row, frozenset([self.cap]), rescue)
+            before = partial(rescue.before_deleting, row.write_cap) if rescue else None
+            await Removal(self.session).free(row, frozenset([self.cap]), before)
         except TenfoldError:
             self._chores.start(self.cap, row.name, partial(self._retry, row))
             raise

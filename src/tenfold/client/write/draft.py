@@ -25,6 +25,8 @@ Mark = dict[str, Any]
 class Draft(ChunkDraft):
     """What `File.edit` hands to its function. Reads see the draft's own writes."""
 
+    displaced: tuple[Snapshot, ...] = ()
+    """The twins of its base that may have been saved. Unless it is a deletion, its save keeps them as conflicts."""
     _busy: asyncio.Lock | None = None
 
     def __init__(self, snapshot: Snapshot | None, spool: Spool) -> None:

@@ -3,6 +3,8 @@
 The program calls itself by a name, and numbers its edits of a file from 1. Each version's header lists the last number
 of every such name, so an edit and the record of it are saved together or not at all. Numbers have no gaps, so the
 last one vouches for all before it, and a file that has lost its record gives an error. No name is ever dropped.
+
+Names are hashed with a salt that only readers know. It goes with the record to a file that takes this one's place.
 """
 
 import re
@@ -13,12 +15,13 @@ from typing import NamedTuple
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BadInputError, ConflictError, RefusedError
-from tenfold.format.crypto import tagged_hash
+from tenfold.format.crypto import tagged_hash, xor
 from tenfold.format.sections import Tag
 
 MAX_NAMES = 64
+_SALT_BYTES = 16
 _ENTRY = struct.Struct(">8sIq")
-"""A keyed hash of the name, its last number, and the offset at which that edit appended, or -1."""
+"""A salted hash of the name, its last number, and the offset at which that edit appended, or -1."""
 _ID = re.compile(r"(.+):([0-9]{1,9})")
 
 Apply = Callable[[Draft], Awaitable[object]]
@@ -37,6 +40,16 @@ class AlreadyApplied(Exception):
         self.base, self.offset = base, offset
 
 
+def _masked(salt: bytes, read_key: bytes) -> bytes:
+    """Its own inverse."""
+    return xor(salt.ljust(_SALT_BYTES, b"\0"), tagged_hash("once", read_key)[:_SALT_BYTES])
+
+
+def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
+    """A file's record, for a file with another read key."""
+    return section and _masked(_masked(section[:_SALT_BYTES], old_key), new_key) + section[_SALT_BYTES:]
+
+
 def only_once(edit_id: str, apply: Apply) -> Apply:
     found = _ID.fullmatch(edit_id) if isinstance(edit_id, str) else None
     if not found or not (number := int(found[2])):
@@ -44,9 +57,10 @@ def only_once(edit_id: str, apply: Apply) -> Apply:
     name = found[1]
 
     async def checked(draft: Draft) -> object:
-        key = tagged_hash("once", draft.spool.key + name.encode(errors="surrogatepass"))[:8]
-        section = draft.sections.get(Tag.ONCE, b"")
-        whole = section[: len(section) - len(section) % _ENTRY.size]
+        section = draft.sections.get(Tag.ONCE, b"").ljust(_SALT_BYTES, b"\0")
+        salt, entries = section[:_SALT_BYTES], section[_SALT_BYTES:]
+        key = tagged_hash("once-name", _masked(salt, draft.spool.key) + name.encode(errors="surrogatepass"))[:8]
+        whole = entries[: len(entries) - len(entries) % _ENTRY.size]
         names = {other: (last, offset) for other, last, offset in _ENTRY.iter_unpack(whole)}
         last, offset = names.get(key, (0, -1))
         if number <= last:
@@ -57,7 +71,7 @@ def only_once(edit_id: str, apply: Apply) -> Apply:
             raise RefusedError(f"the file already keeps count for {MAX_NAMES} names; go on with one of those")
         result = await apply(draft)
         names[key] = number, result.offset if isinstance(result, Landed) else -1
-        draft.sections[Tag.ONCE] = b"".join(_ENTRY.pack(other, *entry) for other, entry in names.items())
+        draft.sections[Tag.ONCE] = salt + b"".join(_ENTRY.pack(other, *entry) for other, entry in names.items())
         return result
 
     return checked

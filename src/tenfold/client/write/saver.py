@@ -256,6 +256,7 @@ class Saver:
     async def _build(self, save: _Save) -> Event:
         attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
+        draft.displaced = attempt.displaced
         save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
         # A new file's size is known, so it waits for the line before its content is read into memory.
         if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
