@@ -36,6 +36,8 @@ class Liar:
     pretend: acknowledges a write without storing it
     miss: never gets a write, as if the network had lost it. That is no lie
     disown: stores a write, and says that it refused it
+    hoard: stores a write whatever the quota, and says that there was no room for its data
+    shed: says that it is too busy to tell what it has
     deny: says that it never had the file, and grants any claim
     replay: gives one of its earlier answers, and grants any claim
     freeze: gives its first answer about each file for ever, and no records
@@ -64,6 +66,10 @@ class Liar:
 
     def falsify(self, request, reply):
         match reply:
+            case Report() if isinstance(request, messages.Look) and self.tells("shed"):
+                return Refused(Reason.OVERLOADED)
+            case Stored() if isinstance(request, messages.Write) and request.runs and self.tells("hoard"):
+                return Refused(Reason.OVER_QUOTA)
             case Report():
                 return self.report(request, reply)
             case Stored() if self.tells("disown"):
@@ -114,6 +120,8 @@ async def main(path, often, seed, lies):
     server = Server(Host(), folder.identity, folder.roster, folder.roster_raw, store, keys, folder.address)
     await server.start(folder.settings.listen)
     liar = Liar(server, lies, often, Random(seed))
+    if "hoard" in lies:
+        server.writes.admit = lambda *_: None
     for kind, handler in list(server.connections.handlers.items()):
         server.handle(kind, liar.around(handler))
     print("listening", flush=True)

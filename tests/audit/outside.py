@@ -14,13 +14,19 @@ from pathlib import Path
 from tests.audit import network
 
 TENFOLD = str(Path(sys.executable).with_name("tenfold"))
+OLDER_PYTHON = os.environ.get("TENFOLD_AUDIT_OLDER") or sys.executable
+"""That of an earlier release. It makes the grid, and runs every other server and device."""
 REPOSITORY = Path(__file__).parents[2]
 HUNG_S = 240
 SECTOR_BYTES = 512
 
 
-def tenfold(*arguments, home=None, data=b"", group=None):
-    command = [TENFOLD, *map(str, arguments)]
+def python_for(number):
+    return sys.executable if number % 2 else OLDER_PYTHON
+
+
+def tenfold(*arguments, home=None, data=b"", group=None, python=sys.executable):
+    command = [Path(python).with_name("tenfold"), *map(str, arguments)]
     environment = {**os.environ, "TENFOLD_HOME": str(home or "/nonexistent")}
     return subprocess.run(command, input=data, capture_output=True, env=environment, timeout=HUNG_S, group=group)
 
@@ -76,10 +82,10 @@ class Grid:
     def __init__(self, folder, count, cuts=False):
         self.folder, self.path, self.cuts = folder, folder / "grid", cuts
         self.stopped, self.paused, self.lies = set(), set(), {}
-        self.manage("up", "--servers", count)
+        self.manage("up", "--servers", count, python=OLDER_PYTHON)
         self.unused_home = folder / "unused-home"
         shutil.copytree(self.listing()["home"], self.unused_home)
-        if cuts:
+        if cuts or sys.executable != OLDER_PYTHON:
             self.manage("down")
             self.start(*self.everyone)
             self.wait_until_ready()
@@ -90,8 +96,8 @@ class Grid:
     def __exit__(self, *_):
         self.manage("down")
 
-    def manage(self, verb, *arguments, group=None):
-        return output(tenfold("grid", verb, "--dir", self.path, *arguments, group=group))
+    def manage(self, verb, *arguments, **options):
+        return output(tenfold("grid", verb, "--dir", self.path, *arguments, **options))
 
     def listing(self):
         return json.loads((self.path / "grid.json").read_text())
@@ -163,7 +169,7 @@ class Grid:
 
     def _start_liar(self, index):
         """The shell lets go of it. `grid start` then finds it running, and `grid down` stops it."""
-        command = [sys.executable, "-m", "tests.audit.liar", self.keys(index), *map(str, self.lies[index])]
+        command = [python_for(index), "-m", "tests.audit.liar", self.keys(index), *map(str, self.lies[index])]
         options = {
             "cwd": REPOSITORY,
             "stdout": subprocess.PIPE,
@@ -177,11 +183,14 @@ class Grid:
 
     def start(self, *indexes):
         each(self._start_liar, [index for index in indexes if self.lies.get(index) and index in self.stopped])
-        if self.cuts:
-            each(lambda index: self.manage("start", index, group=network.group_of(index)), indexes)
+        if self.cuts or sys.executable != OLDER_PYTHON:
+            each(self._start_one, indexes)
         elif indexes:
             self.manage("start", *indexes)
         self.stopped.difference_update(indexes)
+
+    def _start_one(self, index):
+        self.manage("start", index, group=network.group_of(index) if self.cuts else None, python=python_for(index))
 
     @property
     def ports(self):
@@ -201,6 +210,15 @@ class Grid:
 
     def keys(self, index):
         return self.path / "servers" / str(index)
+
+    def set_disks(self, indexes, size):
+        """Restarts these servers with so much room."""
+        self.kill(*indexes)
+        for path in (self.keys(index) / "server.conf" for index in indexes):
+            kept = [line for line in path.read_text().splitlines() if not line.startswith("disk")]
+            path.write_text("\n".join([*kept, f"disk = {size}", ""]))
+        self.start(*indexes)
+        self.wait_until_ready()
 
     def log(self, index):
         return self.keys(index) / "server.log"

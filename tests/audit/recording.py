@@ -8,7 +8,6 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from pathlib import Path
@@ -45,7 +44,8 @@ def record(folder, home, count, seed, is_over, mix=WAYS):
     random, log = Random(f"devices {seed}"), Log(folder, "devices")
     with tempfile.TemporaryDirectory(prefix="tenfold-audit-") as scratch:
         processes = [
-            _Process(folder, home, Path(scratch), way) for way in itertools.islice(itertools.cycle(mix), count)
+            _Process(folder, home, Path(scratch), way, outside.python_for(number))
+            for number, way in enumerate(itertools.islice(itertools.cycle(mix), count))
         ]
         try:
             while not is_over():
@@ -121,8 +121,8 @@ def findings_in_logs(grid, folder):
 
 
 class _Process:
-    def __init__(self, folder, home, scratch, way):
-        self.folder, self.home, self.scratch, self.way = folder, home, scratch, way
+    def __init__(self, folder, home, scratch, way, python):
+        self.folder, self.home, self.scratch, self.way, self.python = folder, home, scratch, way, python
         self.child, self.own, self.wakes_at = None, None, 0
 
     def keep_running(self, log, seed):
@@ -132,7 +132,7 @@ class _Process:
             if self.own is None or seed < 0.5:  # Otherwise it goes on with the folder of the one that was killed.
                 self.own = Path(tempfile.mkdtemp(dir=self.scratch))
                 shutil.copytree(self.home, self.own / "home")
-            command = [sys.executable, "-m", "tests.audit.device", self.folder, self.own / "home", self.way, str(seed)]
+            command = [self.python, "-m", "tests.audit.device", self.folder, self.own / "home", self.way, str(seed)]
             with (self.folder / f"{self.way}.log").open("ab") as errors:
                 group = network.FAR_GROUP if self.way in FAR_WAYS and os.geteuid() == 0 else None
                 self.child = subprocess.Popen(command, stdout=errors, stderr=errors, process_group=0, group=group)

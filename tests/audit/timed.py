@@ -19,24 +19,30 @@ from random import Random
 from tests.audit import (
     answers,
     devices,
+    endings,
     killing,
     losses,
     network,
     outside,
     recoveries,
     renames,
+    reports,
     rotting,
     scripts,
     splicing,
     syncing,
+    unfinished,
 )
 
-SCRIPTS = {
-    name: each
-    for module in (scripts, recoveries, rotting, losses, devices, killing, renames, answers, splicing, syncing)
-    for name, each in vars(module).items()
-    if hasattr(each, "servers")
-}
+
+def _scripts_in(*modules):
+    return {name: each for module in modules for name, each in vars(module).items() if hasattr(each, "servers")}
+
+
+AIMED = _scripts_in(unfinished, reports, endings)
+SCRIPTS = AIMED | _scripts_in(
+    scripts, recoveries, rotting, losses, devices, killing, renames, answers, splicing, syncing
+)
 
 
 class Stopwatch:
