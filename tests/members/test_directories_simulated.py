@@ -90,7 +90,7 @@ async def test_round_trips(world):
         "first create": 4,
         "create with a time": 3,
         "rename": 1,
-        "remove for good": 2,
+        "remove for good": 3,
         "move": 8,
         "remove": 1,
     }
