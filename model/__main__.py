@@ -22,7 +22,7 @@ RULES = protocol.RULES | doubts.RULES
 
 def search(name, schedules, without=""):
     if name == SCRIPTED:
-        return councillors_forget(without)
+        return councillors_forget(without, hasty=without == "margin")
     if name == DOUBTS:
         return doubts.exhaust_doubts(3, without)
     if name == LIAR:
@@ -33,7 +33,9 @@ def search(name, schedules, without=""):
 
 def break_rule(rule, names, schedules):
     for name in names:
-        if (name == SCRIPTED and rule != "steady") or (name in (DOUBTS, LIAR)) != (rule in doubts.RULES):
+        if (name == SCRIPTED and rule not in ("steady", "margin")) or (name in (DOUBTS, LIAR)) != (
+            rule in doubts.RULES
+        ):
             continue
         if (result := search(name, schedules, rule)).failure:
             return f"{result.failure} in {name!r}, {len(result.trace)} steps"

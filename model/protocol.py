@@ -23,6 +23,8 @@ RULES = {
     "confirm": "a read from fewer than seven polls the council",
     "informed": "a councillor that has not polled since it started counts for less",
     "steady": "a councillor records a view only by answering twice in one run",
+    "margin": "one round publishes only if it has enough recorders to outvote the old disks",
+    "unbroken": "a holder renews without adopting only if nobody else has held its slot",
     "joint": "during a handover, a change is published to both councils",
     "announce": "a handover publishes the new council before it drops the old",
     "cold-start": "seven stored states can stand in for four witnesses",
@@ -31,11 +33,12 @@ RULES = {
 
 _BID = "record", "verify"
 _TAKE = "take", "record", "verify"
+_GENERATION = 1000
 
 
-def is_recorded(setup, view, recorders):
+def is_recorded(setup, view, recorders, margin=0):
     councils = view.councils[:1] if setup.without == "joint" else view.councils
-    return all(sum(member in recorders for member in setup.councils[c]) >= setup.majority(c) for c in councils)
+    return all(sum(m in recorders for m in setup.councils[c]) >= setup.majority(c) + margin for c in councils)
 
 
 def is_polled(setup, view, informed):
@@ -80,7 +83,9 @@ def _round_is_over(setup, server):
             return is_recorded(setup, view, informed)
         case "verify":
             steady = {s.server for s in job.answers if setup.without == "steady" or (s.server, s.boot) in job.earlier}
-            return is_recorded(setup, view, steady) and is_polled(setup, view, informed) and _has_sources(setup, server)
+            wide = setup.hasty and is_recorded(setup, view, informed, setup.outvoted * (setup.without != "margin"))
+            recorded = wide or is_recorded(setup, view, steady)
+            return recorded and is_polled(setup, view, informed) and _has_sources(setup, server)
         case "adopt":
             if setup.without == "bid-first":
                 return _may_adopt(setup, view, job.answers)
@@ -102,10 +107,14 @@ def steps(state):
         if job := server.job:
             answered = {seen.server for seen in job.answers}
             yield from (("ask", n, other) for other in asked_by(left, server) if other not in answered)
+            if left.hasty and job.rounds[0] == "record" and not answered:
+                yield "hurry", n
         else:
             own = server.view.slot_of(n)
             if left.joins and not server.witness and n < left.servers - left.bystanders:
                 yield from (("join", n, slot) for slot in (range(left.slots) if own == NONE else [own]))
+            if left.renewals and server.witness:
+                yield "renew", n
             if left.polls and not server.informed:
                 yield "poll", n
             if left.handovers and server.witness:
@@ -214,6 +223,19 @@ def _join(state, n, slot):
     return _with(state, n, _begin(server, Job((*rounds, "enter"), slot, term)), "joins")
 
 
+def _renew(state, n):
+    """A tenure of a new generation, which outranks all that this server may have missed."""
+    server = state.servers[n]
+    term = server.term[0] + _GENERATION, n, 1, server.boot
+    return _with(state, n, _begin(server, Job(("bid", *_BID, "adopt", *_TAKE, "enter"), server.kept, term)), "renewals")
+
+
+def _hurry(state, n):
+    """Leave out the first of a publication's two rounds."""
+    server = state.servers[n]
+    return _with(state, n, server._replace(job=server.job._replace(rounds=server.job.rounds[1:])))
+
+
 def _poll(state, n):
     return _with(state, n, _begin(state.servers[n], Job(("poll",))), "polls")
 
@@ -274,7 +296,10 @@ def _advance(state, n):
     if state.left.key_notes and server.informed:
         server = server._replace(memory=max(server.memory, VIEW))
     earlier = frozenset()
-    if kind == "record":
+    unbroken = server.caught_up or (server.term and state.left.without == "unbroken")
+    if job.rounds[1:2] == ("adopt",) and unbroken and server.kept == job.slot:
+        job = job._replace(rounds=job.rounds[1:])
+    elif kind == "record":
         earlier = frozenset((seen.server, seen.boot) for seen in job.answers)
     elif job.rounds[1:2] == ("adopt",):
         earlier = frozenset(seen._replace(informed=False) for seen in job.answers)
@@ -326,7 +351,7 @@ def _gossip(state, n, other):
 _STEPS = {
     step.__name__[1:]: step
     for step in (
-        *(_acknowledge, _join, _poll, _hand_over, _ask),
+        *(_acknowledge, _join, _renew, _hurry, _poll, _hand_over, _ask),
         *(_restart, _roll_back, _wipe, _power_cut, _gossip),
     )
 }

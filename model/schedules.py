@@ -5,10 +5,13 @@ from model.search import Result, Schedule
 from model.state import Setup
 
 
-def councillors_forget(without=""):
-    """Three times, a councillor records that a stand-in holds a slot, is rolled back, and polls those yet to hear."""
+def councillors_forget(without="", hasty=False):
+    """Three times, a councillor records that a stand-in holds a slot, is rolled back, and polls those yet to hear.
+
+    A `hasty` stand-in publishes that in one round.
+    """
     old, other, stand_in, a, b, c, d, e = range(8)
-    setup = Setup(2, 2, 8, ((a, b, c, d, e),), least_majority=3, outvoted=1, without=without)
+    setup = Setup(2, 2, 8, ((a, b, c, d, e),), least_majority=3, outvoted=1, hasty=hasty, without=without)
     schedule = Schedule(setup)
 
     def record_and_forget(councillor, unaware):
@@ -20,9 +23,12 @@ def councillors_forget(without=""):
     schedule.do("join", stand_in, 0)
     for _ in "record", "verify", "adopt":
         schedule.round(stand_in, [a, b, c, other])
-    record_and_forget(a, [b, d, e])
-    record_and_forget(b, [a, d, e])
-    schedule.round(stand_in, [c])
+    if hasty:
+        schedule.do("hurry", stand_in)
+    else:
+        record_and_forget(a, [b, d, e])
+        record_and_forget(b, [a, d, e])
+        schedule.round(stand_in, [c])
     record_and_forget(a, [b, d, e])
     schedule.round(stand_in, [b, c])
     schedule.acknowledge([stand_in, other])

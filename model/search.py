@@ -130,6 +130,8 @@ def _random_schedule(setup, rng):
             schedule.acknowledge(line[: rng.randint(1, len(line))])
         elif dice < 0.6 and busy:
             n = rng.choice(busy)
+            if ("hurry", n) in protocol.steps(state) and rng.random() < 0.3:
+                schedule.do("hurry", n)
             (schedule.finish if rng.random() < 0.5 else schedule.round)(n, order)
         elif dice < 0.85:
             idle = [n for n in line if not state.servers[n].job and not state.servers[n].witness]
@@ -145,6 +147,7 @@ def _random_schedule(setup, rng):
             faults += [("wipe", knowing)] * bool(left.wipes)
             faults += [("power_cut",)] * bool(left.power_cuts and rng.random() < 0.3)
             faults += [("poll", n)] * (not server.job)
+            faults += [("renew", n)] * (server.witness and not server.job)
             if server.witness and not server.job and server.view.councils[-1] + 1 < len(setup.councils):
                 faults += [("hand_over", n, server.view.councils[-1] + 1)] * 3
             schedule.do(*rng.choice(faults))

@@ -16,15 +16,21 @@ SMALL = {
     "two joins": _APART._replace(joins=2),
     "three slots": _THREE._replace(joins=1, rollbacks=1),
     "stand-in": _PAIR._replace(joins=1, rollbacks=1, polls=1, gossips=1),
+    "renewal": _APART._replace(joins=1, renewals=1),
+    "one round": _PAIR._replace(joins=1, rollbacks=1, polls=1, hasty=True),
     "handover": _APART._replace(servers=5, councils=((3,), (4,)), bystanders=2, joins=1, handovers=1),
 }
 
 LARGER = {
     "two joins, old disk": _PAIR._replace(joins=2, rollbacks=1),
+    "two joins in one round": _PAIR._replace(joins=2, hasty=True),
+    "renewal, old disk": _PAIR._replace(joins=1, renewals=1, rollbacks=1, hasty=True),
     "three joins": _APART._replace(servers=3, councils=((2,),), joins=3),
 }
 
-_TEN = Setup(10, 7, 10, (tuple(range(10)),), least_majority=7, outvoted=3, rollbacks=2, wipes=1, power_cuts=2)
+_TEN = Setup(
+    10, 7, 10, (tuple(range(10)),), least_majority=7, outvoted=3, rollbacks=2, wipes=1, power_cuts=2, hasty=True
+)
 
 FULL = {
     "10 servers": _TEN,

@@ -30,6 +30,9 @@ class Setup(NamedTuple):
     """Whether the founders start as witnesses. Otherwise the grid is brand new."""
     key_notes: bool = False
     """Whether key folders show which disks are old and which are current."""
+    hasty: bool = False
+    """Whether a join or a handover may also publish in one round."""
+    renewals: int = 0
     without: str = ""
     """The rule to leave out."""
 

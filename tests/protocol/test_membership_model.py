@@ -8,7 +8,7 @@ from model.search import exhaust, wander
 from model.setups import FULL, SMALL
 
 
-@pytest.mark.parametrize("name", ["restarts", "empty disks", "power cut", "new grid", "two joins"])
+@pytest.mark.parametrize("name", ["restarts", "empty disks", "power cut", "new grid", "two joins", "renewal"])
 def test_no_state_of_a_small_group_has_a_stale_read(name):
     result = exhaust(SMALL[name])
     assert (result.failure, result.trace) == ("", ())
@@ -35,6 +35,7 @@ def test_random_schedules_of_a_full_group_stay_fresh_and_recover(name):
         ("old-disks", "current disks"),
         ("take", "two joins"),
         ("confirm", "two joins"),
+        ("unbroken", "renewal"),
     ],
 )
 def test_the_search_finds_a_stale_read_without_a_rule(rule, name):
@@ -44,6 +45,11 @@ def test_the_search_finds_a_stale_read_without_a_rule(rule, name):
 def test_a_councillor_must_answer_twice_in_one_run():
     assert councillors_forget().failure == ""
     assert councillors_forget(without="steady").failure == "stale read"
+
+
+def test_one_round_publishes_only_with_recorders_to_spare():
+    assert councillors_forget(hasty=True).failure == ""
+    assert councillors_forget(without="margin", hasty=True).failure == "stale read"
 
 
 def test_a_power_cut_is_for_good_without_the_cold_start():

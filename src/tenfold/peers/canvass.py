@@ -10,19 +10,30 @@ R = TypeVar("R")
 
 
 class Canvass(Generic[R]):
-    """Once the replies are `enough`, it waits up to `patience_s` more for the `awaited` servers, or for all."""
+    """Once the replies are `enough`, it waits up to `patience_s` more for the `awaited` servers, or for all.
+
+    While they are only `passable`, the caller would have to ask again. So it waits as long again as they took.
+    """
 
     def __init__(
-        self, enough: Callable[[dict[bytes, R]], bool], patience_s: float = 0.0, awaited: Iterable[bytes] | None = None
+        self,
+        enough: Callable[[dict[bytes, R]], bool],
+        patience_s: float = 0.0,
+        awaited: Iterable[bytes] | None = None,
+        passable: Callable[[dict[bytes, R]], bool] | None = None,
     ) -> None:
         self._enough = enough
+        self._passable = passable
+        self._loop = asyncio.get_running_loop()
+        self._began_at = self._loop.time()
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_patient = False
         self._patience_s = patience_s
         self._awaited = None if awaited is None else tuple(awaited)
         self._replies: dict[bytes, R] = {}
         self._asked: set[bytes] = set()
         self._waiting: set[bytes] = set()
         self._done = asyncio.Event()
-        self._timer: asyncio.TimerHandle | None = None
 
     @property
     def closed(self) -> bool:
@@ -46,8 +57,16 @@ class Canvass(Generic[R]):
         elif self._enough(self._replies):
             if not self._patience_s or (self._awaited is not None and self._waiting.isdisjoint(self._awaited)):
                 self._done.set()
-            elif not self._timer:
-                self._timer = asyncio.get_running_loop().call_later(self._patience_s, self._done.set)
+            elif not self._is_patient:
+                self._is_patient = True
+                self._end_in(self._patience_s)
+        elif self._passable and not self._timer and self._passable(self._replies):
+            self._end_in(self._loop.time() - self._began_at)
+
+    def _end_in(self, delay_s: float) -> None:
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self._loop.call_later(delay_s, self._done.set)
 
     async def result(self, timeout_s: float) -> dict[bytes, R]:
         try:

@@ -12,7 +12,7 @@ from tenfold.peers.contacts import Contacts
 from tenfold.protocol.membership import quorum
 from tenfold.protocol.membership.certificates import believe
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.membership.view import View
+from tenfold.protocol.membership.view import NO_SLOT, View
 from tenfold.protocol.wire.group_messages import Poll, Seen
 from tenfold.protocol.wire.message import Message
 
@@ -49,20 +49,24 @@ class Known:
         mend: bool = False,
         patience_s: float = 0.0,
         awaited: Iterable[bytes] | None = None,
+        passable: Callable[[Answers], bool] | None = None,
+        receipt_for: int = NO_SLOT,
     ) -> Answers:
         """Ask everyone whom the view names, as it rises. Each answer's `view` is filled in.
 
-        Once there are enough answers, wait up to `patience_s` more for the `awaited` servers, or for all.
+        `Canvass` says how long it waits.
         With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
         """
-        return await _Polling(self, Canvass(enough, patience_s, awaited), push=push, mend=mend).run()
+        canvass = Canvass(enough, patience_s, awaited, passable)
+        return await _Polling(self, canvass, receipt_for, push=push, mend=mend).run()
 
 
 class _Polling:
-    def __init__(self, known: Known, canvass: Canvass[Seen], *, push: bool, mend: bool) -> None:
+    def __init__(self, known: Known, canvass: Canvass[Seen], receipt_for: int, *, push: bool, mend: bool) -> None:
         self._known = known
         self._contacts = known.contacts
         self._canvass = canvass
+        self._receipt_for = receipt_for
         self._push = push
         self._mend = mend
         self._first = known.view
@@ -74,8 +78,8 @@ class _Polling:
         return await self._canvass.result(POLL_TIMEOUT_S)
 
     def _request(self, push: bool) -> Poll:
-        view = self._known.view
-        return Poll(self._known.group, self._contacts.book.roster.serial, view.mark, view if push else None)
+        view, serial = self._known.view, self._contacts.book.roster.serial
+        return Poll(self._known.group, serial, view.mark, view if push else None, self._receipt_for)
 
     def _ask(self, keys: Iterable[bytes]) -> None:
         request = self._request(self._push)

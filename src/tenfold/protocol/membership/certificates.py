@@ -30,6 +30,11 @@ def about_holder(slot: int, tenure: Tenure) -> Subject:
     return "holder", (slot, tenure.rank)
 
 
+def about_receipt(slot: int, tenure: Tenure, view: View) -> Subject:
+    """It names the councils, so that receipts from one that has handed over convince nobody who has yet to hear."""
+    return "receipt", (slot, tenure.rank, [council.serial for council in view.councils])
+
+
 def about_term(slot: int, term: Term) -> Subject:
     return "term", (slot, term.rank)
 
@@ -44,6 +49,25 @@ def endorse(signer: Signer, group: Group, subject: Subject) -> bytes:
 
 def check_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> None:
     verify(key, subject[0], msgspec.msgpack.encode((group, subject[1])), signature)
+
+
+def is_endorsement(key: bytes, signature: bytes, group: Group, subject: Subject) -> bool:
+    try:
+        check_endorsement(key, signature, group, subject)
+    except Refusal:
+        return False
+    return True
+
+
+def may_hold(view: View, slot: int, tenure: Tenure) -> bool:
+    """Whether a bid is the slot's highest, of the present era, and a newcomer's only one.
+
+    A liar could keep its certificates and show several at once. A view never falls, so it would have all those
+    slots for good. So this must be true of the views of most of the council, and not only of the endorser's.
+    """
+    alone = view.bidders.count(tenure.server) == 1 and tenure.server not in view.servers
+    highest = view.bids[slot].tenure.rank == tenure.rank and tenure.era >= view.era
+    return highest and (alone or view.servers[slot] == tenure.server)
 
 
 def believe(known: View, offered: View, group: Group, roster: Roster) -> View:

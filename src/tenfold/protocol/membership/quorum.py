@@ -35,6 +35,14 @@ def is_recorded(view: View, recorders: Collection[bytes], revoked: Collection[by
     )
 
 
+def is_widely_recorded(view: View, recorders: Collection[bytes]) -> bool:
+    """Whether a majority is left even if three have since gone back to old disks. Nobody need then be asked twice."""
+    return all(
+        sum(member in recorders for member in council.members) >= majority(council) + ROLLBACKS
+        for council in view.councils
+    )
+
+
 def is_polled(
     view: View, informed: Mapping[bytes, bool], emptied: Container[bytes] = (), revoked: Container[bytes] = ()
 ) -> bool:

@@ -7,7 +7,7 @@ import msgspec
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.protocol.membership.addresses import Move
-from tenfold.protocol.membership.placement import Group
+from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.rollback import Memory, SignedPoint
 from tenfold.protocol.membership.roster import Key
 from tenfold.protocol.membership.view import NO_SLOT, Era, Number, Record, Signature, Slot, SlotOrNone, View
@@ -15,6 +15,7 @@ from tenfold.protocol.wire.message import Message
 
 AMPLE_ROOM = 4
 MAX_MARKS = 4096
+MAX_RECEIPTS = 2 * COUNCIL_SIZE
 MAX_TAKEOVERS = 32
 
 
@@ -25,6 +26,8 @@ class Poll(Message):
     roster: int = 0
     mark: int = 0
     view: View | None = None
+    receipt_for: SlotOrNone = NO_SLOT
+    """The slot that the sender has bid for, if it wants a receipt."""
 
 
 class Seen(Message):
@@ -51,6 +54,8 @@ class Seen(Message):
     memory: Memory = Memory.UNPROVEN
     since: Era = 0
     """As in `Standing`."""
+    receipt: Signature | None = None
+    """Its signature that the sender's bid is in its view, and nothing there stands against it."""
 
 
 class Endorse(Message):
@@ -61,6 +66,8 @@ class Endorse(Message):
     number: Number
     holding: bool = False
     """Sign that it may hold the slot, for which it has bid, and not only that it may bid."""
+    receipts: Annotated[tuple[tuple[Key, Signature], ...], msgspec.Meta(max_length=MAX_RECEIPTS)] = ()
+    """From `Seen`. With enough of them, the endorser need not ask the council itself."""
 
 
 class Endorsed(Message):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from tenfold.base.waiting import wait
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
@@ -172,9 +172,9 @@ class Duty:
                 raise Setback("another server is taking the slot")
         await self._join(seat.slot)
 
-    async def _join(self, slot: int) -> None:
+    async def _join(self, slot: int, answered: Collection[bytes] = ()) -> None:
         level = logging.DEBUG if self.seat.slot == slot else logging.INFO
-        await joining.join(self.seat, slot)
+        await joining.join(self.seat, slot, answered=answered)
         self._contested_at = self._stuck = None
         log.log(level, "joined", extra={"group": str(self.seat.group), "share": slot})
         self._changed(self.seat.group)
@@ -187,10 +187,10 @@ class Duty:
                 await self._copy_shares(invitation.slot)
             if seat.invitation is not invitation:
                 raise Setback("invited to another slot")
-            await joining.look(seat, 0.0 if invitation.urgent else STRAGGLERS_S)
+            answers = await joining.look(seat, 0.0 if invitation.urgent else STRAGGLERS_S)
             if seat.slot != NO_SLOT or seat.view.holders[invitation.slot].rank != invitation.incumbent.rank:
                 raise Setback("the slot has changed hands")
-            await self._join(invitation.slot)
+            await self._join(invitation.slot, answers)
             if not invitation.urgent:
                 # What was saved during the first copy must be here too before the next slot moves.
                 await self._copy_shares(invitation.slot)

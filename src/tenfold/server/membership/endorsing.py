@@ -1,10 +1,12 @@
-"""When a server signs a certificate. It relies on what it sees itself, never on the word of the one who asks."""
+"""When a server signs a certificate. It relies on what it sees itself or the council has signed,
+never on the word of the one who asks.
+"""
 
 from collections.abc import Callable
 from contextlib import suppress
 
 from tenfold.format.refusal import Reason, Refusal
-from tenfold.protocol.membership import certificates
+from tenfold.protocol.membership import certificates, quorum
 from tenfold.protocol.membership.view import NO_SLOT, Council, Tenure
 from tenfold.protocol.wire.group_messages import Endorse, Endorsed, Poll, Seen
 from tenfold.server.membership import joining
@@ -21,7 +23,7 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
         agreed = request.number == council.serial
     elif request.holding:
         tenure = Tenure(request.number, asker)
-        subject, agreed = certificates.about_holder(request.slot, tenure), await _may_hold(seat, request.slot, tenure)
+        subject, agreed = certificates.about_holder(request.slot, tenure), await _may_hold(seat, request, tenure)
     else:
         tenure = Tenure(request.number, asker)
         subject, is_next = certificates.about_tenure(request.slot, tenure), await _is_next(seat, request.slot, tenure)
@@ -39,37 +41,48 @@ async def endorse(seat: Seat, asker: bytes, request: Endorse, is_absent: Callabl
 async def _is_next(seat: Seat, slot: int, tenure: Tenure) -> bool:
     """A new era is only for a group that this server sees to have lost its disks.
 
-    A new era or generation outranks tenures that this server may not have heard of, so it polls first.
+    A new era or generation outranks tenures that this server may not have heard of, so it polls first. One poll
+    serves for the whole of a generation, since whoever asks now could have asked then and kept the signature.
     """
     opens = tenure.era > seat.view.era
-    if opens or tenure.generation > seat.view.bids[slot].tenure.generation:
+    if opens or tenure.generation > max(seat.view.bids[slot].tenure.generation, seat.polled_in):
         answers = await seat.poll(
             lambda answers: seat.is_polled(answers) and (not opens or seat.has_lost_disks(answers))
         )
         if not seat.is_polled(answers):
             return False
+        seat.inform()
         opens = tenure.era > seat.view.era and seat.has_lost_disks(answers)
     era = seat.view.era + opens
     return tenure.era == era and tenure.number == seat.view.bids[slot].tenure.next_number(seat.generation, era)
 
 
-async def _may_hold(seat: Seat, slot: int, tenure: Tenure) -> bool:
-    """Whether to sign that a bidder may become the holder.
+def receipt(seat: Seat, asker: bytes, slot: int) -> bytes | None:
+    tenure = seat.view.bids[slot].tenure
+    if not (seat.informed and tenure.server == asker and certificates.may_hold(seat.view, slot, tenure)):
+        return None
+    return certificates.endorse(seat.local.signer, seat.group, certificates.about_receipt(slot, tenure, seat.view))
 
-    A liar could keep its certificates and show several at once. A view never falls, so it would have all those
-    slots for good. Its bid must therefore be published, of the present era, and a newcomer's only one.
+
+async def _may_hold(seat: Seat, request: Endorse, tenure: Tenure) -> bool:
+    """The council's receipts show that the bid is published and has no rival. Without them, this server publishes it.
+
+    The asker chose the receipts, so a bare majority of them would not do.
     """
-
-    def is_fit() -> bool:
-        view = seat.view
-        alone = view.bidders.count(tenure.server) == 1 and tenure.server not in view.servers
-        highest = view.bids[slot].tenure.rank == tenure.rank and tenure.era >= view.era
-        return highest and (alone or view.servers[slot] == tenure.server)
-
-    if is_fit():
-        with suppress(Setback):
-            await joining.publish(seat, seat.view)
-            return is_fit()
+    if not certificates.may_hold(seat.view, request.slot, tenure):
+        return False
+    subject = certificates.about_receipt(request.slot, tenure, seat.view)
+    signers = set()
+    for key, signature in request.receipts:
+        if key not in seat.local.book.roster.barred and certificates.is_endorsement(
+            key, signature, seat.group, subject
+        ):
+            signers.add(key)
+            if quorum.is_widely_recorded(seat.view, signers):
+                return True
+    with suppress(Setback):
+        await joining.publish(seat, seat.view)
+        return certificates.may_hold(seat.view, request.slot, tenure)
     return False
 
 

@@ -1,16 +1,18 @@
 """Changing a view. A restart, a stand-in's arrival and a planned move are all the one `join`."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
-from tenfold.format.refusal import Refusal
+from tenfold.base.waiting import Signal
 from tenfold.peers.polls import POLL_TIMEOUT_S, Answers
-from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.membership import certificates, quorum
+from tenfold.protocol.membership.certificates import ENDORSERS
 from tenfold.protocol.membership.view import ERAS, NO_SLOT, Certificate, Council, Tenure, Term, View
-from tenfold.protocol.wire.group_messages import Endorse, Endorsed
+from tenfold.protocol.wire.group_messages import MAX_RECEIPTS, Endorse, Endorsed
+from tenfold.protocol.wire.message import Message
 from tenfold.server.membership import doubts
 from tenfold.server.membership.adopting import Adoption
 from tenfold.server.membership.local import Setback
@@ -18,7 +20,9 @@ from tenfold.server.membership.seat import Seat
 
 OTHER_HOLDERS_S = 0.5
 """How long a joiner that has enough sources waits for the other holders. Seven outvote three liars."""
-MAX_ROUNDS = 4
+MAX_ROUNDS = 6
+ENDORSER_S = 1.0
+"""How long some endorsers get before more are asked."""
 
 
 async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | None = None) -> Answers:
@@ -38,14 +42,19 @@ async def look(seat: Seat, patience_s: float = 0.0, awaited: Iterable[bytes] | N
 
 
 async def publish(
-    seat: Seat, view: View, wanted: Callable[[Answers], bool] | None = None, also_awaited: Sequence[bytes] = ()
+    seat: Seat,
+    view: View,
+    wanted: Callable[[Answers], bool] | None = None,
+    also_awaited: Sequence[bytes] = (),
+    receipt_for: int = NO_SLOT,
 ) -> Answers:
     """Get the council to hold a view, and poll it afterwards. Returns the last answers of those that hold it.
 
-    A server may record the view and then restart on an older disk. So it counts only if it answers two rounds
-    without a restart between them: then all that count held the view at one moment.
+    A server may record the view and then restart on an older disk. So unless three more than a majority answer, one
+    counts only if it answers two rounds without a restart between them: then all of those held it at one moment.
     """
-    is_new = not seat.view.includes(view)
+    # A view has kilobytes of certificates, so one that most may have already is sent only if they turn out to lack it.
+    push = not seat.view.includes(view)
     seat.rise(seat.view.merged(view))
     barred = seat.local.book.roster.barred
     boots: dict[bytes, int] = {}
@@ -56,42 +65,50 @@ async def publish(
                 holds[key] = seen.view is not None and seen.view.includes(view)
         return {key: seen for key, seen in answers.items() if holds[key]}
 
-    def is_recorded(answers: Answers) -> bool:
-        return quorum.is_recorded(seat.view, holding(answers), barred)
+    def is_passable(answers: Answers) -> bool:
+        return not boots and quorum.is_recorded(seat.view, holding(answers) if push else answers, barred)
 
     def is_published(answers: Answers) -> bool:
-        steady = [key for key, seen in holding(answers).items() if boots.get(key) == seen.boot]
-        return quorum.is_recorded(seat.view, steady, barred) and seat.is_remembered(answers)
+        recorders = holding(answers)
+        steady = [key for key, seen in recorders.items() if boots.get(key) == seen.boot]
+        recorded = quorum.is_widely_recorded(seat.view, recorders) or quorum.is_recorded(seat.view, steady, barred)
+        return recorded and seat.is_remembered(answers)
 
     def is_enough(answers: Answers) -> bool:
         return is_published(answers) and seat.is_polled(answers) and (not wanted or wanted(holding(answers)))
 
-    holds: dict[bytes, bool] = {}
-    # A view has kilobytes of certificates, so one that most may have already is sent only if they turn out to lack it.
-    answers = {} if is_new else await seat.poll(lambda answers: quorum.is_recorded(seat.view, answers, barred))
-    if not is_recorded(answers):
-        holds = {}
-        answers = await seat.poll(is_recorded, push=True)
-    for attempt in range(MAX_ROUNDS):
-        if not is_recorded(answers):
-            break
-        boots, holds = {key: seen.boot for key, seen in holding(answers).items()}, {}
-        patience_s = OTHER_HOLDERS_S if wanted else 0.0
-        # A holder whose slot another has bid for is most likely away.
-        awaited = set(seat.view.servers).intersection(seat.view.bidders).union(also_awaited)
-        answers = await seat.poll(is_enough, push=attempt > 0, patience_s=patience_s, awaited=awaited)
-        if is_published(answers):
+    for _ in range(MAX_ROUNDS):
+        holds: dict[bytes, bool] = {}
+        answers = await seat.poll(
+            is_enough,
+            push=push,
+            patience_s=OTHER_HOLDERS_S if wanted else 0.0,
+            # A holder whose slot another has bid for is most likely away.
+            awaited=set(seat.view.servers).intersection(seat.view.bidders).union(also_awaited),
+            passable=is_passable,
+            receipt_for=receipt_for,
+        )
+        if is_published(answers) if boots else is_enough(answers):
             seat.inform()
             return holding(answers)
+        if quorum.is_recorded(seat.view, holding(answers), barred):
+            push, boots = bool(boots), {key: seen.boot for key, seen in holding(answers).items()}
+        elif push or boots:
+            break
+        else:
+            push = True
     seat.missed = [key for key in seat.view.everyone if key not in answers]
     seat.awaited = seat.missed.copy()
     raise Setback("too few of the council recorded the view")
 
 
-async def join(seat: Seat, slot: int, era: int = 0) -> None:
-    """Become the slot's witness, in a tenure of at least that era. One that already is begins a new tenure."""
+async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] = ()) -> None:
+    """Become the slot's witness, in a tenure of at least that era. One that already is begins a new tenure.
+
+    Those that have just `answered` a poll are the first to be asked for signatures.
+    """
     local = seat.local
-    term = await _next_term(seat, slot, era)
+    term = await _next_term(seat, slot, era, answered)
     held = seat.view.holders[slot].rank == term.tenure.rank
 
     def check_highest() -> None:
@@ -100,7 +117,7 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
 
     # Unless it is being replaced for its absence, the slot's last holder has votes on twins to hand over.
     former = [] if seat.invitation and seat.invitation.urgent else [seat.view.servers[slot]]
-    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from, former)
+    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from, former, NO_SLOT if held else slot)
     check_highest()
     if _is_outdated(seat, slot, term.tenure):
         raise Setback("the generation has changed")
@@ -113,14 +130,18 @@ async def join(seat: Seat, slot: int, era: int = 0) -> None:
     if term.tenure.era < needed_era:
         if era or needed_era == ERAS:
             raise Setback("the era has changed")
-        return await join(seat, slot, needed_era)
+        return await join(seat, slot, needed_era, told)
     if not (afresh or seat.may_adopt_from(told)):
         seat.awaited = [key for key in seat.holders if key not in told]
         raise Setback("too few holders answered")
     since = seat.view.era if afresh else seat.vouched_since(told)
     adoption = Adoption(seat, _reaching_back(seat, told, since), afresh=afresh)
     goes_on = seat.kept == slot and seat.view.servers[slot] == local.key
-    await (adoption.run() if goes_on else adoption.take_over(slot))
+    if not goes_on:
+        await adoption.take_over(slot)
+    elif afresh or seat.since or not seat.term:
+        # Otherwise nobody else has held the slot since this run caught up, or the publication would have shown it.
+        await adoption.run()
     check_highest()
     if not held:
         doubts.inherit(seat, slot, term.tenure)
@@ -162,12 +183,15 @@ def _is_outdated(seat: Seat, slot: int, tenure: Tenure) -> bool:
 
 
 async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
-    request, subject = Endorse(seat.group, slot, tenure.number, True), certificates.about_holder(slot, tenure)
-    holder = replace(tenure, certificate=await _certificate(seat, request, subject, _few(seat, told)))
+    receipts = tuple((key, seen.receipt) for key, seen in told.items() if seen.receipt)[:MAX_RECEIPTS]
+    request = Endorse(seat.group, slot, tenure.number, True, receipts)
+    holder = replace(
+        tenure, certificate=await _certificate(seat, request, certificates.about_holder(slot, tenure), told)
+    )
     await publish(seat, seat.view.with_holder(slot, holder))
 
 
-async def _next_term(seat: Seat, slot: int, era: int) -> Term:
+async def _next_term(seat: Seat, slot: int, era: int, answered: Collection[bytes]) -> Term:
     local, highest = seat.local, seat.view.bids[slot]
     usable = highest.tenure.era >= era and not _is_outdated(seat, slot, highest.tenure)
     if highest.tenure.server == local.key and not seat.witness and usable:
@@ -177,10 +201,7 @@ async def _next_term(seat: Seat, slot: int, era: int) -> Term:
     else:
         tenure = Tenure(highest.tenure.next_number(seat.generation, max(era, seat.view.era)), local.key)
         request, subject = Endorse(seat.group, slot, tenure.number), certificates.about_tenure(slot, tenure)
-        # A renewal or a planned move has just polled, and loses nothing by a failed try.
-        can_wait = seat.witness or (seat.invitation and not seat.invitation.urgent)
-        answering = (key for key in seat.view.everyone if key not in seat.missed)
-        certificate = await _certificate(seat, request, subject, _few(seat, answering) if can_wait else ())
+        certificate = await _certificate(seat, request, subject, answered)
         term = Term(replace(tenure, certificate=certificate), 1, local.boot)
     signature = certificates.endorse(local.signer, seat.group, certificates.about_term(slot, term))
     return replace(term, certificate=Certificate(seat.group, ((local.key, signature),)))
@@ -205,37 +226,35 @@ async def hand_over(seat: Seat) -> None:
     await publish(seat, seat.view.handed_to(successor))
 
 
-def _entitled(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
-    roster = seat.local.book.roster
-    return [key for key in keys if roster.may_endorse(key, seat.group, roster.serial)]
-
-
-def _few(seat: Seat, keys: Iterable[bytes]) -> list[bytes]:
-    """Where each endorser polls the council itself, only enough to outnumber three liars are asked."""
-    entitled = _entitled(seat, keys)
-    return seat.local.host.random.sample(entitled, min(len(entitled), certificates.ENDORSERS + LIARS))
-
-
 async def _certificate(
-    seat: Seat, request: Endorse, subject: certificates.Subject, endorsers: Sequence[bytes] = ()
+    seat: Seat, request: Endorse, subject: certificates.Subject, answered: Collection[bytes] = ()
 ) -> Certificate:
-    genuine: dict[bytes, bytes | None] = {}
+    """An endorser may have to poll the council, so only four are asked at first, and if possible the same four.
 
-    def signatures(replies: dict[bytes, Endorsed]) -> list[tuple[bytes, bytes]]:
-        for key, reply in replies.items():
-            if key not in genuine:
-                try:
-                    certificates.check_endorsement(key, reply.signature, seat.group, subject)
-                    genuine[key] = reply.signature
-                except Refusal:
-                    genuine[key] = None
-        return [(key, signature) for key, signature in genuine.items() if signature]
+    Holders come first, since their heartbeats have told them who is away.
+    """
+    local, roster, signal = seat.local, seat.local.book.roster, Signal()
+    signatures: dict[bytes, bytes] = {}
+    awaited: set[bytes] = set()
 
-    def is_enough(replies: dict[bytes, Endorsed]) -> bool:
-        return len(signatures(replies)) >= certificates.ENDORSERS
+    def on_reply(key: bytes, reply: Message | None) -> None:
+        awaited.remove(key)
+        if isinstance(reply, Endorsed) and certificates.is_endorsement(key, reply.signature, seat.group, subject):
+            signatures[key] = reply.signature
+        signal.check()
 
-    endorsers = endorsers or _entitled(seat, (*seat.view.everyone, *seat.stand_ins))
-    replies = await seat.local.ask_all(endorsers, request, Endorsed, 2 * POLL_TIMEOUT_S, is_enough)
-    if not is_enough(replies):
-        raise Setback("too few endorsed it")
-    return Certificate(seat.group, tuple(signatures(replies)[: certificates.ENDORSERS]))
+    def is_settled() -> bool:
+        return len(signatures) >= ENDORSERS or len(signatures) + len(awaited) < ENDORSERS
+
+    everyone = dict.fromkeys((*seat.view.everyone, *seat.stand_ins))
+    keys = [key for key in everyone if roster.may_endorse(key, seat.group, roster.serial)]
+    keys.sort(key=lambda key: (key not in answered, key in seat.missed))
+    first, second, rest = keys[:ENDORSERS], keys[ENDORSERS : 2 * ENDORSERS], keys[2 * ENDORSERS :]
+    for batch, timeout_s in (first, ENDORSER_S), (second, ENDORSER_S), (rest, 2 * POLL_TIMEOUT_S):
+        for key in batch:
+            awaited.add(key)
+            local.send(key, request, partial(on_reply, key))
+        await signal.until(is_settled, timeout_s)
+        if len(signatures) >= ENDORSERS:
+            return Certificate(seat.group, tuple(signatures.items())[:ENDORSERS])
+    raise Setback("too few endorsed it")

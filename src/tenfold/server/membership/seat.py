@@ -91,6 +91,8 @@ class Seat(Known):
         """When a slot last changed hands, or its holder began a new tenure."""
         self.rests = [succession.Rest()] * TOTAL_SHARES
         self.informed = False
+        self.polled_in = -1
+        """The generation that was current at the last poll."""
         self.adopting = False
         self.invitation: Invitation | None = None
         self.hurried_until = 0.0
@@ -204,7 +206,7 @@ class Seat(Known):
         """A poll has finished, so this server has every view that was published."""
         if self.memory < Memory.VIEW:
             self._store(memory=Memory.VIEW)
-        self.informed = True
+        self.informed, self.polled_in = True, self.generation
 
     def keep(self, slot: int, since: int) -> None:
         """The disk has caught up for this slot."""
@@ -216,7 +218,7 @@ class Seat(Known):
         kept, memory = (NO_SLOT, Memory.NOTHING) if forgotten else (self.kept, min(self.memory, Memory.UNPROVEN))
         if (kept, memory) != (self.kept, self.memory):
             self._store(kept=kept, memory=memory)
-        self.informed = False
+        self.informed, self.polled_in = False, -1
         self.restate()
 
     async def durable(self) -> None:

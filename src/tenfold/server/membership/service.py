@@ -344,6 +344,8 @@ class Membership:
             with suppress(Refusal):
                 seat.believe(request.view)
         seen = seat.seen(request.mark, self._room())
+        if server and request.receipt_for != NO_SLOT:
+            seen.receipt = endorsing.receipt(seat, server, request.receipt_for)
         if server in seat.missed:
             seat.missed.remove(server)
             seat.wake.set()
