@@ -7,8 +7,8 @@ import pytest
 from tenfold.admin.groups import Losses
 from tenfold.protocol.wire.group_messages import Poll
 from tenfold.protocol.wire.messages import Look
-from tenfold.server.membership import gate
 from tenfold.server.metrics import families
+from tenfold.server.serving import gate
 from tests.simulation.by_hand import Hand
 from tests.simulation.test_eras import empty, new_file
 from tests.simulation.test_membership_schedules import read_from, stored_everywhere

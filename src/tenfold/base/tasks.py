@@ -1,7 +1,8 @@
 """Background work that ends with its owner."""
 
 import asyncio
-from collections.abc import Coroutine, Iterable
+from collections.abc import Coroutine, Generator, Iterable
+from contextvars import Context
 from typing import Any, Generic, TypeVar
 
 K = TypeVar("K")
@@ -34,6 +35,47 @@ class Tasks(Generic[K]):
 
     async def close(self) -> None:
         await stop(self._running.values())
+
+
+class _Begun(Coroutine[Any, Any, None]):
+    """A coroutine that has run to its first suspension, in the form that a new task can go on with."""
+
+    def __init__(self, work: Coroutine[Any, Any, None], awaited: asyncio.Future[Any] | None) -> None:
+        self._work, self._awaited = work, awaited
+        if awaited:
+            awaited._asyncio_future_blocking = False  # As a task does with every future that is yielded to it.
+
+    def send(self, value: None) -> Any:
+        awaited, self._awaited = self._awaited, None
+        if not awaited or awaited.done():
+            return self._work.send(value)
+        awaited._asyncio_future_blocking = True
+        return awaited
+
+    def throw(self, *error: Any) -> Any:
+        awaited, self._awaited = self._awaited, None
+        if awaited:
+            awaited.cancel()
+        return self._work.throw(*error)
+
+    def close(self) -> None:
+        self._work.close()
+
+    def __await__(self) -> Generator[Any, None, None]:
+        raise TypeError("only a task can run this")
+
+
+def run_now(work: Coroutine[Any, Any, None]) -> asyncio.Task[None] | None:
+    """Run it at once in an empty context, and give it a task only if it suspends, as Python 3.12's eager tasks do.
+
+    Until then there is no current task, which `asyncio.timeout` and `asyncio.TaskGroup` need.
+    """
+    context = Context()
+    try:
+        awaited = context.run(work.send, None)
+    except StopIteration:
+        return None
+    return asyncio.get_running_loop().create_task(_Begun(work, awaited), context=context)
 
 
 async def stop(tasks: Iterable[asyncio.Task[Any]]) -> None:

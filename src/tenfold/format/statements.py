@@ -27,6 +27,7 @@ SESSION_BYTES = 8
 NO_ID = bytes(32)
 
 _START = struct.Struct(">Bc32sQ")
+_KEY = slice(2, 2 + crypto.KEY_BYTES)
 _HEADER = struct.Struct(f">BB?QQ32s32sQ32s{DEED_BYTES}sQ{SESSION_BYTES}s")
 _EDITOR = struct.Struct(f">{SESSION_BYTES}sQ")
 _EDITORS_AT = _START.size + _HEADER.size
@@ -235,6 +236,11 @@ class Notice(Statement, frozen=True, gc=False):
     @classmethod
     def _build(cls, raw: bytes, own_id: bytes, key: bytes, index: bytes, sequence: int) -> Self:
         return cls(raw, own_id, key, index, sequence, _version((sequence, cls._only_field(raw, len(NO_ID)))))
+
+
+def index_in(raw: bytes) -> bytes:
+    """The storage index of a statement that has been parsed before."""
+    return crypto.storage_index(raw[_KEY])
 
 
 def parse_statement(raw: bytes) -> Header | Claim | Notice:

@@ -85,10 +85,12 @@ class Listener:
             stream.close()
 
     def on_datagrams(self, arrivals: list[udp.Arrival]) -> None:
+        read_at = self._now()
         for data, address, called, waited_s in arrivals:
             answer, _ = self._sessions.get(data[SESSION_ID], _NO_SESSION)
             packet = answer.keys.unseal_datagrams(data) if answer else None
             if not packet and len(data) > DATAGRAM_BYTES:
+                waited_s += self._now() - read_at
                 self.on_datagrams([(datagram, address, called, waited_s) for datagram in udp.apart(data)])
                 continue
             if not (answer and packet and packet.epoch == answer.epoch and answer.is_proved):
@@ -96,7 +98,7 @@ class Listener:
                 if not answer:
                     continue
             route = answer.route
-            answer.heard_at, answer.waited_s = (now := self._now()), waited_s
+            answer.heard_at, answer.waited_s = (now := self._now()), waited_s + now - read_at
             if not route or route.address != address or now >= route.until:
                 answer.use_route(route := self._route(address, called, now))
             route.allowed_bytes += math.inf if packet and packet.cookie in route.cookies else AMPLIFICATION * len(data)

@@ -1,5 +1,7 @@
 """A storage server: its parts, wired together."""
 
+from functools import partial
+
 from tenfold.net.host import Host, Listener
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.placement import Group
@@ -42,26 +44,26 @@ class Server:
         files = Files(self.shares.learn, self._copy_group, self._is_rotten)
         self.membership = Membership(self.peers, store, keys, address, files)
         relay = Relay(host, identity, self.peers.groups.book.find)
-        self.connections = Connections(host, store, identity.signer.key, lambda: self.membership.roster, relay)
+        newest_roster = partial(getattr, self.membership.book, "roster")
+        self.connections = Connections(host, store, identity.signer.key, newest_roster, relay, self.membership.gate)
         self.reads = reads = Reads(self.shares, self.membership.standing)
-        self.quota = Quota(self.shares, lambda: self.membership.roster)
+        self.quota = Quota(self.shares, newest_roster)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
         self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
         self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair.stats)
         self._address = address
         self._listener: Listener | None = None
         self.membership.on_roster(lambda _: self.connections.drop_revoked())
-        gated = self.membership.gate.before
-        self.handle(messages.Look, gated(reads.look))
+        self.handle(messages.Look, reads.look)
         self.handle(messages.Fetch, reads.fetch)
         self.handle(messages.GetHashes, reads.get_hashes)
         self.handle(messages.Pin, reads.pin)
         self.handle(messages.Watch, reads.watch)
-        self.handle(messages.Propose, gated(writes.propose))
+        self.handle(messages.Propose, writes.propose)
         self.handle(messages.Withdraw, writes.withdraw)
-        self.handle(messages.Write, gated(writes.write))
+        self.handle(messages.Write, writes.write)
         self.handle(messages.Part, writes.part)
-        self.handle(messages.Commit, gated(writes.commit))
+        self.handle(messages.Commit, writes.write)
         self.handle(messages.Announce, writes.announce)
         self.handle(status_messages.GetUsage, self.quota.usage)
         self.handle(status_messages.GetStatus, self.reporter.get_status)

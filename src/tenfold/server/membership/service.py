@@ -23,13 +23,13 @@ from tenfold.protocol.wire.group_messages import AMPLE_ROOM
 from tenfold.protocol.wire.messages import Done, Message
 from tenfold.server.membership import doubts, endorsing
 from tenfold.server.membership.duty import Duty, has_loose_ends
-from tenfold.server.membership.gate import Gate
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Files, Local
 from tenfold.server.membership.news import Newsroom
 from tenfold.server.membership.old_disks import DiskCheck
 from tenfold.server.membership.seat import Seat, stored_groups
 from tenfold.server.serving.connection import Handler
+from tenfold.server.serving.gate import Gate
 from tenfold.server.sync import table
 from tenfold.store.disk import Disk
 from tenfold.store.store import DiskFullError, Store, StoreError

@@ -1,4 +1,8 @@
-"""One member's or server's session: who it is, and its requests in flight."""
+"""One member's or server's session: who it is, and its requests in flight.
+
+A request about a file is carried out as it is read, and gets a task only if it has to wait for something. A reply that
+tells of a file's state leaves once the disk has that state, so that a crash cannot take it back.
+"""
 
 import asyncio
 import contextlib
@@ -7,11 +11,13 @@ import math
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
+from operator import attrgetter
 from typing import Any
 
-from tenfold.base.tasks import stop
+from tenfold.base.tasks import run_now, stop
 from tenfold.format.deed import Pass, Role
 from tenfold.format.refusal import Reason, Refusal
+from tenfold.format.statements import index_in
 from tenfold.net import hello
 from tenfold.net.channel import Accepted
 from tenfold.net.host import Host
@@ -22,6 +28,7 @@ from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Message,
 from tenfold.server.limits.overload import Overload, is_reading, urgency_of
 from tenfold.server.limits.pacing import Pacer
 from tenfold.server.limits.pool import Pool
+from tenfold.server.serving.gate import Gate
 from tenfold.server.serving.relay import Relay
 from tenfold.store.errors import DamagedError, DiskFullError, NoDescriptorsError, StoreError
 from tenfold.store.store import Store
@@ -31,12 +38,15 @@ log = logging.getLogger(__name__)
 Handler = Callable[["Connection", Any], Awaitable[Message]]
 
 MAX_CONNECTIONS = 32768
-MAX_REQUESTS = 16384
 MAX_REQUEST_BYTES = 128 << 20
+_LEAST_REQUEST_BYTES = 8 << 10
 MAX_UNSENT_BYTES = 32 << 20
 MAX_ALL_UNSENT_BYTES = 128 << 20
 _RECOUNT_BYTES = 32 << 20
 """All connections' unsent replies are added up each time that this much more has been sent."""
+_RECHECK_BYTES = 64 << 10
+"""The same for one connection's."""
+_REPLY_OVERHEAD_BYTES = 1024
 MAX_BULK_READS = 32
 MAX_BULK_READS_PER_CONNECTION = 8
 _DRAINED_BYTES = 2 << 20
@@ -44,11 +54,23 @@ _DRAIN_POLL_S = 0.02
 _DRAIN_POLLS = 3000
 _FAREWELL_S = 10.0
 
+_FILE_REPORTED: dict[type[Message], Callable[[Any], bytes]] = {
+    messages.Look: attrgetter("index"),
+    messages.Pin: attrgetter("index"),
+    messages.Propose: lambda request: index_in(request.claim),
+    messages.Write: lambda request: index_in(request.header),
+    messages.Commit: lambda request: index_in(request.header),
+}
+_AT_ONCE = {*_FILE_REPORTED, messages.Announce, messages.Withdraw, messages.Part, messages.Fetch, messages.GetHashes}
+"""Their handlers keep to what `run_now` allows."""
+
 
 class Connections:
     """Every open connection, and the limits that they share."""
 
-    def __init__(self, host: Host, store: Store, key: bytes, roster: Callable[[], Roster], relay: Relay) -> None:
+    def __init__(
+        self, host: Host, store: Store, key: bytes, roster: Callable[[], Roster], relay: Relay, gate: Gate
+    ) -> None:
         self.now = host.now
         self.overload = Overload(host, store)
         self.store = store
@@ -56,16 +78,16 @@ class Connections:
         self.key = key
         self.roster = roster
         self.relay = relay
+        self.gate = gate
         self.handlers: dict[type[Message], Handler] = {}
         self.admitted: dict[Connection, None] = {}
         self.tasks: dict[asyncio.Task[None], None] = {}
         self.places = Pool(MAX_CONNECTIONS)
-        self.requests = Pool(MAX_REQUESTS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
         self.bulk_reads = asyncio.Semaphore(MAX_BULK_READS)
         self.member_request_at = -math.inf
         """On the event loop's clock. Repair gives way to members."""
-        self._uncounted_bytes = 0
+        self.uncounted_bytes = 0
 
     def accept(self, channel: Accepted, greeting: bytes, binding: bytes) -> "Connection":
         connection = Connection(self, channel, *hello.check(greeting, binding, self.roster()))
@@ -75,12 +97,9 @@ class Connections:
         self.admitted[connection] = None
         return connection
 
-    def note_reply(self, length: int) -> None:
+    def recount(self) -> None:
         """While too much lies unread, whoever has the most loses the connection that holds the most."""
-        self._uncounted_bytes += length
-        if self._uncounted_bytes < _RECOUNT_BYTES:
-            return
-        self._uncounted_bytes = 0
+        self.uncounted_bytes = 0
         queues: dict[bytes, list[tuple[int, Connection]]] = {}
         totals = Counter[bytes]()
         for connection in self.admitted:
@@ -119,7 +138,9 @@ class Connection:
         """Clean-ups by any key. Whoever adds one removes it when it is no longer needed."""
         self.overload = connections.overload
         self._all = connections
-        self._requests = 0
+        self._is_member = admission.role == Role.MEMBER
+        self._admitted_by: Roster | None = None
+        self._waiting = self._unchecked_bytes = 0
         self._reading: dict[asyncio.Task[None], None] = {}
         """Requests that change nothing, and so are dropped once nobody waits for the answer."""
         self._bulk_reads = asyncio.Semaphore(MAX_BULK_READS_PER_CONNECTION)
@@ -127,29 +148,24 @@ class Connection:
 
     def on_frame(self, number: int, body: bytes) -> None:
         """A caller that has been revoked is refused request by request."""
-        everyone, key = self._all, self.admission.key
+        everyone, held_bytes = self._all, max(len(body), _LEAST_REQUEST_BYTES)
         try:
-            everyone.roster().check_admitted(self.admission, self.device_key)
-            if (
-                self._requests >= MAX_REQUESTS_PER_CONNECTION
-                or not everyone.requests.has_room(key)
-                or not everyone.request_bytes.has_room(key, len(body))
-            ):
+            if (roster := everyone.roster()) is not self._admitted_by:
+                roster.check_admitted(self.admission, self.device_key)
+                self._admitted_by = roster
+            has_room = everyone.request_bytes.has_room(self.admission.key, held_bytes)
+            if self._waiting >= MAX_REQUESTS_PER_CONNECTION or not has_room:
                 raise Refusal(Reason.BUSY, "too many requests are in flight")
             request = messages.decode_request(body)
         except Refusal as refusal:
             self._reply(number, Refused(refusal.reason, refusal.detail))
             return
-        self._requests += 1
-        everyone.requests.take(key)
-        everyone.request_bytes.take(key, len(body))
-        if self.admission.role == Role.MEMBER:
-            everyone.member_request_at = self._loop.time()
-        task = self._loop.create_task(self._serve(number, request, everyone.now() - self.channel.waited_s))
-        everyone.tasks[task] = None
-        task.add_done_callback(partial(self._ended, len(body)))
-        if is_reading(request):
-            self._reading[task] = None
+        if task := run_now(self._serve(number, request, held_bytes)):
+            self._count(1, held_bytes)
+            everyone.tasks[task] = None
+            task.add_done_callback(partial(self._ended, held_bytes))
+            if is_reading(request):
+                self._reading[task] = None
 
     def on_onward(self, server_key: bytes, stream: Stream, joined: bytes) -> None:
         if self.is_revoked():
@@ -164,12 +180,14 @@ class Connection:
             return True
         return False
 
-    def _ended(self, request_bytes: int, task: asyncio.Task[None]) -> None:
+    def _count(self, requests: int, held_bytes: int) -> None:
+        self._waiting += requests
+        self._all.request_bytes.take(self.admission.key, requests * held_bytes)
+
+    def _ended(self, held_bytes: int, task: asyncio.Task[None]) -> None:
         del self._all.tasks[task]
         self._reading.pop(task, None)
-        self._requests -= 1
-        self._all.requests.take(self.admission.key, -1)
-        self._all.request_bytes.take(self.admission.key, -request_bytes)
+        self._count(-1, held_bytes)
 
     def on_close(self) -> None:
         self.closed = True
@@ -195,18 +213,26 @@ class Connection:
             self.channel.close()
             raise Refusal(Reason.BUSY, "earlier replies have not been read")
 
-    async def _serve(self, number: int, request: Message, arrived_at: float) -> None:
+    async def _serve(self, number: int, request: Message, held_bytes: int) -> None:
+        everyone, kind = self._all, type(request)
         reply: Message
         try:
-            handler = self._all.handlers.get(type(request))
-            if not handler:
+            if not (handler := everyone.handlers.get(kind)):
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
-            if self.admission.role == Role.MEMBER:
-                request = self._all.overload.admit(request, self, arrived_at)
-                if delay_s := self._all.pacer.delay_s(request, self):
+            if self._is_member:
+                everyone.member_request_at = self._loop.time()
+                request = self.overload.admit(request, self, everyone.now() - self.channel.waited_s)
+                if delay_s := everyone.pacer.delay_s(request, self):
                     await asyncio.sleep(delay_s)
-            self._all.store.work_for(urgency_of(request, self.admission.role))
+            if kind is messages.Fetch or not self._is_member:
+                everyone.store.work_for(urgency_of(request, self.admission.role))
+            if kind not in _AT_ONCE:
+                await asyncio.sleep(0)
+            elif kind in everyone.gate.held:
+                await everyone.gate.opened.wait()
             reply = await handler(self, request)
+            if kind in _FILE_REPORTED and (type(reply) is not Refused or reply.report):
+                await everyone.store.durable(_FILE_REPORTED[kind](request))
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail, missing=refusal.missing)
         except NoDescriptorsError as error:
@@ -223,8 +249,15 @@ class Connection:
         self._reply(number, reply)
 
     def _reply(self, number: int, reply: Message) -> None:
-        if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
-            self.channel.close()
-        else:
-            self.channel.send(number, body := messages.encode(reply))
-            self._all.note_reply(len(body))
+        if not number:
+            return
+        everyone, body = self._all, messages.encode(reply)
+        self._unchecked_bytes += len(body) + _REPLY_OVERHEAD_BYTES
+        if self._unchecked_bytes > _RECHECK_BYTES:
+            self._unchecked_bytes = 0
+            if self.channel.unsent_bytes() > MAX_UNSENT_BYTES:
+                return self.channel.close()
+        self.channel.send(number, body)
+        everyone.uncounted_bytes += len(body)
+        if everyone.uncounted_bytes >= _RECOUNT_BYTES:
+            everyone.recount()

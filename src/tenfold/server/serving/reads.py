@@ -49,7 +49,7 @@ class Reads:
         return await self.report(request.index, state, request)
 
     async def report(self, index: bytes, state: FileState, request: Look | Propose, *, granted: bool = False) -> Report:
-        """Describe a state just loaded or saved. The reply waits for the disk, so a crash cannot take it back."""
+        """Describe a state just loaded or saved."""
         report = Report(
             self._standing(index, request.stamp),
             [(copy.header.raw, copy.share) for copy in state.copies],
@@ -72,7 +72,6 @@ class Reads:
             count = min(request.count, head.header.chunks - first, INLINE_CHUNKS)
             with contextlib.suppress(Refusal):
                 report.data = Records(first, *await self._shares.records(head, first, count))
-        await self._store.durable(index)
         return report
 
     async def fetch(self, peer: Connection, request: Fetch) -> Records:
@@ -101,7 +100,6 @@ class Reads:
             header, now = copies[0].header, self._shares.peers.host.now()
             superseded = not any(copy in state.copies for copy in copies)
             self._pins.take(request, header, peer.admission, now, superseded=superseded)
-            await self._store.durable(request.index)
         return Pinned([copy.share for copy in copies], [list(copy.missing) for copy in copies])
 
     async def watch(self, peer: Connection, request: Watch) -> Done:

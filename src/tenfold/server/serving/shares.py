@@ -3,9 +3,8 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property, partial
-from typing import TypeVar
 
 import msgspec
 
@@ -27,8 +26,6 @@ from tenfold.store.errors import CrampedError, DamagedError, DiskFullError
 from tenfold.store.store import Delta, Store
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 Step = FileState | tuple[FileState, Delta]
 """A file's next state, and the records that come with it, if any."""
@@ -90,20 +87,12 @@ class Shares:
         if not (state.copies and state.copies[-1].header.deed == header.deed):
             verify_deed(header.deed, header.index, self.peers.groups.roster.cooperative)
 
-    async def change(self, index: bytes, rule: Rule, answer: Callable[[FileState, FileState], Awaitable[T]]) -> T:
-        """Apply a rule to a file's state for someone who is owed an answer, and give that once the disk has the change.
-
-        `answer` gets the states before and after, and starts before anything else can happen to the file.
-        """
-        reply = await answer(*await self._apply(index, rule))
-        await self.store.durable(index)
-        return reply
-
     async def learn(self, index: bytes, rule: Rule) -> FileState:
-        """The same where nobody is owed one. Later answers about the file wait for the disk."""
-        return (await self._apply(index, rule))[1]
+        """As `change`, for whoever needs only the new state."""
+        return (await self.change(index, rule))[1]
 
-    async def _apply(self, index: bytes, rule: Rule) -> tuple[FileState, FileState]:
+    async def change(self, index: bytes, rule: Rule) -> tuple[FileState, FileState]:
+        """Apply a rule to a file's state. Returns the states before and after, without waiting for the disk."""
         old = await self.store.load(index)
         step = rule(old)
         new, delta = step if isinstance(step, tuple) else (step, None)
@@ -118,7 +107,7 @@ class Shares:
                 self._save(index, new, delta, lazy=False)
             except CrampedError as error:
                 await self.store.make_room(error)
-                return await self._apply(index, rule)
+                return await self.change(index, rule)
         return old, new
 
     async def take_notice(self, request: Announce) -> None:

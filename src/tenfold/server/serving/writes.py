@@ -1,4 +1,4 @@
-"""The requests that change what a server holds. Every reply waits until its change is on disk."""
+"""The requests that change what a server holds. `connection.py` keeps each reply until its change is on disk."""
 
 from contextlib import suppress
 from functools import partial
@@ -89,30 +89,54 @@ class Writes:
                 return accept.with_grant(state, claim, self._standing(index, grants.WITH_VIEW))
             return state
 
-        async def answer(before: FileState, _: FileState) -> Report:
-            """A grant still shows the claim before this one, which tells the writer whether its base is settled."""
-            if granted and accept.may_grant(before, claim):
-                return await self._reads.report(index, before, request, granted=True)
+        # A grant still shows the claim before this one, which tells the writer whether its base is settled.
+        before, _ = await self._shares.change(index, grant)
+        if not (granted := granted and accept.may_grant(before, claim)):
             self._turns.end(index, claim.session, claim.sequence)
-            return await self._reads.report(index, before, request)
-
-        return await self._shares.change(index, grant, answer)
+        return await self._reads.report(index, before, request, granted=granted)
 
     async def withdraw(self, peer: Connection, request: Withdraw) -> Done:
         self._turns.withdraw(peer, request.index, request.session)
         return Done()
 
-    async def write(self, peer: Connection, request: Write) -> Message:
-        reply = await self._store_version(peer, request)
-        if request.fallback and isinstance(reply, Stored | Refused) and reply.highest:
-            rival = parse_statement(reply.highest)
-            if not (isinstance(rival, Header) and rival.session == self._shares.header(request.header).session):
-                with suppress(Refusal, DiskFullError):
-                    reply.report = await self.propose(peer, request.fallback)
+    async def write(self, peer: Connection, request: Write | Commit) -> Message:
+        shares, share = self._shares, request.share
+        header = shares.header(request.header)
+        index = header.index
+        shares.notices.settle(index, header.saved)
+        reply: Stored | Refused
+        try:
+            state = await self._store.load(index)
+            if refused := self._wrong_share(header, share, request.stamp):
+                return refused
+            if isinstance(request, Write) and (not request.base or state.copy(request.base, share)):
+                rule: Rule = partial(self._written, request, header)
+            else:
+                rule = await self._rule_for(peer, request, header, state)
+            _, state = await shares.change(index, rule)
+            reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
+            if not reply.acknowledged and (rival := accept.highest(state, header)):
+                reply.highest = rival.raw
+            reply.contended = self._turns.is_contended(index, header.session)
+            reply.overloaded = peer.overload.is_overloaded
+            self._bases.note_written(index)
+            shares.notices.drop(index, header.saved)
+            if header.deleted:
+                self.uploads.end_all(index)
+        except Refusal as refusal:
+            if refusal.reason != Reason.STALE:
+                raise
+            reply = self._stale(await self._store.load(index))
+        finally:
+            if not (isinstance(request, Write) and request.more):
+                self._turns.end(index, header.session, header.sequence)
+        if isinstance(request, Write):
+            if reply.highest and request.fallback:
+                reply.report = await self._fall_back(peer, request.fallback, header, reply.highest)
+        elif isinstance(reply, Stored):
+            await self._store.durable(index)
+            self.uploads.end(peer.admission.key, header, share)
         return reply
-
-    async def commit(self, peer: Connection, request: Commit) -> Message:
-        return await self._store_version(peer, request)
 
     async def part(self, peer: Connection, request: Part) -> Message:
         header = self._shares.header(request.header)
@@ -156,51 +180,24 @@ class Writes:
         self.uploads.close()
         self._shares.notices.settle_all()
 
-    async def _store_version(self, peer: Connection, request: Write | Commit) -> Message:
-        header, share = self._shares.header(request.header), request.share
-        index = header.index
-        self._shares.notices.settle(index, header.saved)
-        keeps_turn = isinstance(request, Write) and request.more
+    async def _fall_back(self, peer: Connection, claim: Propose, header: Header, highest: bytes) -> Report | None:
+        """Take the claim that came with a write, if another session has come first."""
+        rival = parse_statement(highest)
+        if not (isinstance(rival, Header) and rival.session == header.session):
+            with suppress(Refusal, DiskFullError):
+                return await self.propose(peer, claim)
+        return None
 
-        async def answer(_: FileState, state: FileState) -> Stored:
-            reply = Stored(self._standing(index, request.stamp), accept.acknowledges(state, header, share))
-            if not reply.acknowledged and (rival := accept.highest(state, header)):
-                reply.highest = rival.raw
-            reply.contended = self._turns.is_contended(index, header.session)
-            reply.overloaded = peer.overload.is_overloaded
-            self._bases.note_written(index)
-            self._shares.notices.drop(index, state.floor())
-            if header.deleted:
-                self.uploads.end_all(index)
-            end_turn()
-            return reply
-
-        def end_turn() -> None:
-            if not keeps_turn:
-                self._turns.end(index, header.session, header.sequence)
-
-        try:
-            state = await self._store.load(index)
-            if refused := self._wrong_share(header, share, request.stamp):
-                end_turn()
-                return refused
-            if request.base and not state.find(request.base, share):
-                state = await self._bases.get(request, header)
-            if isinstance(request, Write):
-                rule: Rule = partial(self._written, request, header)
-                if request.base and not state.find(request.base, share) and (held := state.copy(header.id, share)):
-                    rule = await self._repeated(request, held)
-                reply = await self._shares.change(index, rule, answer)
-            else:
-                rule = await self._committed(peer, request, header, state)
-                reply = await self._shares.change(index, rule, answer)
-                self.uploads.end(peer.admission.key, header, share)
-        except BaseException as error:
-            end_turn()
-            if isinstance(error, Refusal) and error.reason == Reason.STALE:
-                return self._stale(await self._store.load(index))
-            raise
-        return reply
+    async def _rule_for(self, peer: Connection, request: Write | Commit, header: Header, state: FileState) -> Rule:
+        """For a version that may have to wait for its base or for the disk."""
+        share = request.share
+        if request.base and not state.copy(request.base, share):
+            state = await self._bases.get(request, header)
+        if isinstance(request, Commit):
+            return await self._committed(peer, request, header, state)
+        if request.base and not state.copy(request.base, share) and (held := state.copy(header.id, share)):
+            return await self._repeated(request, held)
+        return partial(self._written, request, header)
 
     def _base_for(self, request: Write | Commit, header: Header, state: FileState) -> Copy | None:
         """The copy to build on. Raises a refusal unless the version could be kept."""
