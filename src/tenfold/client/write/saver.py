@@ -44,8 +44,6 @@ _CONTENTION_TIMEOUTS = 30
 _REPLACEMENT_TIMEOUTS = 2
 """How much longer a save waits while enough holders are left to replace the others."""
 _HASTY_LOSSES = 8
-_PAUSE_S = 0.1
-"""In less time than this after a save, hardly any rival gets a claim in."""
 
 
 Keep = Callable[[Snapshot, Draft], Awaitable[None]]
@@ -356,9 +354,8 @@ class Saver:
         self._line.note_sent(batch, tag, header.sequence, mark, attempt.results)
         self._claims.numbers.used(header.sequence)
         # After a pause, a standing claim may have been overtaken. A claim that goes along then saves a round trip.
-        paused = self._host.now() > save.session.saved_at + _PAUSE_S
         if (
-            paused
+            save.session.has_paused(self._host.now())
             and attempt.standing
             and attempt.base
             and isinstance(upload, SmallUpload)

@@ -33,6 +33,8 @@ from tenfold.protocol.file import editors, twins
 R = TypeVar("R")
 
 _LEAST_RISK = 1 / 32
+_PAUSE_S = 0.1
+_LONE_PAUSE_S = 1.0
 
 
 class Step(enum.Enum):
@@ -112,6 +114,10 @@ class Session(Struct):
     def note_base(self, base: Header, now_s: float) -> None:
         if twins.tag_of(base) not in self.tags and self.saved_at > -math.inf:
             self.rival_at = now_s
+
+    def has_paused(self, now_s: float) -> bool:
+        """Whether a rival may have claimed since the last save. That takes longer where none has ever been met."""
+        return now_s > self.saved_at + (_LONE_PAUSE_S if self.rival_at == -math.inf else _PAUSE_S)
 
     def expects_rival(self, now_s: float, round_trip_s: float) -> bool:
         """Whether another session may well get in before a fetch and a write, going by how long ago one last did."""
