@@ -269,7 +269,81 @@ static PyObject *root_of(PyObject *module, PyObject *args) {
     return good ? PyBytes_FromStringAndSize((const char *)top, HASH) : NULL;
 }
 
+/* ---- Inner nodes kept under their own hashes, in a dictionary of `children`: see peers/known_tree.py ---- */
+
+/* A borrowed hash. NULL if it is unknown, or with an error. */
+static PyObject *hash_at(PyObject *tiling, int level, long long index) {
+    PyObject *node = new_node(level, index), *found = node ? PyDict_GetItemWithError(tiling, node) : NULL;
+    Py_XDECREF(node);
+    return found && read_hash(found) ? found : NULL;
+}
+
+/* Takes both references. Either may be NULL, with an error. */
+static int put(PyObject *dictionary, PyObject *key, PyObject *value) {
+    int good = key && value && PyDict_SetItem(dictionary, key, value) == 0;
+    Py_XDECREF(key);
+    Py_XDECREF(value);
+    return good;
+}
+
+static PyObject *note_children(PyObject *module, PyObject *args) {
+    PyObject *children, *tiling, *node, *own, *left, *right;
+    int level;
+    long long index;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyDict_Type, &children, &PyDict_Type, &tiling)) return NULL;
+    for (Py_ssize_t place = 0; PyDict_Next(tiling, &place, &node, &own);) {
+        if (!read_node(node, MAX_LEVEL, &level, &index) || !read_hash(own)) return NULL;
+        if (level && (left = hash_at(tiling, level - 1, 2 * index)) && !PyDict_Contains(children, own)) {
+            char pair[2 * HASH] = {0};
+            memcpy(pair, PyBytes_AsString(left), HASH);
+            if ((right = hash_at(tiling, level - 1, 2 * index + 1))) memcpy(pair + HASH, PyBytes_AsString(right), HASH);
+            if (!PyErr_Occurred()) put(children, Py_NewRef(own), PyBytes_FromStringAndSize(pair, sizeof pair));
+        }
+        if (PyErr_Occurred()) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+/* As `hash_at`, but walks down from the nearest known node above. */
+static PyObject *descend(PyObject *children, PyObject *known, int level, long long index) {
+    static const char EMPTY[2 * HASH];
+    PyObject *found = hash_at(known, level, index), *above;
+    if (found || PyErr_Occurred() || level == MAX_LEVEL) return found;
+    if (!(above = descend(children, known, level + 1, index >> 1))) return NULL;
+    const char *pair = EMPTY;
+    if (memcmp(PyBytes_AsString(above), EMPTY, HASH)) {
+        if (!(found = PyDict_GetItemWithError(children, above)) || PyBytes_Size(found) != 2 * HASH) return NULL;
+        pair = PyBytes_AsString(found);
+    }
+    for (int side = 0; side < 2; side++) {
+        PyObject *value = PyBytes_FromStringAndSize(pair + side * HASH, HASH);
+        if (!put(known, new_node(level, (index & ~1LL) + side), value)) return NULL;
+        if (side == (index & 1)) found = value;
+    }
+    return found;
+}
+
+static PyObject *find(PyObject *module, PyObject *args) {
+    PyObject *children, *known, *given, *nodes, *own;
+    int level;
+    long long index;
+    if (!PyArg_ParseTuple(args, "O!O!O", &PyDict_Type, &children, &PyDict_Type, &known, &given)) return NULL;
+    PyObject *found = (nodes = PySequence_Tuple(given)) ? PyDict_New() : NULL;
+    for (Py_ssize_t i = 0; found && i < PyTuple_Size(nodes); i++) {
+        PyObject *node = PyTuple_GetItem(nodes, i);
+        if (!read_node(node, MAX_LEVEL, &level, &index))
+            PyErr_Clear(); /* No file has it. */
+        else if ((own = descend(children, known, level, index)))
+            PyDict_SetItem(found, node, own);
+        if (PyErr_Occurred()) Py_CLEAR(found);
+    }
+    Py_XDECREF(nodes);
+    return found;
+}
+
 static PyMethodDef methods[] = {
+    {"note_children", note_children, METH_VARARGS, NULL},
+    {"find", find, METH_VARARGS, NULL},
     {"height", height, METH_O, NULL},
     {"total", total, METH_O, NULL},
     {"check_spans", check_spans, METH_VARARGS, NULL},

@@ -27,6 +27,8 @@ cover_hashes = _tree.cover_hashes
 unpack = _tree.unpack
 fold = _tree.fold
 root_of = _tree.root_of
+note_children = _tree.note_children
+find = _tree.find
 
 
 def span_of(node: Node) -> Span:

@@ -175,7 +175,7 @@ class Fetcher(Suppliers):
 
     async def hashes(self, nodes: Sequence[Node]) -> dict[Node, bytes]:
         """The proved hashes of nodes inside the file, none of which covers another."""
-        found = {node: own for node in nodes if (own := self.nodes.get(node) or self.find(node))}
+        found = tree.find(self.known.children, self.nodes, nodes)
         if len(found) == len(nodes):
             return found
         missing = sorted((node for node in nodes if node not in found), key=tree.span_of)

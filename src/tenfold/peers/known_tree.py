@@ -6,12 +6,12 @@ walking down from its signed root, and nothing that is found can be out of date.
 
 from collections.abc import Iterable
 
-from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
+from tenfold.format import tree
+from tenfold.format.chunks import HASH_BYTES
 from tenfold.format.statements import Header
-from tenfold.format.tree import EMPTY, Node, height
+from tenfold.format.tree import Node, height
 
 MAX_NODES = 25_000
-_TOP = height(MAX_CHUNKS)
 
 
 def root_of(header: Header) -> dict[Node, bytes]:
@@ -27,22 +27,11 @@ class KnownTree:
         """Takes a tiling that has been folded, and so has the nodes in between."""
         if len(self.children) > MAX_NODES:
             self.children = {}
-        children = self.children
-        for (level, index), own in tiling.items():
-            if level and own not in children and (left := tiling.get((level - 1, 2 * index))):
-                children[own] = left + tiling.get((level - 1, 2 * index + 1), EMPTY)
+        tree.note_children(self.children, tiling)
 
     def find(self, known: dict[Node, bytes], node: Node) -> bytes | None:
         """A node's hash in one version. `known` starts as that version's `root_of`, and gains the nodes on the way."""
-        if found := known.get(node):
-            return found
-        level, index = node
-        above = self.find(known, (level + 1, index >> 1)) if level < _TOP else None
-        pair = above and (EMPTY * 2 if above == EMPTY else self.children.get(above))
-        if not pair:
-            return None
-        known[level, index & ~1], known[level, index | 1] = pair[:HASH_BYTES], pair[HASH_BYTES:]
-        return known[node]
+        return known.get(node) or tree.find(self.children, known, (node,)).get(node)
 
     def keep_only(self, roots: Iterable[bytes]) -> set[bytes]:
         """Forget what no longer lies under these roots. Returns the lowest known hashes, which include the leaves."""
