@@ -127,8 +127,16 @@ class Store:
 
     def changes(self, since: int, limit: int) -> list[tuple[int, bytes, bytes]]:
         """The files whose last change has a higher number, oldest first: that number, the index and the summary."""
-        heads = ((index, self._heads.head(index)) for index in itertools.islice(self._heads.since(since), limit))
+        heads = ((index, self._heads.head(index)) for index in self.changed_since(since, limit))
         return [(number, index, summary) for index, (number, summary) in heads]
+
+    def changed_since(self, since: int, limit: int) -> list[bytes]:
+        """Only their indexes."""
+        return list(itertools.islice(self._heads.since(since), limit))
+
+    def last_change(self, index: bytes) -> tuple[int, bytes]:
+        """Its number, and the file's summary."""
+        return self._heads.head(index)
 
     def usage(self, member: bytes) -> int:
         return self._heads.usage[member]

@@ -14,6 +14,7 @@ from tenfold.protocol.membership.view import NO_SLOT, Era, Number, Record, Signa
 from tenfold.protocol.wire.message import Message
 
 AMPLE_ROOM = 4
+MAX_SUSPECTS = 32
 MAX_MARKS = 4096
 MAX_RECEIPTS = 2 * COUNCIL_SIZE
 MAX_TAKEOVERS = 32
@@ -103,6 +104,8 @@ class Beat(Message):
     """The furthest that the sender remembers of the receiver's."""
     origin: Annotated[str, msgspec.Meta(max_length=64)] = ""
     """In an answer, the IP address that the heartbeat came from."""
+    suspects: Annotated[tuple[Key, ...], msgspec.Meta(max_length=MAX_SUSPECTS)] = ()
+    """Fellows of both that have stopped answering the sender."""
 
 
 class News(Message):

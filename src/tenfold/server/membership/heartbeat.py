@@ -1,12 +1,18 @@
-"""Noticing which fellow holders are away. A wrong guess costs some traffic, never a right answer."""
+"""Noticing which fellow holders are away. A wrong guess costs some traffic, never a right answer.
+
+A server exchanges about three beats a second, however many fellows it has, so each pair speaks the less often the
+larger the grid. Somebody still asks every server within a second. Whoever gets no answer tells the other holders of
+that server's groups, and each of them then asks for itself.
+"""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.canvass import Canvass
 from tenfold.protocol.membership.placement import Group
-from tenfold.protocol.wire.group_messages import MAX_MARKS, Beat
+from tenfold.protocol.wire.group_messages import MAX_MARKS, MAX_SUSPECTS, Beat
 from tenfold.protocol.wire.message import Message
 from tenfold.server.membership.absences import Absences
 from tenfold.server.membership.local import Local
@@ -14,7 +20,11 @@ from tenfold.server.membership.seat import Seat
 
 TICK_S = 1.0
 BEAT_TICKS = 3
+SUSPECT_TICKS = 5
 ABSENT_TICKS = 7
+BEATS_A_TICK = 3
+LONGEST_REST_TICKS = 27
+"""So that the session which carries the beats does not lapse."""
 RETRY_TICKS = 4
 GREETING_S = (0.1, 2.0)
 
@@ -31,6 +41,9 @@ class Heartbeat:
         self._on_beat = on_beat
         self._shared: dict[bytes, list[Seat]] | None = None
         self._quiet: dict[bytes, int] = {}
+        self._rests: dict[bytes, int] = {}
+        """Ticks that do not count as silence, because this server has not asked yet."""
+        self._suspected_by: dict[bytes, set[bytes]] = {}
         self._boots: dict[bytes, int] = {}
 
     def is_absent(self, key: bytes) -> bool:
@@ -48,6 +61,7 @@ class Heartbeat:
                     self._shared.setdefault(key, []).append(seat)
             self._shared.pop(self._local.key, None)
             self._quiet = {key: self._quiet.get(key, 0) for key in self._shared}
+            self._rests = {key: self._rests.get(key, 0) for key in self._shared}
         return self._shared
 
     def reconsider(self) -> None:
@@ -73,8 +87,10 @@ class Heartbeat:
             self._local.send(key, self.beat_for(key), partial(on_reply, key))
         await canvass.result(GREETING_S[1])
 
-    def send(self, key: bytes) -> None:
-        self._local.send(key, self.beat_for(key), partial(self.hear, key))
+    def send(self, key: bytes, suspects: Sequence[bytes] = ()) -> None:
+        beat = self.beat_for(key)
+        beat.suspects = tuple(suspects[:MAX_SUSPECTS])
+        self._local.send(key, beat, partial(self.hear, key))
 
     def hear(self, key: bytes, beat: Message | None) -> None:
         if isinstance(beat, Beat):
@@ -82,7 +98,10 @@ class Heartbeat:
             self._boots[key] = beat.boot
             self.absences.end(key)
             if key in self._quiet:
-                self._quiet[key] = 0
+                self._quiet[key], self._rests[key] = 0, self._rest_ticks(key)
+                self._suspected_by.pop(key, None)
+                for suspect in beat.suspects:
+                    self._suspect(suspect, key)
                 if beat.mine:
                     self._local.guard.remember(key, beat.mine)
             self._on_beat(key, beat, back)
@@ -93,15 +112,40 @@ class Heartbeat:
             if not self._local.stalled:
                 self._tick()
 
+    def _rest_ticks(self, key: bytes) -> int:
+        """The end that is to ask draws a shorter rest, so that pairs do not stay in step."""
+        most = max(0, min(len(self._quiet) // BEATS_A_TICK - BEAT_TICKS, LONGEST_REST_TICKS))
+        return self._local.host.random.randint(most * 2 // 3, most) if most and key > self._local.key else most
+
+    def _suspect(self, key: bytes, teller: bytes) -> None:
+        """Only this server's own beats decide, so a liar can cause nothing but those."""
+        if key in self._quiet:
+            self._suspected_by.setdefault(key, set()).add(teller)
+            if self._rests[key]:
+                self._rests[key], self._quiet[key] = 0, max(self._quiet[key], BEAT_TICKS)
+                self.send(key)
+
     def _tick(self) -> None:
+        warnings: dict[bytes, list[bytes]] = {}
         for key, seats in self.shared().items():
+            if self._rests[key]:
+                self._rests[key] -= 1
+                continue
             quiet = self._quiet[key] = self._quiet[key] + 1
             # One beat serves both ends, so the one with the higher key gives the other a head start.
             due = quiet >= BEAT_TICKS + (key < self._local.key)
             if due and (quiet <= ABSENT_TICKS or not quiet % RETRY_TICKS):
                 self.send(key)
+            if quiet == SUSPECT_TICKS and len(self._quiet) >= TOTAL_SHARES:
+                tellers = self._suspected_by.pop(key, set())
+                untold = (seat.holders for seat in seats if tellers.isdisjoint(seat.holders))
+                for other in dict.fromkeys(other for holders in untold for other in holders):
+                    warnings.setdefault(other, []).append(key)
             if quiet == ABSENT_TICKS:
                 if key in self._boots:  # If not, it fell silent before this server knew it.
                     self.absences.begin(key, quiet * TICK_S)
                 for seat in seats:
                     seat.wake.set()
+        for key, suspects in warnings.items():
+            if self._quiet.get(key, SUSPECT_TICKS) < SUSPECT_TICKS:
+                self.send(key, suspects)

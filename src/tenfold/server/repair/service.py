@@ -115,7 +115,7 @@ class Repair:
                 shared.setdefault(key, []).append(seat.group)
         shared.pop(self._connections.key, None)
         self.feed.tick(shared)
-        self.tallies.tick(self._shares.peers.host.now())
+        self.tallies.tick(self._shares.peers.host.now(), self.feed.gap_s)
         self.reviews.tick()
         self.spares.tick()
         for group in self.patience.tick():

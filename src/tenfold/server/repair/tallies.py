@@ -15,10 +15,8 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.sync_messages import Tally
 from tenfold.server.membership import Membership, Seat
-from tenfold.server.sync.feed import GAP_S, tally_of
+from tenfold.server.sync.feed import tally_of
 from tenfold.store.store import Store
-
-SETTLED_S = 2 * GAP_S
 
 
 class Tallies:
@@ -27,12 +25,12 @@ class Tallies:
         self._membership = membership
         self._tallies: dict[bytes, dict[Group, Tally]] = {}
         self._own_counts: deque[tuple[float, dict[Group, int]]] = deque([(-math.inf, {})])
-        """This server's files in each group, at every tick back to `SETTLED_S` ago. It starts with none."""
+        """This server's files in each group, at every tick as far back as a count may be old. It starts with none."""
 
-    def tick(self, now: float) -> None:
+    def tick(self, now: float, gap_s: float) -> None:
         counts = {seat.group: tally_of(self._store, seat.group).files for seat in self._membership.seats()}
         self._own_counts.append((now, counts))
-        while len(self._own_counts) > 1 and self._own_counts[1][0] <= now - SETTLED_S:
+        while len(self._own_counts) > 1 and self._own_counts[1][0] <= now - 2 * gap_s:
             self._own_counts.popleft()
 
     def take(self, sender: bytes, tallies: list[Tally]) -> None:

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from tenfold.base.tasks import Tasks
 from tenfold.peers.peers import Peers
-from tenfold.protocol.membership.placement import Group, prefix_of
+from tenfold.protocol.membership.placement import BUCKET_BITS, Group
 from tenfold.protocol.wire.sync_messages import MAX_CHANGED, MAX_TALLIES, Changed, Noted, Tally
 from tenfold.server.sync import table
 from tenfold.server.sync.sources import TIMEOUT_S
@@ -14,7 +14,10 @@ from tenfold.store.store import Store, StoreError
 
 GAP_S = 5.0
 """A holder is told at most about this often. A notice usually shows it what it missed much sooner."""
+_TELLS_A_TICK = 4
+"""However many fellows there are. A holder that has missed a save is told by the first of the seven that have it."""
 _SPREAD_S = 2.0
+_SCANNED = 16 * MAX_CHANGED
 _PAGE_GAP_S = 0.1
 """Between the pages of long backlogs, which leaves a slow line mostly to members."""
 
@@ -35,6 +38,8 @@ class Feed:
         self._told_up_to: dict[bytes, int] = {}
         self._told_tallies: dict[bytes, list[Tally]] = {}
         self._last_tick: int | None = None
+        self._tells = 0
+        """That it may start. A quiet server saves up enough to tell every fellow twice."""
         self._backlog = asyncio.Lock()
         self._tasks: Tasks[bytes] = Tasks()
 
@@ -44,9 +49,17 @@ class Feed:
         start = self._store.change_number if self._last_tick is None else self._last_tick
         self._told_up_to = {key: self._told_up_to.get(key, start) for key in shared}
         self._last_tick = self._store.change_number
-        for key, number in self._told_up_to.items():
-            if (number < self._last_tick or key not in self._told_tallies) and not self._is_absent(key):
+        self._tells = starts = min(self._tells + _TELLS_A_TICK, 2 * len(shared))
+        for key in sorted(shared, key=self._told_up_to.__getitem__):
+            is_due = self._told_up_to[key] < self._last_tick and starts > 0
+            if (is_due or key not in self._told_tallies) and key not in self._tasks and not self._is_absent(key):
+                starts -= is_due
                 self._tasks.start(key, self._tell(key))
+
+    @property
+    def gap_s(self) -> float:
+        """About the longest between two messages to one holder, while files change."""
+        return max(GAP_S, _SPREAD_S * len(self._shared) / _TELLS_A_TICK)
 
     def repeat_tallies(self, keys: Sequence[bytes]) -> None:
         """One of these may have forgotten them."""
@@ -72,12 +85,16 @@ class Feed:
     async def _tell_page(self, key: bytes) -> bool:
         """Returns whether there is more."""
         store, groups = self._store, self._shared[key]
-        bits, prefixes = groups[0].bits, {group.prefix for group in groups}
-        newest, changes = store.change_number, store.changes(self._told_up_to[key], MAX_CHANGED)
-        heads = [(index, summary) for _, index, summary in changes if summary and prefix_of(index, bits) in prefixes]
-        reached = changes[-1][0] if len(changes) == MAX_CHANGED else newest
+        shift, prefixes = BUCKET_BITS - groups[0].bits, {group.prefix for group in groups}
+        newest = reached = store.change_number
+        changed = store.changed_since(self._told_up_to[key], _SCANNED)
+        shared = [index for index in changed if (index[0] << 8 | index[1]) >> shift in prefixes][:MAX_CHANGED]
+        if len(shared) == MAX_CHANGED or len(changed) == _SCANNED:
+            reached, _ = store.last_change((shared if len(shared) == MAX_CHANGED else changed)[-1])
+        heads = [(index, summary) for index in shared if (summary := store.last_change(index)[1])]
         tallies = [tally_of(store, group) for group in groups[:MAX_TALLIES]]
         if heads or tallies != self._told_tallies.get(key):
+            self._tells = max(self._tells - 1, 0)
             reply = await self.send(key, heads, tallies)
             if not reply:
                 return False

@@ -40,7 +40,7 @@ def unpack(packed: bytes) -> Iterator[Head]:
 
 
 def summary_of(store: Store, index: bytes) -> bytes:
-    return b"".join(summary for _, summary in store.heads(index, index + b"\0", 1))
+    return store.last_change(index)[1]
 
 
 async def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
