@@ -38,9 +38,9 @@ def in_households(made, job, arguments):
         return [item for job in jobs for item in job.result()]
 
 
-def holders_of(made, cap):
-    """The numbers of the servers that the roster prefers for a file."""
-    return call(made, made.households[0], "holders", str(made.home(made.households[0])), cap)
+def holders_of(made, *caps):
+    """For each file, the numbers of the servers that the roster prefers."""
+    return call(made, made.households[0], "holders", str(made.home(made.households[0])), caps)
 
 
 def add(made, count, beside=None):
@@ -68,9 +68,9 @@ def _holders(grid, index):
     return [int(groups.roster.by_key[key].name.removeprefix("s")) for key in groups.holders(index).servers]
 
 
-async def holders(home, cap):
+async def holders(home, caps):
     async with tenfold.connect(home) as grid:
-        return _holders(grid, (await grid.open(cap)).cap.index)
+        return [_holders(grid, (await grid.path(cap).cap()).index) for cap in caps]
 
 
 async def sign(home, count, beside):

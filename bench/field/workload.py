@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from bench.contents import Write
 
 CHUNK = 4096
+SMALL_BYTES, SEGMENT_BYTES = 64 << 10, 128 << 10
 VISIT_GAP_S = 4
 KINDS = {"large": 0.62, "ledger": 0.16, "directory": 0.1, "document": 0.12}
 
@@ -33,6 +34,12 @@ class Mix:
     unconnected: float = 0.03
     big: float = 0.02
     """The share of edits in place that have hundreds of kilobytes."""
+    segments: float = 0.01
+    """The share that are one whole segment."""
+    spells: float = 0.02
+    """The share of ledgers' sittings that are a spell of some thirty appends, five a second, as at a deadline."""
+    own_files: float = 0.9
+    """The share of files that were made by a device that edits them."""
     write_caps: float = 0.5
     """The share of readers that hold the write cap."""
 
@@ -63,6 +70,7 @@ class Operation:
     """It is the first save of its sitting."""
     known: bool = False
     """The device has read or written this place, and nobody else has saved since."""
+    in_spell: bool = False
     write_cap: bool = True
     seed: bytes = field(default_factory=lambda: os.urandom(16))
     began: float = math.inf
@@ -87,10 +95,10 @@ def between(rng: random.Random, low: float, high: float) -> int:
 def plan_files(rng: random.Random, mix: Mix, households: range) -> list[File]:
     files = []
     for kind in rng.choices(list(KINDS), list(KINDS.values()), k=mix.files):
-        ordinary = between(rng, 128 << 10, mix.largest if rng.random() < 0.1 else 512 << 10)
+        ordinary = between(rng, SEGMENT_BYTES + 1, mix.largest if rng.random() < 0.1 else 512 << 10)
         sizes = {"large": ordinary, "ledger": between(rng, 1000, 200_000), "document": between(rng, 1000, 64_000)}
         writers = rng.sample(households, 2 if rng.random() < mix.two_writers else 1)
-        maker = rng.choice(households)  # Its writer would have all of a scaled-down file in its cache.
+        maker = writers[0] if rng.random() < mix.own_files else rng.choice(households)
         files.append(File(kind, sizes.get(kind) or between(rng, 1, 60), writers, maker))
     return files
 
@@ -153,13 +161,17 @@ def _sitting(
 ) -> Iterator[Operation]:
     file = files[number]
     household, first = rng.choice(file.writers), True
-    while first or rng.random() > 1 / mix.sitting:
-        save = Operation(at_s, household, number, True, first=first)
+    in_spell = file.kind == "ledger" and rng.random() < mix.spells
+    edits, pause_s = (30, 0.2) if in_spell else (mix.sitting, mix.pause_s)
+    while first or rng.random() > 1 / edits:
+        save = Operation(at_s, household, number, True, first=first, in_spell=in_spell)
         if file.kind == "large":
             save.length = between(rng, 100_000, 400_000) if rng.random() < mix.big else between(rng, 100, 8000)
             save.length = min(save.length, file.size)
             near = number in places and rng.random() < mix.near
             place = places[number] + rng.randint(-8192, 8192) if near else rng.randrange(file.size)
+            if rng.random() < mix.segments:
+                save.length, place = SEGMENT_BYTES, rng.randrange(file.size // SEGMENT_BYTES) * SEGMENT_BYTES
             save.offset = places[number] = max(0, min(place, file.size - save.length))
         elif file.kind == "ledger":
             save.length = between(rng, 40, 2000)
@@ -169,7 +181,7 @@ def _sitting(
             start = max(0, save.offset - 8192)
             yield Operation(at_s - 1 - rng.expovariate(1), household, number, False, start, 24_000)
         yield save
-        at_s, first = at_s + rng.expovariate(1 / mix.pause_s), False
+        at_s, first = at_s + rng.expovariate(1 / pause_s), False
 
 
 def _follow_files(files: list[File], operations: list[Operation]) -> None:

@@ -24,7 +24,7 @@ def measure(options):
         files = [File("large", options.mib << 20, [household], household)]
         load.fill(made, files)
         crowd.add(made, options.others, beside=files[0].cap)
-        lost = [made.running[n] for n in crowd.holders_of(made, files[0].cap)[:4]]
+        lost = [made.running[n] for n in crowd.holders_of(made, files[0].cap)[0][:4]]
         time.sleep(15)
         made.slow(True)
         step = files[0].size // (VANISH_S + options.seconds)

@@ -1,4 +1,4 @@
-"""The main job: a mixed load through a peak that doubles, with a server away, beside the floor of the same run."""
+"""The main job: a mixed load through a peak that doubles, with a server away, beside the fair floor of the same run."""
 
 import dataclasses
 import math
@@ -11,9 +11,9 @@ from collections import Counter
 from pathlib import Path
 
 from bench.contents import WrongAnswerError
-from bench.field import floor, load, outage
-from bench.field.site import field
-from bench.field.workload import Mix, plan_files, plan_operations, plan_visits
+from bench.field import crowd, floor, load, outage
+from bench.field.site import HOUSEHOLD, field
+from bench.field.workload import SEGMENT_BYTES, SMALL_BYTES, Mix, plan_files, plan_operations, plan_visits
 from bench.figures import summary
 
 
@@ -23,7 +23,8 @@ def add_options(parser):
     parser.add_argument("--seconds", type=float, default=90, help="the middle third has twice the rate")
     parser.add_argument("--away", type=int, default=1, help="servers that hang throughout")
     parser.add_argument("--visits", type=float, help="a second, by new devices that save, save again and read")
-    parser.add_argument("--keep", type=Path, help="pickle every wait into this file, for bench.field.plot")
+    parser.add_argument("--keep", type=Path, help="pickle every wait into this file, for bench.field.pool and plot")
+    parser.add_argument("--up-mbit", type=float, default=HOUSEHOLD.up_mbit, help="of the households' lines")
     for setting in dataclasses.fields(Mix):
         parser.add_argument(f"--{setting.name.replace('_', '-')}", type=setting.type, default=setting.default)
 
@@ -31,12 +32,13 @@ def add_options(parser):
 def rows(files, operations):
     """The operations that each row of the results is about."""
     connected = [o for o in operations if not o.unconnected]
-    saves = [o for o in connected if o.saves and o.length <= 64 << 10]
+    saves = [o for o in connected if o.saves and o.length <= SMALL_BYTES]
     known = [o for o in saves if o.known and o.length <= 4096 and files[o.file].kind in ("large", "ledger")]
-    unconnected = [o for o in operations if o.unconnected and not o.device and o.length <= 64 << 10]
+    unconnected = [o for o in operations if o.unconnected and not o.device and o.length <= SMALL_BYTES]
     visits = [o for o in operations if o.device]
     return {
         "save": saves,
+        "appends in a spell": [o for o in saves if o.in_spell],
         "known place": known,
         "known place, first save": [o for o in known if o.first],
         "unconnected save": [o for o in unconnected if o.saves],
@@ -48,7 +50,8 @@ def rows(files, operations):
         "directory change": [o for o in saves if files[o.file].kind == "directory"],
         "document": [o for o in saves if files[o.file].kind == "document"],
         "two writers": [o for o in saves if len(files[o.file].writers) > 1],
-        "large save": [o for o in connected if o.saves and o.length > 64 << 10],
+        "whole segment": [o for o in connected if o.saves and o.length == SEGMENT_BYTES],
+        "large save": [o for o in connected if o.saves and o.length > SMALL_BYTES],
     }
 
 
@@ -62,7 +65,7 @@ def against(floor_figures, operations):
 def measure(options):
     rng, third = random.Random(options.seed), options.seconds / 3
     mix = Mix(**{setting.name: getattr(options, setting.name) for setting in dataclasses.fields(Mix)})
-    with field(options, options.households) as made:
+    with field(options, options.households, dataclasses.replace(HOUSEHOLD, up_mbit=options.up_mbit)) as made:
         files = plan_files(rng, mix, made.households)
         planned = plan_operations(
             rng, mix, files, made.households, lambda at_s: options.rate * (1 + (third < at_s < 2 * third)), 3 * third
@@ -73,8 +76,9 @@ def measure(options):
             planned += plan_visits(*visiting, made.new_device)
         load.fill(made, files)
         time.sleep(10)
-        floor_waits = floor.measure(made, options.rate, third)
-        away = [made.running[n] for n in rng.sample(made.servers, options.away)]
+        hung, holders = rng.sample(made.servers, options.away), crowd.holders_of(made, *(file.cap for file in files))
+        floor_waits = floor.play(made, floor.fair(made, planned, holders, hung))
+        away = [made.running[n] for n in hung]
         for server in away:
             server.send_signal(signal.SIGSTOP)
         disks, lines, late = [], [], []
