@@ -49,3 +49,11 @@ Ten local servers, on a 32-core machine that was busy with other work. 200 files
 | Restoring what that removed | | 6.3 s |
 
 In the simulator, `remove()` returns after one round trip, where it took two. The command waits until the name is in the trash and its row is dropped.
+
+## What a trial found
+
+- **Tokens of their own kind were not enough.** A killed `ln`, or a killed move of a file that had once been linked, still made the next removal final. Keeping every
+  hard link's name in the trash would be simplest, but such a name blocks `unshare` and keeps a cap from following an editor's save. So the register now lists which
+  names are known to exist, and any doubt means the trash. That costs `ln` one more save. The test cuts both commands off at every step: four of its six cases failed before.
+- **A clock that was 90 days ahead emptied the trash, and one that was behind made its removals expire at once.** Servers now tell their time in `Usage`.
+  The label could not be corrected instead, since every session that files a row must come to the same name, and asking first would add a round to `remove()`.

@@ -59,6 +59,9 @@ class World:
         """By index, the section that makes a file a pointer."""
         self.now_s = 10**9
 
+    async def now_us(self, index):
+        return self.now_s * 10**6
+
     @property
     def stored(self):
         """The files that take space."""
@@ -181,9 +184,10 @@ class MemoryFile:
 class MemoryGrid:
     """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
-    def __init__(self, world, steps=math.inf, outage=math.inf, secret=b""):
+    def __init__(self, world, steps=math.inf, outage=math.inf, secret=b"", ahead_s=0):
         self.world, self.steps, self.outage = world, steps, outage
-        self.peers = SimpleNamespace(host=SimpleNamespace(random=world.random, wall_us=lambda: world.now_s * 10**6))
+        host = SimpleNamespace(random=world.random, wall_us=lambda: (world.now_s + ahead_s) * 10**6)
+        self.peers, self.servers_clock = SimpleNamespace(host=host), world
         self.chores, self.guesses = Chores(), Guesses()
         self._files = {}
         self.aliases = Aliases(self, b"secret")

@@ -169,6 +169,22 @@ async def test_caps_work_for_thirty_days(commands):
     assert await tree.trash() == [f"b/{LONG}"]
 
 
+@pytest.mark.parametrize("commands", [["rm a/d/y"], ["rm-r a"], BOTTOM_UP])
+@pytest.mark.parametrize("ahead_s", [-3 * KEPT_S, 3 * KEPT_S])
+async def test_a_wrong_clock_does_not_shorten_the_thirty_days(commands, ahead_s):
+    tree = await Tree.make()
+    for command in commands:
+        assert not (await tree.run(command, ahead_s=min(0, ahead_s)))[0]
+    tree.world.now_s += KEPT_S - 60
+    for grid in (tree.session(ahead_s=ahead_s), tree.session()):
+        await grid.trash.expire()
+        assert len(await grid.path(tree.top).trash()) == len(commands)
+        await grid.chores.close()
+    tree.world.now_s += 120
+    assert await tree.trash() == []
+    await tree.assert_nothing_leaks()
+
+
 async def test_only_what_has_lived_moments_skips_the_trash():
     tree = await Tree.make()
     grid = tree.session()
@@ -209,10 +225,12 @@ async def test_the_last_name_of_a_hard_link_goes_to_the_trash_even_if_both_go_at
         await tree.assert_nothing_leaks()
 
 
-async def test_what_a_move_that_was_cut_off_has_counted_does_not_pass_for_another_name():
+@pytest.mark.parametrize("first", [[], ["ln a/x b/y", "rm b/y"], ["ln a/x b/y", "rm a/x", "mv b/y a/x"]], ids=len)
+@pytest.mark.parametrize("verb", ["mv", "ln"])
+async def test_what_a_command_that_was_cut_off_has_counted_does_not_pass_for_another_name(verb, first):
     for steps in itertools.count():
-        tree = await Tree.make(steps)
-        _, ended = await tree.run("mv a/x b/x", steps=steps)
+        tree = await Tree.make(steps, *first)
+        _, ended = await tree.run(f"{verb} a/x b/x", steps=steps)
         for name in ("a/x", "b/x"):
             if not (await tree.run(f"mv {name} {name}2"))[0]:
                 await tree.do(f"rm {name}2")
@@ -223,6 +241,14 @@ async def test_what_a_move_that_was_cut_off_has_counted_does_not_pass_for_anothe
         await tree.assert_nothing_leaks()
         if ended:
             break
+
+
+@pytest.mark.parametrize(("then", "other"), [([], "b/x"), (["mv b/x a/d/x"], "a/d/x"), (["unshare a"], "a/d/x")])
+async def test_a_hard_link_that_leaves_another_name_skips_the_trash(then, other):
+    for name in ("a/x", other):
+        tree = await Tree.make(0, "ln a/x a/d/x" if "unshare a" in then else "ln a/x b/x", *then, f"rm {name}")
+        assert await tree.trash() == []
+        await tree.assert_nothing_leaks()
 
 
 async def test_a_link_is_kept_and_emptying_never_enters_it():
@@ -274,7 +300,7 @@ async def test_a_command_that_is_cut_off_at_any_step_loses_and_leaks_nothing(fir
         error, ended = await tree.run(command, steps=steps, outage=outage)
         if error and not isinstance(error, OutcomeUnknownError):
             assert await tree.names() == before
-        if error and command.startswith("unshare") and (await tree.run(command))[0]:  # It may meet its own chores.
+        if error and command.startswith("unshare"):
             await tree.do(command)
         if await tree.names() != START:
             await tree.do(f"restore {name}" if name in await tree.trash() else "restore a/d/y")

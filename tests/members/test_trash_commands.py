@@ -3,13 +3,15 @@
 import asyncio
 import json
 import os
+import time
 
 import fsspec
 import pytest
 
 import tenfold
+from tenfold.net.host import Host
 from tests.live_grid import wait_for
-from tests.operations.test_cooperative import Member
+from tests.operations.test_cooperative import Member, coop, publish
 
 
 def in_trash(member, place):
@@ -108,6 +110,34 @@ def test_expiry_frees_the_space_without_a_walk(shared_grid, monkeypatch):
     with tenfold.connect_blocking(member.home) as grid:
         assert grid.usage().trash_bytes == 0
     wait_for(lambda: usage(member)["used_bytes"] < 28_000)  # The aliases, the directory, its trash and the list.
+
+
+def test_the_servers_keep_a_wrong_clock_from_emptying_the_trash(shared_grid, monkeypatch):
+    member = Member(shared_grid, "untimely")
+    top = member("mkdir").text
+    for name in "abc":
+        member("put", "-", f"{top}/{name}", stdin=b"kept")
+    for name, days in (("a", -90), ("b", 0), ("c", 90)):
+        monkeypatch.setattr(Host, "wall_us", lambda _, days=days: int((time.time() + days * 86_400) * 10**6))
+        with tenfold.connect_blocking(member.home) as grid:
+            (grid.path(top) / name).remove()
+            grid.usage()
+    assert in_trash(member, top) == ["a", "b", "c"]
+
+
+def test_far_over_quota_only_a_members_own_files_skip_the_trash_and_that_is_said(shared_grid):
+    owner, member = Member(shared_grid, "roomy"), Member(shared_grid, "overdrawn", quota="8 MB")
+    top = owner("mkdir").text
+    owner("put", "-", f"{top}/theirs", stdin=b"kept")
+    for name in ("own", "other"):
+        member("put", "-", f"{top}/{name}", stdin=os.urandom(3_000_000))
+    coop(shared_grid, "quota", "overdrawn", "1 MB")
+    publish(shared_grid)
+    wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
+    assert not member("rm", f"{top}/theirs").stderr
+    assert b"'own' is deleted for good" in member("rm", f"{top}/own").stderr
+    assert in_trash(owner, top) == ["theirs"]
+    wait_for(lambda: usage(member)["used_bytes"] < 3_100_000)
 
 
 def test_fsspec_removes_to_the_trash(shared_grid, root):

@@ -10,6 +10,7 @@ from pathlib import Path
 from weakref import WeakValueDictionary
 
 from tenfold.client.api.file import File
+from tenfold.client.api.servers_clock import ServersClock
 from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.cache.device import DeviceCache
 from tenfold.client.directory.aliases import Aliases
@@ -43,6 +44,7 @@ class Grid:
         self.chores = Chores()
         self.guesses = Guesses()
         self.secret = secret
+        self.servers_clock = ServersClock(peers)
         self.trash = MemberTrash(self)
         self.cache = DeviceCache(folder)
         peers.groups.recall_with(self.cache.views.recall)

@@ -29,7 +29,7 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             found, _ = await Table(session, directory).get_each([row.name for row in batch])
             for row in found:
                 if row and is_bound_for_trash(row):
-                    await trash.admit(entry_for(row, directory))
+                    await trash.admit(entry_for(row, directory, slow_us))
 
     async def add_all() -> None:
         for start in range(0, len(kept), ROWS_AT_ONCE):
@@ -38,6 +38,8 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
 
     kept = [row for row in await each(rows, partial(_unless_spare, session)) if row]
     if kept:
+        servers_us = await session.servers_clock.now_us(directory.index)
+        slow_us = servers_us - session.peers.host.wall_us() if servers_us else 0
         await together([add_all(), session.trash.note(directory)], 2)
 
 

@@ -25,9 +25,10 @@ from tenfold.client.directory.trash import (
     discard,
     headers_of,
     in_trash,
-    is_due,
     items_at,
     listing,
+    seems_due,
+    split_by_age,
     unexpired,
     walk,
 )
@@ -93,7 +94,7 @@ class MemberTrash:
     async def expire(self) -> None:
         """Frees what has had its 30 days in the trashes on the list."""
         entries = (await listing(self._session, self._list)).entries
-        await each([entry for entry in entries if is_due(self._session, entry.mtime_ns // 1000)], self._expire_in, 8)
+        await each([entry for entry in entries if seems_due(self._session, entry.mtime_ns // 1000)], self._expire_in, 8)
 
     async def expire_everywhere(self) -> list[Item]:
         """The same for all that the member can reach. Returns what is left."""
@@ -111,15 +112,14 @@ class MemberTrash:
         with suppress(TenfoldError):  # It stays due, and must not hold the others up.
             with suppress(NotFoundError):
                 await Directory(session, listed.write_cap).tidy()
-            items = await in_trash(session, Place(None, listed.write_cap))
-            left = [item for item in items if not is_due(session, item.removed_us)]
-            await discard(session, [item for item in items if is_due(session, item.removed_us)])
-            oldest_us = min([oldest_us, *(item.removed_us for item in left)])
+            due, left = await split_by_age(session, await in_trash(session, Place(None, listed.write_cap)))
+            await discard(session, due)
+            oldest_us = min([oldest_us, *(item.since_us for item in left)])
             directory = session.file(VerifyCap(bytes.fromhex(listed.name), directory=True))
             gone = not left and await presence(directory) is Presence.DELETED
             if gone:
                 await Removal(session).delete_if_empty(listed.write_cap)
-            if gone or is_due(session, listed.mtime_ns // 1000):
+            if gone or seems_due(session, listed.mtime_ns // 1000):
                 await Table(session, self._list).edit(postpone)
 
     # ---- The quota ----
@@ -182,7 +182,7 @@ class MemberTrash:
         places = [Place(None, entry.write_cap) for entry in elsewhere]
         items += await walk(session, places, skipping=TenfoldError)
         items = list({(item.holder, item.entry.name): item for item in items if item.label}.values())
-        return sorted(items, key=lambda item: item.removed_us), elsewhere
+        return sorted(items, key=lambda item: item.since_us), elsewhere
 
     async def _weigh(self, member: bytes, saving: bytes, item: Item) -> _Weighed:
         with suppress(TenfoldError):

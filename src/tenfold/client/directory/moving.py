@@ -26,7 +26,7 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.entry import Entry, Kind, State
 from tenfold.client.directory.errors import IntoItselfError, NoSuchEntryError, finishing, preparing
 from tenfold.client.directory.pointers import hand_over
-from tenfold.client.directory.register import FIRST, MOVE_TOKENS, Register
+from tenfold.client.directory.register import FIRST, Register
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
@@ -107,6 +107,7 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
         with preparing():
             await source.edit(confirm)
         await destination.edit(add)
+    await Register(destination.session, entry).confirm()
     return entry
 
 
@@ -117,7 +118,7 @@ class Move:
 
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
-        stamped, token = await _stamp(source, self._name, new_token(source.session, MOVE_TOKENS))
+        stamped, token = await _stamp(source, self._name, new_token(source.session))
         entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
 
         async def add(rows: Rows) -> tuple[Moved, Entry | None]:
@@ -181,6 +182,8 @@ class Move:
                     await rows.discard(Entry.for_cap(now.name, register.file.cap, owned=True))
 
         await self._destination.edit(finish)
+        if register and not alone:
+            await register.confirm()
 
 
 async def _stamp(source: Upkeep, name: str, token: int) -> tuple[Entry, int]:
@@ -227,7 +230,8 @@ async def _counted(
         with preparing():
             if stamped.kind is Kind.DIRECTORY:
                 await _rule_out_a_ring(stamped, destination)
-            await Register(destination.session, stamped).add(entry.token, new_key=stamped.register == entry.token)
+            register, is_link = Register(destination.session, stamped), not entry.mover
+            await register.add(entry.token, new_key=stamped.register == entry.token, stays=is_link)
             if stamped.kind is Kind.DIRECTORY:
                 await _keep_open(source, stamped)
         yield arrival

@@ -6,7 +6,12 @@ The names may be in different directories, and no save spans two files. So they 
 The first name has the token 0, and a register that has not been made yet stands for just that name. A register is
 deleted after its file, or once its last name has become a sole name again, so a deleted one leaves nothing to do.
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
+
+A move or link that is cut off leaves a token that stands for no name. So a hard link that is known to have its name is
+also listed as `~token`, and only such a name makes another one spare.
 """
+
+from contextlib import suppress
 
 import msgspec
 
@@ -15,13 +20,11 @@ from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntry
 from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError, NotFoundError, RefusedError
+from tenfold.errors import DeletedError, NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 FIRST = 0
-MOVE_TOKENS = 1 << 48
-"""Those of moves are below this. They may stand for a name that is never given, or is already gone."""
 
 
 class Register:
@@ -35,38 +38,54 @@ class Register:
         except NotFoundError as error:
             return [] if isinstance(error, DeletedError) else [FIRST]
 
-    async def add(self, token: int, *, new_key: bool) -> None:
-        """Counts a further name, provided that this entry's own still counts."""
+    async def add(self, token: int, *, new_key: bool, stays: bool) -> None:
+        """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go."""
+        own = self._entry.token
+
+        def with_token(tokens: list[int]) -> bytes:
+            return msgspec.msgpack.encode([*(one for one in tokens if one != ~own), token, *[~own] * stays])
 
         def add(raw: bytes) -> bytes:
             tokens = _decode(raw)
-            if self._entry.token not in tokens or -token in tokens:
+            if own not in tokens or -token in tokens:
                 raise NotFoundError
-            return msgspec.msgpack.encode([*tokens, token])
+            return with_token(tokens)
 
         async def create(sections: Sections) -> bool:
-            both, first_try = msgspec.msgpack.encode([FIRST, token]), not any(sections.values())
+            both, first_try = with_token([FIRST]), not any(sections.values())
             with preparing():
                 return await self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
 
         try:
-            if not (self._entry.token == FIRST and await overdrawing(create)):
+            if not (own == FIRST and await overdrawing(create)):
                 await self.file.update(add)
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
 
+    async def confirm(self) -> None:
+        """The entry has its name. If this fails, the file's other names only go to the trash needlessly."""
+
+        def confirm(raw: bytes) -> bytes:
+            if self._entry.token not in (tokens := _decode(raw)):
+                raise NotFoundError
+            return msgspec.msgpack.encode(sorted({*tokens, ~self._entry.token}))
+
+        with suppress(TenfoldError):
+            await self.file.update(confirm)
+
     async def start(self, tokens: list[int]) -> None:
         """For a file that does not have its names yet."""
-        if not await self.file.create(raw := msgspec.msgpack.encode(tokens), None, new_key=False):
+        raw = msgspec.msgpack.encode([*tokens, *(~token for token in tokens)])
+        if not await self.file.create(raw, None, new_key=False):
             await self.file.update(lambda _: raw)
 
     async def remove_unless_last(self) -> bool:
-        """Stops counting this entry's name, if the file has been linked and another counts. Returns whether so."""
+        """Stops counting this entry's name, if the file is known to have another. Returns whether so."""
 
         def remove(raw: bytes) -> bytes:
             tokens = _decode(raw)
-            left = [token for token in tokens if token != self._entry.token]
-            if all(token < 0 for token in left) or max(self._entry.register, *tokens) < MOVE_TOKENS:
+            left = [token for token in tokens if self._entry.token not in (token, ~token)]
+            if self._entry.token in tokens and not any(~token in left for token in left):
                 raise NotFoundError
             return msgspec.msgpack.encode(left)
 
@@ -83,7 +102,7 @@ class Register:
 
         async def remove(draft: Draft) -> bool:
             tokens = _decode(await draft.read(0, draft.size))
-            left = sorted({*tokens, *([] if token in tokens else [-token])} - {token})
+            left = sorted({*tokens, *([] if token in tokens else [-token])} - {token, ~token})
             await draft.truncate(0)
             await draft.write(0, msgspec.msgpack.encode(left))
             return all(other < 0 for other in left)

@@ -85,6 +85,8 @@ class Rows:
 
     async def found(self, name: str, same_as: Entry | None = None) -> Entry:
         entry = await self.get(name)
+        if entry and same_as and entry.next_cap and entry.next_cap == same_as.cap:
+            entry = await self.supersede(entry)  # The old file was seen closed, and may have been deleted since.
         if entry is None or (same_as and not entry.names_same(same_as)):
             raise NoSuchEntryError(f"{name!r} does not exist")
         return entry

@@ -20,6 +20,12 @@ class Trash(Protocol):
     async def make_room(self, refusal: RefusedError, file: Header | None = None) -> bool: ...
 
 
+class Clock(Protocol):
+    """See `client/api/servers_clock.py`."""
+
+    async def now_us(self, index: bytes) -> int | None: ...
+
+
 class Session(Protocol):
     peers: Peers
     chores: Chores
@@ -27,8 +33,11 @@ class Session(Protocol):
     @property
     def trash(self) -> Trash: ...
 
+    @property
+    def servers_clock(self) -> Clock: ...
+
     def file(self, cap: Cap) -> File: ...
 
 
-def new_token(session: Session, below: int = 1 << 63) -> int:
-    return session.peers.host.random.randrange(1, below)
+def new_token(session: Session) -> int:
+    return session.peers.host.random.randrange(1, 1 << 63)

@@ -52,6 +52,8 @@ class Place(NamedTuple):
     names: tuple[str, ...] = ()
     removed_us: int = 0
     """When it, or a directory above it, was removed."""
+    since_us: int = 0
+    """The same, put right if the remover's clock was slow. Expiry counts from this."""
 
     @classmethod
     def of(cls, directory: WriteCap) -> "Place":
@@ -72,13 +74,17 @@ class Item(NamedTuple):
         return self.label.removed_us if self.label else self.place.removed_us
 
     @property
+    def since_us(self) -> int:
+        return max(self.label.removed_us, self.entry.ctime_ns // 1000) if self.label else self.place.since_us
+
+    @property
     def inside(self) -> Place | None:
         cap, names = self.entry.cap, (*self.place.names, self.name)
         if not (isinstance(cap, WriteCap) and cap.directory):
             return None
         if self.label and self.label.closed:
-            return Place(None, cap, names, self.removed_us)
-        return Place(cap, trash_cap(cap), names, self.removed_us)
+            return Place(None, cap, names, self.removed_us, self.since_us)
+        return Place(cap, trash_cap(cap), names, self.removed_us, self.since_us)
 
 
 # ---- Looking ----
@@ -160,7 +166,7 @@ async def contents(session: Session, directory: WriteCap) -> list[Trashed]:
         if item.entry.counted and not headers and not (item.label and item.label.closed):
             return None  # Someone has deleted it by its cap.
         size = sum(header.size for kind, header in headers if kind is Kind.FILE)
-        return Trashed("/".join([*item.place.names, item.name]), item.entry.kind, item.removed_us * 1000, size)
+        return Trashed("/".join([*item.place.names, item.name]), item.entry.kind, item.since_us * 1000, size)
 
     items = await unexpired(session, await walk(session, [Place.of(directory)]))
     found = await each([item for item in items if item.label], describe)
@@ -294,15 +300,25 @@ async def discard(session: Session, items: list[Item]) -> None:
     await each(groups, discard_in)
 
 
-def is_due(session: Session, removed_us: int) -> bool:
-    return removed_us + KEPT_S * 10**6 <= session.peers.host.wall_us()
+def seems_due(session: Session, since_us: int) -> bool:
+    return since_us + KEPT_S * 10**6 <= session.peers.host.wall_us()
+
+
+async def split_by_age(session: Session, items: list[Item]) -> tuple[list[Item], list[Item]]:
+    """Those that have had their 30 days, by this device's clock and by the servers', and the rest."""
+    due = [item for item in items if item.since_us and seems_due(session, item.since_us)]
+    servers_us = await session.servers_clock.now_us(due[0].holder.index) if due else None
+    due = [item for item in due if servers_us and item.since_us + KEPT_S * 10**6 <= servers_us]
+    gone = set(due)
+    return due, [item for item in items if item not in gone]
 
 
 async def unexpired(session: Session, items: list[Item]) -> list[Item]:
     """Frees the others, or leaves that for later."""
+    due, left = await split_by_age(session, items)
     with suppress(TenfoldError):
-        await discard(session, [item for item in items if item.label and is_due(session, item.removed_us)])
-    return [item for item in items if not (item.removed_us and is_due(session, item.removed_us))]
+        await discard(session, [item for item in due if item.label])
+    return left
 
 
 async def empty(session: Session, directory: WriteCap) -> None:

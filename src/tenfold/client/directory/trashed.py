@@ -13,6 +13,8 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 KEPT_S = 30 * 86_400
+_SLOW_US = 60 * 10**6
+"""A clock that is behind by less counts as right."""
 
 EARLIER = "."
 """The name of an entry that leads to the trash which the directory had before it was unshared."""
@@ -71,8 +73,9 @@ def earlier_row(old: WriteCap, new: WriteCap, now_us: int) -> Entry:
     return row_for(Entry.for_cap(EARLIER, trash_cap(old), owned=True), Label(now_us, 0, closed=True), new)
 
 
-def entry_for(row: Entry, directory: WriteCap) -> Entry:
-    """What the row becomes in the trash."""
+def entry_for(row: Entry, directory: WriteCap, slow_us: int) -> Entry:
+    """What the row becomes in the trash. If the clock is slow, `ctime_ns` gets the true time of removal."""
     name, _, label = row.name.partition(HIDDEN)
     entry = row if row.counted else Entry.parse(fold(name), row.digest, directory)
-    return entry.but(name=label + name, state=State.NAMED, until_s=0, mover=0)
+    ctime_ns = min((int(label[:14], 16) + slow_us) * 1000, 2**63 - 1) if slow_us > _SLOW_US else 0
+    return entry.but(name=label + name, state=State.NAMED, until_s=0, mover=0, ctime_ns=ctime_ns)

@@ -16,6 +16,7 @@ that finds the row still expected, so one of the two fails. A wrong clock can co
 """
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -47,6 +48,9 @@ from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.local.source import Data
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.deed import owner_of
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -370,7 +374,19 @@ class Upkeep:
         return chores.start(self.cap, row.name, file)
 
     async def _file(self, rows: list[Entry]) -> None:
-        """A member who is far over quota has no room for a trash, and must still be able to free space."""
+        """A member who is far over quota has no room for a trash, and must still be able to free space.
+
+        Other rows would free them none, and stay until someone can file them.
+        """
+
+        async def free_if_own(row: Entry) -> None:
+            with suppress(NotFoundError):
+                deed = (await self.session.file(row.write_cap).own_header()).deed
+                if owner_of(deed).key == self.session.peers.identity.admission.key:
+                    name = row.name.partition(HIDDEN)[0]
+                    log.warning("%r is deleted for good, because the quota has no room for a trash", name)
+                    await self._discard(row, partial(_given_up_if, row))
+
         while True:
             try:
                 await file_rows(self.session, self.cap.write_cap(), rows)
@@ -379,7 +395,7 @@ class Upkeep:
                 if not refusal.short_bytes:
                     raise
                 if not await self.session.trash.make_room(refusal):
-                    await each(rows, lambda row: self._discard(row, partial(_given_up_if, row)))
+                    await each(rows, free_if_own)
                     return
         for row in rows:
             self.later(row.name, dropped)

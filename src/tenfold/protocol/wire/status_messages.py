@@ -102,6 +102,8 @@ class GroupStatuses(Message):
 class Usage(Message):
     used_bytes: list[Count]
     """For each member that was asked about."""
+    time_us: Count = 0
+    """The server's date, since 1970."""
 
 
 StatusRequest = GetStatus | GetGroups | GetUsage | Leave | Reach

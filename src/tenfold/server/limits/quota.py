@@ -52,7 +52,7 @@ class Quota:
         self.deletions_at_once: float = DELETIONS_AT_ONCE
         self.deletions_per_s: float = DELETIONS_PER_S
         self.max_row_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // MEMORY_PART
-        self._now = peers.host.now
+        self._now, self._wall_us = peers.host.now, peers.host.wall_us
         self._deleting_until: dict[bytes, float] = {}
         """For each member, when their deletions so far would have ended at the allowed rate."""
 
@@ -95,7 +95,7 @@ class Quota:
         if request.members != [caller] and caller != roster.cooperative and caller not in roster.by_key:
             raise Refusal(Reason.NOT_ADMITTED, "only servers and the cooperative may ask what another member stores")
         self._notices.settle_all()
-        return Usage(list(map(self._store.usage, request.members)))
+        return Usage(list(map(self._store.usage, request.members)), max(0, self._wall_us()))
 
     async def close(self) -> None:
         await self._audits.close()

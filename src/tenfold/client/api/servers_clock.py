@@ -1,0 +1,48 @@
+"""The date by the servers. What is in the trash is deleted by a date, so one device's clock must not decide it."""
+
+import asyncio
+import math
+from statistics import median_low
+
+from tenfold.base.waiting import abandon
+from tenfold.peers.peers import Peers
+from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.wire.status_messages import GetUsage, Usage
+
+ASK_S = 3.0
+KEPT_S = 600.0
+ANSWERS = 2 * LIARS + 1
+"""The middle one of so many lies between two honest ones."""
+
+
+class ServersClock:
+    def __init__(self, peers: Peers) -> None:
+        self._peers = peers
+        self._asking = asyncio.Lock()
+        self._asked_s = -math.inf
+        self._start_s: float | None = None
+        """The servers' date when `Host.now` was 0. That clock is never set."""
+
+    async def now_us(self, index: bytes) -> int | None:
+        """The date by the holders of a file, unless too few tell it. Those of 0.3.0 do not."""
+        now = self._peers.host.now
+        async with self._asking:
+            if now() - self._asked_s > KEPT_S:
+                self._start_s, self._asked_s = await self._ask(index), now()
+        return None if self._start_s is None else int((self._start_s + now()) * 10**6)
+
+    async def _ask(self, index: bytes) -> float | None:
+        peers = self._peers
+        starts_s: list[float] = []
+        request, servers = GetUsage([peers.identity.admission.key]), dict.fromkeys(peers.groups.holders(index).servers)
+        asking = [asyncio.ensure_future(peers.ask(key, request, ASK_S)) for key in servers]
+        try:
+            while len(starts_s) < ANSWERS and asking:
+                done, _ = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
+                asking = [one for one in asking if one not in done]
+                for reply in (one.result() for one in done):
+                    if isinstance(reply, Usage) and reply.time_us:
+                        starts_s.append(reply.time_us / 10**6 - peers.host.now())
+        finally:
+            abandon(asking)
+        return median_low(starts_s) if len(starts_s) >= ANSWERS else None
