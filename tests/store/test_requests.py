@@ -41,6 +41,31 @@ def test_a_group_of_saves_is_one_sync_and_no_read(monkeypatch):
     assert calls == ["sync"]
 
 
+@pytest.mark.parametrize("change", [{"runs": [(0, 1)]}, {"staged": [(0, 40)]}])
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_waiter_is_called_once_when_a_change_is_on_disk_or_never_will_be(change, fails):
+    async def work(store, machine, file, heard):
+        def hear(error):
+            heard.append(error)
+            machine.cut_power()
+
+        store.when_durable(file.index, heard.append)
+        assert heard.pop() is None
+        await file.edit(store, 40, **change)
+        machine.drive.failing_syncs = fails
+        store.when_durable(file.index, hear)
+        assert not heard
+
+    async def scenario(machine):
+        file, heard = ModelFile(0), []
+        await machine.run(work(await machine.start(), machine, file, heard))
+        await asyncio.sleep(10)
+        [error] = heard
+        assert isinstance(error, StoreError) if fails else (await machine.start()).head(file.index).head
+
+    simulate(scenario)
+
+
 def test_a_hung_disk_shows_and_acknowledges_nothing():
     async def work(store, drive):
         file = ModelFile(0)

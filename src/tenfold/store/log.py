@@ -222,9 +222,9 @@ class Log:
 
     def _advance(self) -> None:
         frame = self._frames.popleft()
-        self.synced.advance(frame.number)
         self.synced_change = frame.change
         self.on_sync()
+        self.synced.advance(frame.number)
 
     def _grow_and_write(self, frame: _Closed) -> None:
         end = frame.end + BLOCK_BYTES

@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import Self
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
-from tenfold.format.tree import Node
+from tenfold.format.tree import Node, around
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.store.arm import Urgency, urgency, working_for
@@ -21,6 +21,7 @@ from tenfold.store.parts import LOST, Parts
 from tenfold.store.recovery import recover
 from tenfold.store.upkeep import Upkeep
 from tenfold.store.volume import Volume
+from tenfold.store.watermark import Waiter
 
 __all__ = [
     "CrampedError",
@@ -81,6 +82,13 @@ class Store:
         if not file.known:
             file = self._files.exhume(index, await self._parts.graves.find(index))
         return file.state
+
+    def loaded(self, index: bytes) -> FileState | None:
+        """The same, or None if that would suspend."""
+        self._volume.check()
+        file = self._files.get(index)
+        file.known = file.known or not self._parts.graves.plots
+        return file.state if file.known else None
 
     def head(self, index: bytes) -> FileState:
         """For a passing look."""
@@ -178,6 +186,19 @@ class Store:
         if file := self._files.busy.get(index):
             await self._reach(file.frame, file.needs)
 
+    def when_durable(self, index: bytes, waiter: Waiter) -> None:
+        """The same without a task. If nothing is owed, it is called at once."""
+        parts, file = self._parts, self._files.busy.get(index)
+        if self._volume.failure or not file:
+            waiter(self._volume.failure)
+            return
+        frame, needs, log = file.frame, file.needs, parts.log
+        log.request(frame)
+        if needs > parts.checkpoints.value:
+            parts.checkpoints.when(needs, lambda error: waiter(error) if error else log.synced.when(frame, waiter))
+        else:
+            log.synced.when(frame, waiter)
+
     async def sync(self) -> None:
         """The same for every file and meta value."""
         self._volume.check()
@@ -246,6 +267,14 @@ class Store:
 
     async def nodes(self, index: bytes, version: bytes, share: int, nodes: list[Node]) -> list[bytes]:
         return (await self.read_with_nodes(index, version, share, 0, 0, nodes))[1]
+
+    async def read_with_proof(
+        self, index: bytes, version: bytes, share: int, first: int, count: int
+    ) -> tuple[bytes, bytes]:
+        """As `read_with_nodes`, with the joined hashes of the nodes around those chunks."""
+        nodes = around([(first, count)], self._files.get(index).versions[version, share].copy.header.chunks)
+        records, hashes = await self.read_with_nodes(index, version, share, first, count, nodes)
+        return records, b"".join(hashes)
 
     async def read_with_nodes(
         self, index: bytes, version: bytes, share: int, first: int, count: int, nodes: list[Node]
