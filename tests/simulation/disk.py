@@ -263,8 +263,17 @@ class SimDisk:
 
     async def run(self, work):
         """The work takes one instant, a while before the caller hears of it. Like a thread, it outlives a cancel."""
-        drive, loop = self._hardware, self._loop
-        future = loop.create_future()
+        future = self._loop.create_future()
+
+        def finish(result, error):
+            if not future.done():
+                future.set_exception(error) if error else future.set_result(result)
+
+        self.start(work, finish, self._loop)
+        return await future
+
+    def start(self, work, done, loop):
+        drive = self._hardware
 
         def perform():
             if drive.free_at > loop.scheduler.now:
@@ -272,18 +281,13 @@ class SimDisk:
                 return
             busy_s = drive.busy_s
             try:
-                outcome = future.set_result, work()
+                outcome = work(), None
             except Exception as error:
-                outcome = future.set_exception, error
+                outcome = None, error
             drive.free_at = loop.scheduler.now + drive.busy_s - busy_s + drive.random.random() * drive.latency_s
-            loop.post(drive.free_at + drive.handover_s, finish, *outcome)
-
-        def finish(settle, value):
-            if not future.done():
-                settle(value)
+            loop.post(drive.free_at + drive.handover_s, done, *outcome)
 
         loop.post(max(loop.scheduler.now, drive.hung_until) + drive.random.random() * drive.latency_s, perform)
-        return await future
 
     def handover_s(self):
         return self._hardware.handover_s

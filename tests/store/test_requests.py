@@ -277,15 +277,23 @@ def test_a_busy_processor_does_not_leave_the_disk_idle_between_reads():
     simulate(scenario)
 
 
-def test_a_small_save_syncs_one_block_of_the_log_and_adds_one_after_it():
+@pytest.mark.parametrize("chunks", [1, 2])
+def test_a_sync_for_a_small_save_moves_two_blocks_of_the_log(chunks, monkeypatch):
+    moved, sync = [], SimDisk.sync
+
+    def counting(disk, name):
+        changes = disk._file(name).unsynced
+        moved.append(len({block for at, data, _, _ in changes for block in range(at, at + len(data), 4096)}))
+        assert all(at % 4096 == len(data) % 4096 == 0 for at, data, _, _ in changes)
+        sync(disk, name)
+
     async def scenario(machine):
         store, file = await cold_store(machine, chunks=2048)
-        for at in 5, 900:
-            before = b"".join(data for name, data in machine.drive.snapshot().items() if name.startswith("log"))
-            await machine.run(file.edit(store, 2048, runs=[(at, 1)]))
+        monkeypatch.setattr(SimDisk, "sync", counting)
+        for at in 4, 900, 1500:
+            await machine.run(file.edit(store, 2048, runs=[(at, chunks)]))
             await machine.run(store.durable(file.index))
-        after = b"".join(data for name, data in machine.drive.snapshot().items() if name.startswith("log"))
-        assert sum(before[at : at + 4096] != after[at : at + 4096] for at in range(0, len(before), 4096)) == 2
+        assert moved[-1] == 2
 
     simulate(scenario)
 

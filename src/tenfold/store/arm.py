@@ -14,6 +14,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from functools import partial
 from typing import NamedTuple
 
 
@@ -50,6 +51,8 @@ SYNCS_PER_READ = 0.5
 Saves that come without a pause would otherwise give the whole disk to syncs, and starve the reads that they need.
 """
 MAX_READS_S = 0.3
+READ_PATIENCE_S = 0.03
+"""Syncs follow each other, with no seek between them, until a read has waited this long. It then goes next."""
 MAX_READS_AT_ONCE = 8
 HANDOVER_S = 0.002
 """A busy processor is slow to pass an answer back, and the disk idles. Each such delay adds a read to the next turn."""
@@ -68,6 +71,15 @@ def working_for(level: Urgency) -> Iterator[None]:
         urgency.reset(token)
 
 
+_Waiting = tuple[Callable[[], bool], float]
+
+
+def _grant(turn: asyncio.Future[None]) -> bool:
+    if not turn.cancelled():
+        turn.set_result(None)
+    return not turn.cancelled()
+
+
 class Arm:
     def __init__(self, handover_s: Callable[[], float]) -> None:
         self._handover_s = handover_s
@@ -77,7 +89,7 @@ class Arm:
         self.member_at = -math.inf
         """When a save or a member's read last used the disk."""
         self._hurried: set[Urgency] = set()
-        self._queues: list[deque[tuple[asyncio.Future[None], float]]] = [deque() for _ in Urgency]
+        self._queues: list[deque[_Waiting]] = [deque() for _ in Urgency]
         self._ready_at = dict.fromkeys(_TERMS, -math.inf)
         self._synced_at, self._sync_s = -math.inf, 0.0
         self._timer: asyncio.TimerHandle | None = None
@@ -98,12 +110,16 @@ class Arm:
             self._ready_at[level] = -math.inf
             self._pass_on(loop)
 
+    def ask(self, level: Urgency, start: Callable[[], bool], loop: asyncio.AbstractEventLoop) -> _Waiting:
+        """`start` is called when it has the arm. Unless it returns False, it must see to `give_back`."""
+        self._queues[level].append(entry := (start, loop.time()))
+        self._pass_on(loop)
+        return entry
+
     async def take(self, level: Urgency, loop: asyncio.AbstractEventLoop) -> None:
         """Wait for the arm. A waiter that is cancelled costs the disk nothing."""
         turn: asyncio.Future[None] = loop.create_future()
-        entry = turn, loop.time()
-        self._queues[level].append(entry)
-        self._pass_on(loop)
+        entry = self.ask(level, partial(_grant, turn), loop)
         try:
             await turn
         except asyncio.CancelledError:
@@ -130,26 +146,24 @@ class Arm:
         self._pass_on(loop)
 
     def _pass_on(self, loop: asyncio.AbstractEventLoop) -> None:
-        now = loop.time()
-        while self.holder is None and (level := self._next(now, loop)) is not None:
+        while self.holder is None and any(self._queues) and (level := self._next(now := loop.time(), loop)) is not None:
             queue = self._queues[level]
             jobs = 1 + int(self._handover_s() / HANDOVER_S) if level == Urgency.MEMBER else 1
             for _job in range(min(jobs, len(queue), MAX_READS_AT_ONCE)):
-                turn, _ = queue.popleft()
-                if not turn.cancelled():
+                if queue.popleft()[0]():
                     self.holder, self.taken_at = level, now
                     self._jobs += 1
-                    turn.set_result(None)
 
     def _next(self, now: float, loop: asyncio.AbstractEventLoop) -> Urgency | None:
         queues = self._queues
-        background = [level for level in _TERMS if queues[level]]
+        background = [level for level in _TERMS if queues[level]] if any(queues[Urgency.BULK :]) else ()
         for level in background:
             if now >= queues[level][0][1] + _TERMS[level].patience_s:
                 return level
         reads = len(queues[Urgency.MEMBER])
         reads_s = min(reads * SYNCS_PER_READ * self._sync_s, MAX_READS_S) if reads >= CROWDED_READS else 0.0
-        if queues[Urgency.LOG] and now >= self._synced_at + reads_s:
+        overdue = reads and self.member_at == self._synced_at and now >= queues[Urgency.MEMBER][0][1] + READ_PATIENCE_S
+        if queues[Urgency.LOG] and now >= self._synced_at + reads_s and not overdue:
             return Urgency.LOG
         if queues[Urgency.MEMBER]:
             return Urgency.MEMBER

@@ -12,14 +12,13 @@ import struct
 import zlib
 from collections.abc import Iterator
 
-from tenfold.store import parity
+from tenfold.store import _cells, parity
 
 CELL_BYTES = 512
 BLOCK_BYTES = 4096
 """What a modern disk loses at once. Mirrors lie at least this far apart."""
 
 _CHECKSUM_BYTES = 4
-_FIELDS = struct.Struct("<QII")
 _HEAD = struct.Struct("<IQII")
 PAYLOAD_BYTES = CELL_BYTES - _HEAD.size
 
@@ -42,14 +41,10 @@ def _seeds(sector: int | None) -> Iterator[int]:
 
 def encode(tag: int, data: bytes, sector: int | None = None, spares: int = 0) -> bytes:
     """A text's cells, and then `spares` more for each of its stripes."""
-    pieces: list[bytes] = []
-    seeds, length = _seeds(sector), len(data)
+    length = len(data)
     if spares:
         data += bytes(-length % PAYLOAD_BYTES) + parity.spares_of(data, PAYLOAD_BYTES, spares)
-    for position, at in enumerate(range(0, len(data) or 1, PAYLOAD_BYTES)):
-        cell = _FIELDS.pack(tag, position, length) + data[at : at + PAYLOAD_BYTES].ljust(PAYLOAD_BYTES, b"\0")
-        pieces += zlib.crc32(cell, next(seeds)).to_bytes(_CHECKSUM_BYTES, "little"), cell
-    return b"".join(pieces)
+    return _cells.encode(tag, data, length, sector)
 
 
 def scan(data: bytes, sector: int | None = None) -> Iterator[Cell | None]:

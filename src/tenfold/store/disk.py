@@ -1,5 +1,6 @@
 """Everything that the store asks of the operating system: one flat folder of files."""
 
+import asyncio
 import fcntl
 import os
 import threading
@@ -8,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
 
-from tenfold.base.threads import Threads
+from tenfold.base.threads import Done, Threads
 from tenfold.config.private import make_folder
 from tenfold.store import _writeback
 from tenfold.store.errors import StoreError
@@ -79,6 +80,9 @@ class Disk(Protocol):
 
     async def run(self, work: Callable[[], T]) -> T:
         """Does blocking work off the event loop. Jobs are done one at a time, in order."""
+
+    def start(self, work: Callable[[], object], done: Done, loop: asyncio.AbstractEventLoop) -> None:
+        """The same without a task."""
 
     def handover_s(self) -> float:
         """How long the result of `run` has lately taken to reach its caller."""
@@ -164,7 +168,7 @@ class FolderDisk:
             return None
 
     def write(self, name: str, offset: int, *pieces: bytes) -> None:
-        descriptor, started = self._descriptor(name, os.O_CREAT), time.monotonic()
+        descriptor, started = self._open.get(name) or self._descriptor(name, os.O_CREAT), time.monotonic()
         length, done = sum(map(len, pieces)), 0
         if len(pieces) <= MAX_PIECES and length > len(pieces) * COPIED_PIECE_BYTES:
             done = os.pwritev(descriptor.number, pieces, offset)
@@ -175,7 +179,8 @@ class FolderDisk:
             start, stop = (at - at % WRITEBACK_BYTES for at in (offset, offset + length))
             if start < stop:
                 _writeback.start(descriptor.number, start, stop - start)
-        self._note_wait(started)
+        if time.monotonic() - started >= QUICK_SYNC_S:
+            self._note_wait(started)
 
     def write_cached(self, name: str, offset: int, data: bytes) -> bool:
         descriptor, started = self._open.get(name), time.monotonic()
@@ -186,27 +191,30 @@ class FolderDisk:
         except OSError:
             return False
         finally:
-            self._note_wait(started)
+            if time.monotonic() - started >= QUICK_SYNC_S:
+                self._note_wait(started)
 
     def truncate(self, name: str, size: int) -> None:
         descriptor = self._descriptor(name)
         os.ftruncate(descriptor.number, size)
 
     def sync(self, name: str) -> None:
-        descriptor, started = self._descriptor(name), time.monotonic()
+        descriptor, started = self._open.get(name) or self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
-        self._quick_syncs = self._quick_syncs + 1 if self._note_wait(started) < QUICK_SYNC_S else 0
+        self._quick_syncs += 1
+        if time.monotonic() - started >= QUICK_SYNC_S:
+            self._quick_syncs = 0
+            self._note_wait(started)
 
     def write_back(self, name: str) -> None:
         descriptor = self._descriptor(name)
         _writeback.finish(descriptor.number)
 
-    def _note_wait(self, started: float) -> float:
+    def _note_wait(self, started: float) -> None:
         """A throttled or failing disk is quick until it stalls, again and again. In a thread, large jobs take time."""
         took_s = time.monotonic() - started
-        if took_s >= (QUICK_SYNC_S if threading.get_ident() == self._owner else STALL_S):
+        if took_s >= STALL_S or threading.get_ident() == self._owner:
             self._stalls.note(started + took_s, took_s)
-        return took_s
 
     def remove(self, name: str) -> None:
         os.unlink(name, dir_fd=self._folder)
@@ -229,6 +237,9 @@ class FolderDisk:
         result, ended = await self._threads.run(lambda: (work(), time.monotonic()))
         self._handover_s += (time.monotonic() - ended - self._handover_s) / HANDOVERS
         return result
+
+    def start(self, work: Callable[[], object], done: Done, loop: asyncio.AbstractEventLoop) -> None:
+        self._threads.start(work, done, loop)
 
     def handover_s(self) -> float:
         return self._handover_s

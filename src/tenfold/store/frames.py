@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from tenfold.store import cells
+from tenfold.store import _cells, cells
 from tenfold.store.cells import Cell, Text
 
 _PART_BITS = 2
@@ -34,19 +34,26 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Label).decode
 
 
-def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: int | None = None) -> bytes:
-    """One mirror. Enters the items in the label."""
+def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: int) -> bytes:
+    """One mirror for the catalog, which starts at this sector. Enters the items in the label."""
     label.indexes, label.sizes = [index for index, _ in items], [len(item) for _, item in items]
     head, mirror = _encode(label), b""
     for part, text in (_LABEL, head), (_ITEMS, b"".join([item for _, item in items])), (_LABEL, head):
-        start = None if sector is None else sector + len(mirror) // cells.CELL_BYTES
+        start = sector + len(mirror) // cells.CELL_BYTES
         mirror += cells.encode(number << _PART_BITS | part, text, start, label.spares if part == _ITEMS else 0)
     return mirror
 
 
+def encode_for_log(number: int, label: Label, items: bytes) -> bytes:
+    """Cells that count wherever they lie, with no spares. The label must list the items."""
+    head = _encode(label)
+    head = _cells.encode(number << _PART_BITS | _LABEL, head, len(head), None)
+    return head + _cells.encode(number << _PART_BITS | _ITEMS, items, len(items), None) + head
+
+
 def mark(number: int) -> bytes:
     """A cell that only shows that the frames before this one were finished."""
-    return cells.encode(number << _PART_BITS | _MARK, b"")
+    return _cells.encode(number << _PART_BITS | _MARK, b"", 0, None)
 
 
 def number_of(cell: Cell) -> int:

@@ -1,18 +1,20 @@
 """The log that acknowledgements wait for: one write and one sync for each group of saves.
 
-Two files take turns and are overwritten in place, so a sync has no file size to commit. A frame takes whole blocks:
-first its cells, and then the records, which prove themselves. For one small save that is one block.
+Two files take turns and are overwritten in place, so a sync has no file size to commit. A frame has its cells, and
+then the records, which prove themselves. It is padded to the end of a block, and that block is never written again.
 
 Once it is synced, a *trailer* is written after it, which reaches the disk with the next frame. That has the cells
-again, against rot, and a mark which shows that the frame was finished. Frames are numbered from a random start that
-members cannot know, so their data cannot pass for a frame.
+again, against rot, and a mark which shows that the frame was finished. The next frame starts where the mark is, so
+the two share a block. Frames are numbered from a random start that members cannot know, so their data cannot pass for
+a frame.
 """
 
 import zlib
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+
+import msgspec
 
 from tenfold.store import frames
 from tenfold.store.arm import Urgency, urgency
@@ -32,15 +34,18 @@ NUMBERS = 1 << 32
 """No frame that is still needed lies further than this beyond a checkpoint."""
 
 
-class _Closed(NamedTuple):
+class _Closed(msgspec.Struct, gc=False):
+    """Whole blocks: to change a part of one that is not cached, the kernel would first have to read it."""
+
     number: int
     change: int
     file: int
-    offset: int
-    trailer_at: int
-    end: int
+    body_at: int
     body: bytes
-    mirror: bytes
+    trailer_at: int
+    trailer: bytes
+    end: int
+    is_synced: bool = False
 
 
 def logged_bytes(item_bytes: int, record_bytes: int) -> int:
@@ -48,10 +53,11 @@ def logged_bytes(item_bytes: int, record_bytes: int) -> int:
     return item_bytes * 17 // 8 + 256 + record_bytes
 
 
-def layout(record_bytes: int, mirror_bytes: int) -> tuple[int, int]:
-    """Within a frame, where its trailer starts and ends."""
-    trailer_at = round_up(mirror_bytes + record_bytes, BLOCK_BYTES)
-    return trailer_at, trailer_at + round_up(mirror_bytes + CELL_BYTES, BLOCK_BYTES)
+def end_of(offset: int, record_bytes: int, mirror_bytes: int) -> int:
+    """Of the last block of a frame's trailer."""
+    return round_up(offset + mirror_bytes + record_bytes, BLOCK_BYTES) + round_up(
+        mirror_bytes + CELL_BYTES, BLOCK_BYTES
+    )
 
 
 class Log:
@@ -71,7 +77,10 @@ class Log:
         self._oldest_file = 0
         """The one with the first frame that is still needed."""
         self._cut_file = 0
-        self._items: list[tuple[bytes, bytes]] = []
+        self._shared = b""
+        """What the last trailer has in the block where the next frame starts."""
+        self._indexes: list[bytes] = []
+        self._items: list[bytes] = []
         self._meta: dict[bytes, bytes | None] = {}
         self._records: list[bytes] = []
         self.record_bytes = 0
@@ -94,6 +103,7 @@ class Log:
         """Begin an empty log. What the files hold counts for nothing once a checkpoint has recorded its start."""
         self._number = NUMBERS + int.from_bytes(self._volume.disk.random(8)) % (frames.MAX_NUMBER // 2)
         self._file = self._oldest_file = self._offset = 0
+        self._shared = b""
         self.synced.advance(self._number - 1)
 
     async def make_files(self) -> None:
@@ -107,14 +117,17 @@ class Log:
         """How far into its file the log would reach with this much more."""
         return self._offset + self._open_bytes + size + FRAME_OVERHEAD_BYTES
 
-    def fits(self, size: int) -> bool:
-        return self.end_after(size) <= self.sizes[self._file]
+    @property
+    def room_bytes(self) -> int:
+        """How much more fits in its file without that growing."""
+        return self.sizes[self._file] - self._offset - self._open_bytes - FRAME_OVERHEAD_BYTES
 
-    def append(self, index: bytes, item: bytes, records: list[bytes], size: int) -> int:
+    def append(self, index: bytes, item: bytes, records: bytes, size: int) -> int:
         """Returns the number of the frame that will hold it."""
-        self._items.append((index, item))
-        self._records += records
-        self.record_bytes += sum(map(len, records))
+        self._indexes.append(index)
+        self._items.append(item)
+        self._records.append(records)
+        self.record_bytes += len(records)
         self._open_bytes += size
         return self._number
 
@@ -130,7 +143,7 @@ class Log:
         """The first frame that a checkpoint of this instant does not cover. Moves to the other file if that is free."""
         self._close_frame()
         if self._oldest_file == self._file and self._offset:
-            self._file, self._offset = 1 - self._file, 0
+            self._file, self._offset, self._shared = 1 - self._file, 0, b""
         self._cut_file = self._file
         return self._number
 
@@ -143,16 +156,23 @@ class Log:
     def _close_frame(self) -> None:
         if not self._open_bytes:
             return
-        records = b"".join(self._records)
+        number, offset, items, records = self._number, self._offset, self._items, b"".join(self._records)
         own = self._file, self.checkpoint, len(records), zlib.crc32(records), FORMAT
-        mirror = frames.encode(self._number, Label(self._offset, self.change, self._meta, own), self._items)
-        trailer_at, end = layout(len(records), len(mirror))
-        places = self._offset, self._offset + trailer_at, self._offset + end
-        body = (mirror + records).ljust(trailer_at, b"\0")
-        self._frames.append(_Closed(self._number, self.change, self._file, *places, body, mirror))
-        self._offset += end
-        self._number += 1
-        self._items, self._meta, self._records, self.record_bytes, self._open_bytes = [], {}, [], 0, 0
+        label = Label(offset, self.change, self._meta, own, self._indexes, list(map(len, items)))
+        mirror = frames.encode_for_log(number, label, b"".join(items))
+        body_at, stop = offset - len(self._shared), offset + len(mirror) + len(records)
+        body = b"".join((self._shared, mirror, records, bytes(-stop % BLOCK_BYTES)))
+        trailer_at, shared_bytes = body_at + len(body), len(mirror) % BLOCK_BYTES
+        trailer = mirror + frames.mark(number + 1).ljust(BLOCK_BYTES - shared_bytes, b"\0")
+        end = trailer_at + len(trailer)
+        self._frames.append(_Closed(number, self.change, self._file, body_at, body, trailer_at, trailer, end))
+        self._number, self._offset, self._shared = (
+            number + 1,
+            trailer_at + len(mirror),
+            mirror[len(mirror) - shared_bytes :],
+        )
+        self._indexes, self._items, self._meta, self._records = [], [], {}, []
+        self.record_bytes = self._open_bytes = 0
 
     # ---- Writing ----
 
@@ -178,27 +198,35 @@ class Log:
     def _commit(self) -> None:
         """Runs after every request that arrived with the first one."""
         volume = self._volume
-        if self._wanted == self._number and not (self._frames or self._trim_bytes) and volume.is_quick():
+        if not (self._frames or self._trim_bytes) and volume.is_quick():
             self._close_frame()
             frame = self._frames[0]
-            small = frame.end - frame.offset <= MAX_INLINE_BYTES and frame.end + BLOCK_BYTES <= self.sizes[frame.file]
-            if small and volume.write_now(self._write_frame, frame):
-                stalled = self._writing = not volume.is_quick()
+            small = len(frame.body) <= MAX_INLINE_BYTES and frame.end + BLOCK_BYTES <= self.sizes[frame.file]
+            # A sync that has stalled leaves even the trailer to the thread.
+            synced = small and volume.write_now(self._write_frame, frame) and volume.disk.is_quick()
+            if synced and volume.write_now(volume.disk.write, LOG_NAMES[frame.file], frame.trailer_at, frame.trailer):
                 volume.arm.member_at = volume.loop.time()
                 self._advance()
-                # After the waiters have replied, and before the next commit.
-                if stalled:
-                    volume.spawn(self._write_in_turn(frame))
-                else:
-                    volume.loop.call_soon(volume.write_now, self._write_trailer, frame)
-                return
-        if not volume.failure:
-            volume.spawn(self._write_in_turn())
+        self._go_on()
 
-    async def _write_in_turn(self, without_trailer: _Closed | None = None) -> None:
+    def _go_on(self, *, patiently: bool = False) -> None:
+        """A frame goes to the disk's thread without a task, unless it has to wait for room."""
+        if self._volume.failure:
+            return
+        if patiently or self._trim_bytes:
+            self._volume.spawn(self._write_in_turn())
+        elif self._wanted > self.synced.value:
+            self._volume.hand_over(self._next_job, self._handed_back)
+        else:
+            self._writing = False
+
+    def _handed_back(self, written: bool) -> None:
+        if written:
+            self._advance()
+        self._go_on(patiently=not written)
+
+    async def _write_in_turn(self) -> None:
         urgency.set(Urgency.LOG)
-        if without_trailer:
-            await self._volume.write(partial(self._write_trailer, without_trailer))
         await self._write_frames()
         self._writing = False
 
@@ -206,7 +234,6 @@ class Log:
         while self._wanted > self.synced.value or self._trim_bytes:
             if self._wanted > self.synced.value:
                 await self._volume.write_latest(self._next_job)
-                self._volume.log_due = 0.0
                 self._advance()
             else:
                 size, self._trim_bytes = self._trim_bytes, 0
@@ -222,7 +249,7 @@ class Log:
 
     def _advance(self) -> None:
         frame = self._frames.popleft()
-        self.synced_change = frame.change
+        self.synced_change, self._volume.log_due = frame.change, 0.0
         self.on_sync()
         self.synced.advance(frame.number)
 
@@ -232,21 +259,16 @@ class Log:
             # A file's holders log the same saves. If their logs grew at the same one, no seven would be quick.
             growth = min(end, MAX_GROWTH_BYTES) * (256 + frame.number % 256) // 512
             self._grow(frame.file, round_up(max(end, min(end + growth, self.limit_bytes)), BLOCK_BYTES))
-        self._write_frame(frame)
-        self._write_trailer(frame)
+        if not frame.is_synced:
+            self._write_frame(frame)
+        self._volume.disk.write(LOG_NAMES[frame.file], frame.trailer_at, frame.trailer)
 
     def _write_frame(self, frame: _Closed) -> None:
-        self._volume.disk.write(LOG_NAMES[frame.file], frame.offset, frame.body)
+        self._volume.disk.write(LOG_NAMES[frame.file], frame.body_at, frame.body)
         self._volume.sync(LOG_NAMES[frame.file])
-
-    def _write_trailer(self, frame: _Closed) -> None:
-        trailer = frame.mirror + frames.mark(frame.number + 1)
-        self._volume.disk.write(
-            LOG_NAMES[frame.file], frame.trailer_at, trailer.ljust(frame.end - frame.trailer_at, b"\0")
-        )
+        frame.is_synced = True
 
     def _mark_end(self, file: int, offset: int, number: int) -> None:
-        # A whole block: to change a part of one that is not cached, the kernel would first have to read it.
         self._volume.disk.write(LOG_NAMES[file], offset, frames.mark(number) * (BLOCK_BYTES // CELL_BYTES))
 
     def _grow(self, file: int, size: int) -> None:
@@ -261,7 +283,7 @@ class Log:
     # ---- Giving back the space that a burst of saves took ----
 
     def needs_checkpoint_to_trim(self, size: int) -> bool:
-        return self._oldest_file != self._file or self._offset + BLOCK_BYTES > size
+        return self._oldest_file != self._file or self._offset + 2 * BLOCK_BYTES > size
 
     def trim(self, size: int) -> None:
         self._trim_bytes = size

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from tenfold.store import cells, frames
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.frames import Frame, Label
-from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, layout
+from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, end_of
 from tenfold.store.volume import READ_BYTES, Volume
 
 Sector = tuple[int, int]
@@ -40,8 +40,7 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
             continue
         file, checkpoint, record_bytes, checksum, *has_format = label.own
         mirror_bytes = frame.mirror_bytes(label)
-        length = layout(record_bytes, mirror_bytes)[1] if has_format else _format2_bytes(record_bytes, mirror_bytes)
-        end = label.offset + length
+        end = (end_of if has_format else _format2_end)(label.offset, record_bytes, mirror_bytes)
         whole &= end + BLOCK_BYTES <= log.sizes[file]
         records = await volume.read(LOG_NAMES[file], label.offset + (mirror_bytes if has_format else 0), record_bytes)
         if number < last or (frame.whole and zlib.crc32(records) == checksum):
@@ -58,9 +57,10 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
     return replayed, whole
 
 
-def _format2_bytes(record_bytes: int, mirror_bytes: int) -> int:
+def _format2_end(offset: int, record_bytes: int, mirror_bytes: int) -> int:
     """Its frames had the records and then both mirrors, a block or more apart, and no trailer."""
-    return round_up(round_up(record_bytes, CELL_BYTES) + max(mirror_bytes, BLOCK_BYTES) + mirror_bytes, BLOCK_BYTES)
+    length = round_up(record_bytes, CELL_BYTES) + max(mirror_bytes, BLOCK_BYTES) + mirror_bytes
+    return offset + round_up(length, BLOCK_BYTES)
 
 
 async def _scan(volume: Volume, log: Log, start: int) -> tuple[dict[int, Frame], int, list[Sector]]:

@@ -129,7 +129,7 @@ class Parts:
     def _admit(self, size: int, *, loggable: bool = True) -> bool:
         """Whether a change goes in the log. Otherwise it is left to the next checkpoint."""
         log = self.log
-        if loggable and not log.fits(size):
+        if loggable and size > log.room_bytes:
             growth = size + 2 * MAX_GROWTH_BYTES
             loggable = log.end_after(size) <= log.limit_bytes and self.volume.disk.free_bytes() > growth
         if not loggable:
@@ -184,7 +184,7 @@ class Parts:
         logged = self._admit(size, loggable=loggable)
         self.apply(file, number, state, delta, len(item))
         if logged:
-            frame = log.append(file.index, item, records, size)
+            frame = log.append(file.index, item, b"".join(records), size)
             file.frame = file.frame if lazy else frame
         elif not lazy:
             file.needs = self._need_checkpoint()

@@ -13,7 +13,7 @@ from functools import cached_property, partial
 from itertools import pairwise
 from typing import Any, TypeVar
 
-from tenfold.store.arm import Arm, urgency
+from tenfold.store.arm import Arm, Urgency, urgency
 from tenfold.store.cells import BLOCK_BYTES
 from tenfold.store.disk import Disk
 from tenfold.store.errors import DiskFullError, NoDescriptorsError, StoreError
@@ -40,6 +40,13 @@ _BAD_SECTOR = (errno.EIO, errno.EBADMSG)
 
 def ballast_for(live_bytes: int) -> int:
     return min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
+
+
+def _final(error: OSError, name: str) -> Exception:
+    """A failed sync is never retried: the kernel has dropped the data, and would report success the second time."""
+    if error.errno in _NO_DESCRIPTOR:
+        return OSError(*error.args)
+    return StoreError(f"the disk failed to sync {name}: {error.strerror}")
 
 
 class Volume:
@@ -107,8 +114,11 @@ class Volume:
 
     def _ended(self, task: asyncio.Task[None]) -> None:
         del self.tasks[task]
-        error = None if task.cancelled() else task.exception()
-        if error and not self.failure:
+        if not task.cancelled() and (error := task.exception()):
+            self._stop(error)
+
+    def _stop(self, error: BaseException) -> None:
+        if not self.failure:
             logger.error("the store has stopped", exc_info=error)
             self.fail(StoreError(f"the store has stopped: {error!r}"))
 
@@ -174,20 +184,17 @@ class Volume:
 
     def sync(self, name: str | None) -> None:
         """Sync a file, or the folder, from inside `write`."""
-        self._once(name, partial(self.disk.sync, name) if name else self.disk.sync_folder)
+        try:
+            self.disk.sync(name) if name else self.disk.sync_folder()
+        except OSError as error:
+            raise _final(error, name or "the data folder") from error
 
     def write_back(self, name: str) -> None:
         """From inside `write`: move a file's new bytes now, so that the arm is not asked for them at a worse time."""
-        self._once(name, partial(self.disk.write_back, name))
-
-    def _once(self, name: str | None, work: Callable[[], None]) -> None:
-        """A failure is never retried: the kernel has dropped the data, and would report success the second time."""
         try:
-            work()
+            self.disk.write_back(name)
         except OSError as error:
-            if error.errno in _NO_DESCRIPTOR:
-                raise
-            raise StoreError(f"the disk failed to sync {name or 'the data folder'}: {error.strerror}") from error
+            raise _final(error, name) from error
 
     async def try_write(self, work: Callable[[], object]) -> None:
         """Run blocking writes once. DiskFullError means that they may be tried again."""
@@ -223,6 +230,22 @@ class Volume:
             self._judge(error)
             return False
         return True
+
+    def hand_over(self, prepare: Callable[[], Callable[[], object]], done: Callable[[bool], None]) -> None:
+        """Run the log's writes once, in their turn. `done` hears whether they succeeded, and may ask for the next."""
+
+        def start() -> bool:
+            if not self.failure:
+                self.disk.start(prepare(), finish, self.loop)
+            return not self.failure
+
+        def finish(_: object, error: Exception | None) -> None:
+            if error:
+                self._judge(error) if isinstance(error, StoreError | OSError) else self._stop(error)
+            done(not (error or self.failure))
+            self.arm.give_back(self.loop)
+
+        self.arm.ask(Urgency.LOG, start, self.loop)
 
     async def write(self, work: Callable[[], object]) -> None:
         """Run blocking writes that must not fail, again and again if there is no room."""
