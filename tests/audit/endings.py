@@ -27,6 +27,7 @@ wait()
 await (await grid.open(caps[0])).append(b"back again")
 """
 """A changed client. It takes no deletion for final, and signs a notice whatever the servers say."""
+_CLAIM = "await (await grid.open(caps[0])).update(wait)"
 _APPEND = """
 file = await grid.open(caps[0])
 await file.append(b"first")
@@ -62,18 +63,25 @@ def unshared_cap_stays_dead(grid, watch, random):
         assert grid.run("get", cap, "--salvage").returncode
 
 
-@script(10)
+@script(10, cuts=True)
 def removed_text_is_freed(grid, watch, random):
-    """Text is spliced out, no notice is kept, and all ten are killed. Unaided, they then free the old version."""
+    """Text is spliced out, no notice is kept, claimants die, and all ten are killed. They free the old version."""
     grid.corrupt(grid.everyone, ["deaf"])
     grid.wait_until_ready()
-    cap = whole_file(grid, random.randbytes(600_000))
-    with tenfold.connect_blocking(grid.new_home()) as device:
-        device.open(cap).splice(1000, 590_000)
+    caps = [whole_file(grid, random.randbytes(600_000)) for _ in range(5)]
+    for number, cap in enumerate(caps):
+        with only(grid, grid.everyone[3 * (number % 2) :]):
+            with tenfold.connect_blocking(grid.new_home()) as device:
+                device.open(cap).splice(1000, 590_000)
+            if number in (2, 3):
+                Program(grid, _CLAIM, [cap]).kill()
     grid.lies.clear()
+    grid.kill(*grid.everyone)
+    grid.wipe(9)
     restart_all(grid)
+    Program(grid, _CLAIM, [caps[4]]).kill()
     watch.start()
-    watch.within(40, "freed", lambda: used_bytes(grid) < 100_000)
+    watch.within(40, "freed", lambda: used_bytes(grid) < 300_000)
 
 
 @script(10)

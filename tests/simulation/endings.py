@@ -57,7 +57,8 @@ async def defy_a_deletion(world, *, blackout):
             black_out(world)
             await asyncio.sleep(world.random.choice((0.5, 5)))
         if hand:
-            await save_over(hand, deletion, hand.holders)
+            forged, _ = await save_over(hand, deletion, hand.holders)
+            await announce(hand, forged.version, hand.holders if world.random.random() < 0.5 else ())
         await (await world.device(timeout_s=1).open(file.cap)).read()
     device.kill()
 

@@ -12,6 +12,7 @@ from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
+from tests.simulation.planted import agree, swap
 from tests.simulation.test_meddling_servers import always
 from tests.simulation.world import simulated
 
@@ -212,3 +213,28 @@ async def test_an_open_file_goes_back_from_an_unsaved_version_that_it_read_while
     await asyncio.sleep(5)
     assert await reader.read() == b"saved"
     stopped.release()
+
+
+def test_a_server_that_votes_without_catching_up_is_caught():
+    @simulated(converges=False)
+    async def script(world):
+        """Three miss a save, four forget it, and repair hears nothing."""
+        file = await world.device().create(b"_")
+        await asyncio.sleep(5)
+        holders = world.holders(file)
+        world.hold(Look, sources=world.servers)
+        world.hold(Announce)
+        world.hold(Write, targets=holders[:3])
+        await file.append(b"A")
+        for server in holders[3:7]:
+            server.kill()
+            server.restore({})
+            server.start()
+            await world.until(lambda server=server: server.server and server.server.membership.ready)
+        reader = await world.device().open(file.cap)
+        world.network.partition([reader.device], holders[7:])
+        await outcome(reader.snapshot())
+
+    script()
+    with swap("server.membership.adopting.Adoption.run", agree)(), pytest.raises(AssertionError, match="stale read"):
+        script()
