@@ -70,7 +70,7 @@ def removed_text_is_freed(grid, watch, random):
     grid.wait_until_ready()
     caps = [whole_file(grid, random.randbytes(600_000)) for _ in range(5)]
     for number, cap in enumerate(caps):
-        with only(grid, grid.everyone[3 * (number % 2) :]):
+        with only(grid, grid.everyone[: 7 if number % 2 else 10]):
             with tenfold.connect_blocking(grid.new_home()) as device:
                 device.open(cap).splice(1000, 590_000)
             if number in (2, 3):
