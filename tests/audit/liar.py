@@ -39,6 +39,7 @@ class Liar:
     hoard: stores a write whatever the quota, and says that there was no room for its data
     shed: says that it is too busy to tell what it has
     deny: says that it never had the file, and grants any claim
+    favour: says that it knows only the higher of two versions with one number
     replay: gives one of its earlier answers, and grants any claim
     freeze: gives its first answer about each file for ever, and no records
     garble: flips a bit in records, hashes or lists of files
@@ -100,6 +101,8 @@ class Liar:
             return replace(self.random.choice(said), standing=true.standing, granted=True)
         if self.tells("deny"):
             return Report(true.standing, [], [], b"", b"", true.mark, True)
+        if len({Header.parse(raw).sequence for raw, _ in true.copies}) < len(true.copies) and self.tells("favour"):
+            return Report(true.standing, true.copies[-1:], [], true.claim, b"", true.mark, true.granted)
         if true.data and self.tells("garble"):
             return replace(true, data=replace(true.data, records=self.flip(true.data.records)))
         return true

@@ -143,7 +143,8 @@ def _twins(grid, watch, random, cases, liars=()):
         assert liars or final == shown + b"next\n", (shown, final)
         return f"{'confirmed' if line else 'unconfirmed'}{' with a conflict' * len(kept)}"
 
-    grid.corrupt(grid.everyone, ["deaf"])
+    grid.corrupt(grid.others(liars), ["deaf"])
+    grid.corrupt(liars, ["deaf", "favour"])
     grid.wait_until_ready()
     for number, (count, overlap, then) in enumerate(cases):
         caps, order = each(grid.put, [b""] * 4), [*liars, *random.sample(grid.others(liars), 10 - len(liars))]
@@ -154,7 +155,6 @@ def _twins(grid, watch, random, cases, liars=()):
             grid.kill(*order[:2])
             each(grid.wipe, order[:2])
             grid.start(*order[:2])
-        grid.corrupt(liars, ["deaf", "deny"])
         watch.start()
         for cap in () if liars or IS_MIXED else caps:
             watch.within(40, f"ten shares after {count}, {then}", lambda cap=cap: grid.check(cap)["shares"] == 10)
@@ -163,7 +163,6 @@ def _twins(grid, watch, random, cases, liars=()):
         grid.kill(*stopped)
         watch.lines.append(f"{count} first, {overlap} both, {then}: {dict(Counter(each(check, caps)))}")
         grid.start(*stopped)
-        grid.corrupt(liars, ["deaf"])
         grid.wait_until_ready()
 
 
@@ -181,5 +180,5 @@ def unconfirmed_twins(grid, watch, random):
 
 @script(10, cuts=True)
 def twins_and_liars(grid, watch, random):
-    """Three that acknowledged a twin then deny it. If it is displaced, it is kept as a conflict."""
-    _twins(grid, watch, random, [(7, 0, ""), (7, 7, ""), (8, 4, "")], liars=[1, 2, 3])
+    """Three that acknowledged a twin deny it in favour of a higher one. If displaced, it is kept as a conflict."""
+    _twins(grid, watch, random, [(7, 7, ""), (7, 7, "restart"), (8, 8, ""), (7, 0, "")], liars=[1, 3, 5])
