@@ -17,7 +17,7 @@ def rule(function, old, new):
 
 BUGS = {
     "a second twin is acknowledged": (
-        edit("protocol.file.accept.acknowledges", "not has_twin(header, state.headers(), state.floor())", "True"),
+        edit("protocol.file.accept.acknowledges", "not has_twin(header, state.headers(), floor)", "True"),
         "both twins are confirmed",
     ),
     "a lost disk votes": (

@@ -61,12 +61,12 @@ def has_lost(state: FileState, header: Header) -> bool:
 
 
 def _is_twin_of_saved(state: FileState, header: Header, floor: Version) -> bool:
-    return has_twin(header, (other for other in state.headers() if other.version == floor), floor)
+    return has_twin(header, [other for other in state.headers() if other.version == floor], floor)
 
 
 def with_votes(before: FileState, after: FileState) -> FileState:
     """Vote against each version that is new in `after`, if a twin of it was known `before`."""
-    known, floor = list(before.headers()), before.floor()
+    known, floor = before.headers(), before.floor()
     if not any(has_twin(header, after.headers(), floor) for header in after.headers()):
         return after
     votes = before.twin_votes()
@@ -82,7 +82,7 @@ def without_votes(state: FileState) -> FileState:
 def with_votes_of(state: FileState, former: FileState) -> FileState:
     """For a server that takes over a slot, from a holder that is there to say which twins it denies."""
     known, against = {header.version for header in former.headers()}, former.twin_votes().against
-    twins = [header.version for header in twinned(list(state.headers()), state.floor())]
+    twins = [header.version for header in twinned(state.headers(), state.floor())]
     denied = tuple(version for version in twins if version not in known or version in against)
     return replace(state, votes=Votes(denied, state.twin_votes().lost)) if twins else without_votes(state)
 
@@ -128,13 +128,13 @@ def with_empty_copy(state: FileState, header: Header, share: int) -> FileState:
 def with_copy(state: FileState, copy: Copy) -> FileState:
     """Keep a validated share."""
     header = copy.header
-    if state.find(header.id, copy.share):
+    if state.copy(header.id, copy.share):
         return state
-    check_newer(state, header)
-    doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.id != header.id)
     copies, high = (*state.copies, copy), max(state.high, header.version)
     if header.version < high:
+        check_newer(state, header)
         copies = tuple(sorted(copies, key=lambda copy: copy.header.version))
+    doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.id != header.id)
     kept = replace(state, copies=copies, doubts=doubts, high=high)
     if has_twin(header, state.headers(), state.floor()):
         kept = with_votes(state, kept)
@@ -248,18 +248,27 @@ def _replaces(saved: Copy | None, older: Copy) -> bool:
 def pruned(state: FileState) -> FileState:
     """Without what the floor has made needless."""
     floor = state.floor()
-    saved = {copy.share: copy for copy in state.copies if is_floor(copy.header, floor)}
-    copies = tuple(c for c in state.copies if c.header.version >= floor or not _replaces(saved.get(c.share), c))
+    saved, copies = {}, []
+    for copy in state.copies:
+        if is_floor(copy.header, floor):
+            saved[copy.share] = copy
+    for c in state.copies:
+        if c.header.version >= floor or not _replaces(saved.get(c.share), c):
+            copies.append(c)
     doubts = state.doubts and tuple(doubt for doubt in state.doubts if doubt.version >= floor)
     notice = state.notice if state.notice and state.notice.saved == floor else None
     # A claim outlives an unsaved version above it: a joining server may pass over that version, but not the claim.
     claim = state.claim if state.claim and state.claim.sequence > floor.sequence else None
     # Once no twin is left, the order of the copies says all.
     votes = state.votes and state.votes.since(floor)
-    if votes == Votes() and not any(has_twin(c.header, (c.header for c in copies), NO_VERSION) for c in copies):
+    if (
+        votes is not None
+        and votes == Votes()
+        and not any(has_twin(c.header, (c.header for c in copies), NO_VERSION) for c in copies)
+    ):
         votes = None
     receipt, grant = (state.receipt, state.grant) if claim else (None, None)
-    return FileState(copies, doubts, claim, notice, state.high, receipt, votes, grant)
+    return FileState(tuple(copies), doubts, claim, notice, state.high, receipt, votes, grant)
 
 
 def highest(state: FileState, besides: Header | None = None) -> Statement | None:
@@ -295,12 +304,12 @@ def with_grant(state: FileState, claim: Claim, standing: Standing) -> FileState:
 
 
 def acknowledges(state: FileState, header: Header, share: int) -> bool:
-    newest = state.newest()
+    newest, floor = state.newest(), state.floor()
     return (
         newest is not None
         and newest.id == header.id
-        and state.find(header.id, share) is not None
-        and header.version >= max(state.high, state.floor())
+        and state.copy(header.id, share) is not None
+        and state.high <= header.version >= floor
         and not (state.claim and state.claim.sequence > header.sequence)
-        and not has_twin(header, state.headers(), state.floor())
+        and not has_twin(header, state.headers(), floor)
     )

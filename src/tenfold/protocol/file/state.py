@@ -1,6 +1,7 @@
 """What one server knows about one file. `accept.py` has the rules that change it."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from operator import attrgetter
 
 import msgspec
 
@@ -47,6 +48,7 @@ class _Stored(msgspec.Struct, array_like=True):
     grant: Grant | None = None
 
 
+_header = attrgetter("header")
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(_Stored).decode
 
@@ -72,14 +74,14 @@ class FileState(msgspec.Struct, frozen=True, gc=False):
     def head(self) -> Header | None:
         return self.copies[-1].header if self.copies else None
 
-    def headers(self) -> Iterator[Header]:
-        for copy in self.copies:
-            yield copy.header
-        yield from self.doubts
+    def headers(self) -> list[Header]:
+        return [*map(_header, self.copies), *self.doubts]
 
     def newest(self) -> Header | None:
         """The newest version known here, held or not."""
-        return max(self.headers(), key=lambda header: header.version) if self.doubts else self.head
+        if self.doubts:
+            return max(self.headers(), key=lambda header: header.version)
+        return self.copies[-1].header if self.copies else None
 
     def floor(self) -> Version:
         """The newest version that a signed statement shows to be saved."""

@@ -82,7 +82,10 @@ def has_twin(header: Header, known: Iterable[Header], floor: Version) -> bool:
     """Among what one holder knows. Its floor may come from a notice alone."""
     if floor.sequence == header.sequence and floor.id not in (header.id, NO_ID):
         return True
-    return any(other.version >= floor and are_twins(header, other) for other in known)
+    for other in known:  # noqa: SIM110 - a generator would cost every save more than the test does.
+        if other is not header and other.version >= floor and are_twins(header, other):
+            return True
+    return False
 
 
 def twinned(known: Collection[Header], floor: Version) -> list[Header]:

@@ -17,6 +17,7 @@ from tenfold.protocol.file.state import FileState
 from tenfold.store.errors import DiskFullError, StoreError
 
 WAIT_S = 5.0
+_BATCH_S = 0.25
 
 
 def can_wait(state: FileState, notice: Notice) -> bool:
@@ -33,24 +34,38 @@ class Notices:
 
     def __init__(self, believe: Callable[[Notice], None]) -> None:
         self._believe = believe
-        self._waiting: dict[bytes, tuple[Notice, asyncio.TimerHandle]] = {}
+        self._waiting: dict[bytes, tuple[Notice, float]] = {}
+        """Each with the time when it is due, soonest first."""
+        self._timer: asyncio.TimerHandle | None = None
 
     def hold(self, notice: Notice, loop: asyncio.AbstractEventLoop) -> None:
         """Any member could forge one, so it must not displace another unchecked."""
-        self.settle(notice.index)
-        self._waiting[notice.index] = notice, loop.call_later(WAIT_S, self.settle, notice.index)
+        if notice.index in self._waiting:
+            self.settle(notice.index)
+        self._waiting[notice.index] = notice, loop.time() + WAIT_S
+        if not self._timer:
+            self._timer = loop.call_later(WAIT_S, self._settle_due, loop)
+
+    def _settle_due(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._timer = None
+        while self._waiting:
+            notice, due = next(iter(self._waiting.values()))
+            if (wait_s := due - loop.time()) > _BATCH_S:
+                self._timer = loop.call_later(wait_s, self._settle_due, loop)
+                return
+            self.settle(notice.index)
 
     def settle(self, index: bytes, implied: Version = NO_VERSION) -> None:
         """Check a file's notice now, unless it says no more than that `implied` is saved."""
         if (waiting := self._waiting.get(index)) and (notice := waiting[0]).saved > implied:
-            self.drop(index, notice.saved)
+            del self._waiting[index]
             with suppress(Refusal, DiskFullError, StoreError):
                 self._believe(notice)
 
     def drop(self, index: bytes, floor: Version) -> None:
         """Forget a file's notice if the state has caught up with it. A write that is refused leaves it waiting."""
         if (waiting := self._waiting.get(index)) and waiting[0].saved <= floor:
-            self._waiting.pop(index)[1].cancel()
+            del self._waiting[index]
 
     def settle_all(self, but: bytes = b"") -> None:
         """Members are charged for what these would free. `but` is a file whose state is being changed."""

@@ -82,7 +82,7 @@ class Shares:
 
     def check_header(self, state: FileState, header: Header) -> None:
         """Whether a share of this version could be kept. A deed that the file already has is not checked again."""
-        if accept.is_stale(state, header) and not any(copy.header.id == header.id for copy in state.copies):
+        if header.version < state.high and not any(copy.header.id == header.id for copy in state.copies):
             accept.check_newer(state, header)
         if not (state.copies and state.copies[-1].header.deed == header.deed):
             verify_deed(header.deed, header.index, self.peers.groups.roster.cooperative)

@@ -3,6 +3,8 @@
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from tenfold.format import tree, validate
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.deed import Role, owner_of
@@ -218,16 +220,15 @@ class Writes:
         change = validate.Change(base.header.chunks if base else 0, header.chunks, spans, request.holes)
         kept = change.check_kept(base.header if base else None, request.hashes)
         change.check(header, kept, written)
-        delta = partial(Delta, header.id, share, header.chunks, runs=runs, holes=change.holes)
         hashes = tree.unpack(change.kept, kept)
-        if state.find(header.id, share):
+        delta = Delta(header.id, share, header.chunks, request.base, runs=runs, holes=change.holes, kept=hashes)
+        if state.copy(header.id, share):
             # The same again. Its records are written afresh, in case the first ones have rotted.
             return (
-                (accept.with_records(state, header.id, share, spans), delta(header.id, kept=hashes)) if runs else state
+                (accept.with_records(state, header.id, share, spans), replace(delta, base=header.id)) if runs else state
             )
         self.admit(state, header, tree.total(spans), 0)
-        copy = accept.changed_copy(base, header, share, spans, change.holes)
-        return accept.with_copy(state, copy), delta(request.base, kept=hashes)
+        return accept.with_copy(state, accept.changed_copy(base, header, share, spans, change.holes)), delta
 
     async def _repeated(self, request: Write, held: Copy) -> Rule:
         """A write of a version that is here without its base. The held copy's own hashes stand in for the base's."""
