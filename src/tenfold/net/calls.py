@@ -139,7 +139,7 @@ class Calls:
             member.wake_at, self._waking[member] = time_s, None
             if time_s < self._timer_at - _TIMER_SLACK_S:
                 self._set_timer(time_s)
-        if -math.inf < self._timer_at < self._now() - _SUSPENDED_S:
+        if -math.inf < self._timer_at < time_s - _SUSPENDED_S and self._timer_at < self._now() - _SUSPENDED_S:
             self._set_timer(self._now())
 
     def rest(self, member: Member) -> None:

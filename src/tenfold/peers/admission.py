@@ -3,6 +3,7 @@
 import asyncio
 from collections import defaultdict, deque
 from collections.abc import Callable
+from functools import partial
 
 SMALL_BYTES = 320 << 10
 """What 64 KiB of a file comes to, for ten servers. Saves up to this size have a queue of their own."""
@@ -18,35 +19,42 @@ Leave = Callable[[], None]
 class _Lane:
     def __init__(self, bytes_s: Callable[[], float]) -> None:
         self._bytes_s = bytes_s
-        self._inside: dict[asyncio.Future[None], int] = {}
+        self._inside: dict[object, int] = {}
         self._bytes = 0
         self._waiting: deque[tuple[asyncio.Future[None], int]] = deque()
 
     async def enter(self, length: int) -> Leave:
+        if not self._waiting and self._take(place := object(), length):
+            return partial(self._leave, place)
         turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
-
-        def leave() -> None:
-            self._bytes -= self._inside.pop(turn, 0)
-            self._admit()
-
         self._waiting.append((turn, length))
         self._admit()
         try:
             await turn
         except asyncio.CancelledError:
-            leave()
+            self._leave(turn)
             raise
-        return leave
+        return partial(self._leave, turn)
+
+    def _take(self, place: object, length: int) -> bool:
+        if (saves := len(self._inside)) >= _LEAST_SAVES and (
+            saves >= _MOST_SAVES or self._bytes + length > min(_AHEAD_S * self._bytes_s(), _MOST_BYTES)
+        ):
+            return False
+        self._inside[place] = length
+        self._bytes += length
+        return True
+
+    def _leave(self, place: object) -> None:
+        self._bytes -= self._inside.pop(place, 0)
+        self._admit()
 
     def _admit(self) -> None:
         while self._waiting:
             turn, length = self._waiting[0]
             if not turn.cancelled():
-                saves, most_bytes = len(self._inside), min(_AHEAD_S * self._bytes_s(), _MOST_BYTES)
-                if saves >= _MOST_SAVES or (saves >= _LEAST_SAVES and self._bytes + length > most_bytes):
+                if not self._take(turn, length):
                     return
-                self._inside[turn] = length
-                self._bytes += length
                 turn.set_result(None)
             self._waiting.popleft()
 

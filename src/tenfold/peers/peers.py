@@ -13,6 +13,7 @@ from tenfold.protocol.wire.messages import Message
 
 DEFAULT_TIMEOUT_S = 10.0
 _REMEMBERED_STATEMENTS = 1024
+_REMEMBERED_GROUPS = 4096
 
 
 class Peers:
@@ -33,14 +34,21 @@ class Peers:
         self.borrowed_keys: dict[bytes, bytes] = {}
         """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
         self._links: dict[bytes, Link] = {}
+        self._groups_links: dict[tuple[bytes, ...], tuple[Link, ...]] = {}
         self._revision = self.groups.book.revision
         self._verified: dict[bytes, Header | Claim | Notice] = {}
         self._verified_before: dict[bytes, Header | Claim | Notice] = {}
 
     def link(self, key: bytes) -> Link:
         if self._revision is not self.groups.book.revision:
-            self._links, self._revision = {}, self.groups.book.revision
+            self._forget_links()
         return self._links.get(key) or self._links.setdefault(key, self.groups.link(key))
+
+    def links_to(self, keys: tuple[bytes, ...]) -> tuple[Link, ...]:
+        """For a file's holders, which are looked up again and again."""
+        if self._revision is not self.groups.book.revision or len(self._groups_links) > _REMEMBERED_GROUPS:
+            self._forget_links()
+        return self._groups_links.get(keys) or self._groups_links.setdefault(keys, tuple(map(self.link, keys)))
 
     def cost_s(self, key: bytes) -> float:
         return self.delays.cost_s(self.link(key))
@@ -70,3 +78,6 @@ class Peers:
     def close(self) -> None:
         self.groups.close()
         self.links.close()
+
+    def _forget_links(self) -> None:
+        self._links, self._groups_links, self._revision = {}, {}, self.groups.book.revision

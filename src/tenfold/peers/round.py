@@ -70,6 +70,13 @@ class Round(Witnesses):
         link.fellows = self.holders.servers
         return link
 
+    def expect_all(self) -> tuple[Link, ...]:
+        """The links by share number."""
+        pending, servers = self.pending, self.holders.servers
+        for key, link in zip(servers, links := self.peers.links_to(servers), strict=True):
+            pending[key], link.fellows = pending.get(key, 0) + 1, servers
+        return links
+
     def send(self, key: bytes, request: Message | bytes, *, patient: bool = False) -> None:
         about = b"" if patient else self.index
         self.expect(key).send(request, partial(self.receive, key), patient=patient, about=about)
@@ -117,7 +124,7 @@ class Round(Witnesses):
 
     async def linger(self) -> None:
         """Give the remaining servers about as long again as the others took."""
-        usual_s = quorum_round_trip_s(map(self.peers.link, self.holders.servers))
+        usual_s = quorum_round_trip_s(self.peers.links_to(self.holders.servers))
         again_s = min(self.elapsed_s(), 2 * usual_s or LATE_S)  # Connecting does not take as long again.
         await self.signal.until(lambda: self.complete or not self.pending, again_s + MOMENT_S)
 

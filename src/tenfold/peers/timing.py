@@ -31,16 +31,16 @@ _LONGEST_OUTAGE_S = 900.0
 
 def quorum_round_trip_s(links: Iterable[Link]) -> float:
     """How long seven of these take to answer."""
-    return sorted(link.round_trip_s for link in links)[WRITE_QUORUM - 1]
+    return sorted([link.round_trip_s for link in links])[WRITE_QUORUM - 1]
 
 
 def first_answers_s(links: Sequence[Link]) -> float:
     """The same, with a guess where too few have ever been reached."""
-    return sorted(link.round_trip_s or _USUAL_ROUND_TRIP_S for link in links)[WRITE_QUORUM - 1]
+    return sorted([link.round_trip_s or _USUAL_ROUND_TRIP_S for link in links])[WRITE_QUORUM - 1]
 
 
 def responsive(links: Iterable[Link]) -> int:
-    return sum(not link.down and link.silent_s() < LATE_S for link in links)
+    return len([link for link in links if not (link.down or (link.backlog and link.silent_s() >= LATE_S))])
 
 
 def claim_s(links: Sequence[Link]) -> float:
@@ -57,8 +57,11 @@ def turn_s(round_trip_s: float, losses: int, work_s: float) -> float:
     return backed_off(_LEAST_TURN_S + 4 * round_trip_s, losses) + 2 * work_s
 
 
-def distance_s(link: Link) -> float:
-    return link.down * LATE_S + max(link.round_trip_s, link.silent_s())
+def distances_s(links: Iterable[Link]) -> list[float]:
+    return [
+        link.down * LATE_S + (max(link.round_trip_s, link.silent_s()) if link.backlog else link.round_trip_s)
+        for link in links
+    ]
 
 
 def cost_s(link: Link) -> float:

@@ -71,9 +71,9 @@ class Finder:
         self.latest = saved
         self._note_current(saved, saved.header.version)
 
-    def links(self) -> list[Link]:
+    def links(self) -> tuple[Link, ...]:
         """To the holders, by share number."""
-        return list(map(self.peers.link, self.peers.groups.holders(self.index).servers))
+        return self.peers.links_to(self.peers.groups.view(self.index).bidders)
 
     def note_saved(self, version: Version) -> None:
         self.cache.floors.raise_to(self.index, version)

@@ -136,8 +136,8 @@ class Announcer:
         del self._timers[index]
         if due := self._due.pop(index, None):
             peers, told, request = self._peers, self._told, self._request(*due)
-            for key in peers.groups.holders(index).servers:
-                peers.link(key).tell(request, index)
+            for link in peers.links_to(peers.groups.view(index).bidders):
+                link.tell(request, index)
             if not told.pop(index, None) and len(told) >= _REMEMBERED:
                 del told[next(iter(told))]
             told[index] = _Told(peers.host.now(), due[1], request)

@@ -28,7 +28,7 @@ class Batcher:
         self._tasks: dict[Batch, asyncio.Task[object] | None] = {}
         self._starting: asyncio.Task[None] | None = None
         """The next batch waits for this, or is begun by it."""
-        self._moved = asyncio.Event()
+        self._moved: asyncio.Event | None = None
 
     @property
     def idle(self) -> bool:
@@ -40,11 +40,12 @@ class Batcher:
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._now()
         line.queue.append(edit)
-        if len(line.queue) == 1 and not self._starting and line.has_room_for(edit):
+        if len(line.queue) == 1 and not (self._starting or line.batches):
             await self._run_next()  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         if len(line.queue) <= _MAX_FETCHING:
             self._fetch_for(edit, self.tip or self._finder.latest)
+        self._start_soon()
         try:
             return await edit.done
         except asyncio.CancelledError:
@@ -62,14 +63,15 @@ class Batcher:
     async def until(self, condition: Callable[[], bool]) -> None:
         """Wait for something to become true of the line."""
         while not condition():
+            self._moved = self._moved or asyncio.Event()
             await self._moved.wait()
 
     def advance(self) -> None:
         """Call this after changing the line."""
-        self._moved.set()
-        self._moved.clear()
-        if self.line.queue and not self._starting and self.line.has_room_for(self.line.queue[0]):
-            self._starting = asyncio.create_task(self._start())
+        if moved := self._moved:
+            self._moved = None
+            moved.set()
+        self._start_soon()
 
     def hold_for(self, work: asyncio.Task[None]) -> None:
         """Keep an idle line's next edits waiting until this ends."""
@@ -82,13 +84,8 @@ class Batcher:
         work.add_done_callback(release)
 
     def lead(self, batch: Batch) -> None:
-        """That starts a moment later, so that edits made together go out together."""
-
-        def open_line() -> None:
-            self.line.lead(batch)
-            self.advance()
-
-        asyncio.get_running_loop().call_soon(open_line)
+        self.line.lead(batch)
+        self._start_soon()
 
     def fetch_ahead(self, base: Snapshot) -> None:
         """A claim has found this version, from which the waiting edits will need their chunks."""
@@ -113,6 +110,11 @@ class Batcher:
             edit.fetching = version.fetch_ahead(first, count)
         elif len(self.line.queue) < MAX_IN_FLIGHT:  # The claim ahead has yet to find a version.
             edit.fetching = self._finder.peers.groups.spawn(look())
+
+    def _start_soon(self) -> None:
+        """In a task, and so a moment later, so that edits made together go out together."""
+        if self.line.queue and not self._starting and self.line.has_room_for(self.line.queue[0]):
+            self._starting = asyncio.create_task(self._start())
 
     async def _start(self) -> None:
         self._starting = None

@@ -3,6 +3,7 @@
 import asyncio
 from abc import ABC, abstractmethod
 from functools import partial
+from itertools import repeat
 
 from tenfold.base.waiting import together
 from tenfold.client.cache.contents import Contents
@@ -22,6 +23,7 @@ from tenfold.peers.round import Round
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.twins import tag_of
+from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Write
 
 _AWAITED = WRITE_QUORUM + 1
@@ -46,10 +48,10 @@ class Delivery(Round):
         self.silence_s = LATE_S
         """How long it may go without progress."""
 
-    def receive(self, key: bytes, reply: Message | None) -> None:
+    def receive_with_report(self, key: bytes, reply: Message | None) -> None:
         if self.fallback and key in self.fallback.pending:
             self.fallback.receive(key, reply.report if isinstance(reply, Stored | Refused) else None)
-        super().receive(key, reply)
+        self.receive(key, reply)
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if isinstance(reply, Stored):
@@ -73,19 +75,23 @@ class Delivery(Round):
     async def outcome(self) -> bool:
         """Whether seven servers acknowledge. Returns as soon as they have, or cannot."""
         groups = self.peers.groups
-        while not (self.complete or self.hopeless or self.highest):
+        while not self._is_decided():
             left_s = self.progressed_at + self.silence_s - self.peers.host.now()
             if left_s <= 0 and (left_s := self._extra_s()) <= 0:
                 return False
-            await self.signal.until(lambda: self.complete or self.hopeless or self.highest, min(left_s, LATE_S))
-            if not (self.complete or self.hopeless or self.highest) and self._is_held_up():
+            if await self.signal.until(self._is_decided, min(left_s, LATE_S)):
+                break
+            if not self._is_decided() and self._is_held_up():
                 await groups.refresh(self.index)  # The silent ones may have been replaced.
         if self.highest:  # The rival may have reached only a few.
-            round_trip_s = timing.quorum_round_trip_s(map(self.peers.link, self.holders.servers))
+            round_trip_s = timing.quorum_round_trip_s(self.peers.links_to(self.holders.servers))
             await self.signal.until(lambda: self.complete or self.hopeless, round_trip_s + timing.MOMENT_S)
         elif not self.complete:
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence
+
+    def _is_decided(self) -> object:
+        return self.complete or self.highest or self.hopeless
 
     def _is_held_up(self) -> bool:
         """Whether seven cannot be had without servers that have long been silent."""
@@ -105,9 +111,10 @@ class Delivery(Round):
     def order(self) -> list[tuple[int, bytes]]:
         """Share numbers and their holders. On a thin uplink the messages leave one after another, so of those that will
         be waited for the farthest comes first. The slowest and the silent come last."""
-        nearest = sorted(
-            enumerate(self.holders.servers), key=lambda holder: timing.distance_s(self.peers.link(holder[1]))
-        )
+        servers = self.holders.servers
+        distances_s = timing.distances_s(self.peers.links_to(servers))
+        shares = sorted(range(len(servers)), key=distances_s.__getitem__)
+        nearest = list(zip(shares, map(servers.__getitem__, shares), strict=True))
         return nearest[:_AWAITED][::-1] + nearest[_AWAITED:]
 
 
@@ -146,7 +153,7 @@ class Upload(ABC):
 
     def successor(self, delivery: Delivery) -> Snapshot:
         """The version that has been sent. Its holders are taken to have it."""
-        sources = [(key, share) for share, key in enumerate(delivery.holders.servers)]
+        sources = list(zip(delivery.holders.servers, range(TOTAL_SHARES), strict=True))
         snapshot = Snapshot(Fetcher(self._peers, delivery.header, sources), self._contents)
         snapshot.held_by, snapshot.fetcher.presumed = delivery.stored_by, True
         snapshot.fetcher.remember(self._tiling)
@@ -168,7 +175,8 @@ class Upload(ABC):
         return Change(old_chunks, self._chunks, written, self._holes)
 
     def _fold(self, change: Change, known: dict[Node, bytes], written: dict[Node, bytes]) -> None:
-        self._tiling = change.new_tiling({node: known[node] for node in change.kept}, written)
+        kept = change.kept
+        self._tiling = change.new_tiling(dict(zip(kept, map(known.__getitem__, kept), strict=True)), written)
         self.root = tree.fold(self._tiling, self._chunks)
 
 
@@ -186,7 +194,7 @@ class SmallUpload(Upload):
         change = self._plan(spans)
         needed = change.kept + change.replaced
         known = await self._base_hashes(needed, spans)
-        self._hashes = b"".join([known[node] for node in needed])
+        self._hashes = b"".join(map(known.__getitem__, needed))
         written: dict[Node, bytes] = {}
         for first, count in spans:
             plaintext = b"".join([draft.whole[at] for at in range(first, first + count)])
@@ -199,18 +207,21 @@ class SmallUpload(Upload):
         self._fold(change, known, written)
 
     def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
-        stamp, header = delivery.holders.stamp, delivery.header.raw
+        stamp, header, index, proposal = delivery.holders.stamp, delivery.header.raw, delivery.index, delivery.proposal
+        runs = [zip(repeat(first), chunks.all_records(coded)) for first, coded in self._coded]
+        shares = list(map(list, zip(*runs, strict=True))) or [[]] * TOTAL_SHARES
+        receive, links = delivery.receive_with_report if proposal else delivery.receive, delivery.expect_all()
         for share, key in delivery.order():
-            base, base_header = self._base_for(key)
-            runs = [(first, chunks.records(coded, share)) for first, coded in self._coded]
-            change = runs, self._holes, self._hashes
-            delivery.send(key, Write(stamp, header, base, share, *change, more, base_header, delivery.proposal))
+            base, lacked = self._base_for(key)
+            write = Write(stamp, header, base, share, shares[share], self._holes, self._hashes, more, lacked, proposal)
+            links[share].send(messages.encode(write), partial(receive, key), about=index)
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""
         draft, base = self.draft, self._base
-        edges_are_fetched = all(first in draft.patches and first + count - 1 in draft.patches for first, count in spans)
-        if base and draft.patches and not edges_are_fetched:
-            await together((job() for job in (draft.resolve, partial(base.fetcher.hashes, nodes))), 2)
-        await draft.resolve()
+        if draft.patches:
+            edges = {edge for first, count in spans for edge in (first, first + count - 1)}
+            if base and not edges <= draft.patches.keys():
+                await together((job() for job in (draft.resolve, partial(base.fetcher.hashes, nodes))), 2)
+            await draft.resolve()
         return await base.fetcher.hashes(nodes) if base else {}
