@@ -1,4 +1,3 @@
-from collections.abc import Callable
 from typing import NamedTuple
 
 class Packet(NamedTuple):
@@ -17,23 +16,32 @@ class Packet(NamedTuple):
     mark: int
     body: bytes
 
+def new_cipher(key: bytes, seals: bool, /) -> object: ...
 def seal(
-    encrypt_into: Callable[..., object],
+    cipher: object,
     session: bytes,
+    /,
     kind: int,
+    epoch: int,
+    cookie: int,
+    number: int = 0,
+    tag: int = 0,
+    body: bytes = b"",
+    length: int = 0,
+    first: int = 0,
+    mark: int = 0,
+) -> bytes: ...
+def pieces(
+    cipher: object,
+    session: bytes,
     epoch: int,
     cookie: int,
     number: int,
     tag: int,
-    length: int,
-    first: int,
-    mark: int,
     body: bytes,
-    start: int,
-    stop: int,
-    each: int,
+    units: range = ...,
+    mark: int = 0,
+    by_stream: bool = False,
     /,
 ) -> bytes: ...
-def unseal(
-    decrypt_into: Callable[..., object], forged: type[Exception], are_datagrams: bool, data: bytes | memoryview, /
-) -> Packet | None: ...
+def unseal(cipher: object, are_datagrams: bool, data: bytes | memoryview, /) -> Packet | None: ...

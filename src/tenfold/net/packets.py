@@ -14,7 +14,6 @@ from typing import Final
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from nacl import bindings
 from nacl.exceptions import CryptoError
 
@@ -64,7 +63,6 @@ AMPLIFICATION = 3
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
 _INFO = b"tenfold/1/opening"
-_ANY_BYTES = 1 << 29
 _KEY_BYTES = 32
 SECRET_BYTES = 2 * _KEY_BYTES
 
@@ -72,50 +70,21 @@ SECRET_BYTES = 2 * _KEY_BYTES
 class Keys:
     """One end's keys for one session."""
 
-    __slots__ = ("_seal", "session", "unseal", "unseal_datagrams")
+    __slots__ = ("pieces", "seal", "session", "unseal", "unseal_datagrams")
 
     def __init__(self, opening: bytes, secret: bytes, *, calling: bool) -> None:
         self.session = opening[SESSION_ID]
-        forth, back = AESGCM(secret[:_KEY_BYTES]), AESGCM(secret[_KEY_BYTES:])
+        forth = _packets.new_cipher(secret[:_KEY_BYTES], calling)
+        back = _packets.new_cipher(secret[_KEY_BYTES:], not calling)
         own, other = (forth, back) if calling else (back, forth)
-        self._seal = own.encrypt_into
-        self.unseal = functools.partial(_packets.unseal, other.decrypt_into, InvalidTag, False)
+        self.seal = functools.partial(_packets.seal, own, self.session)
+        """One packet."""
+        self.pieces = functools.partial(_packets.pieces, own, self.session)
+        """Some units of a message: in one packet, or each in a datagram, end to end. The last has the mark."""
+        self.unseal = functools.partial(_packets.unseal, other, False)
         """None unless the other end sealed it."""
-        self.unseal_datagrams = functools.partial(_packets.unseal, other.decrypt_into, InvalidTag, True)
+        self.unseal_datagrams = functools.partial(_packets.unseal, other, True)
         """The same for one datagram, or as one piece for several that follow each other in one message."""
-
-    def seal(
-        self,
-        kind: int,
-        epoch: int,
-        cookie: int,
-        number: int = 0,
-        tag: int = 0,
-        body: bytes = b"",
-        length: int = 0,
-        first: int = 0,
-        mark: int = 0,
-    ) -> bytes:
-        head = kind, epoch, cookie, number, tag, length, first, mark
-        return _packets.seal(self._seal, self.session, *head, body, 0, _ANY_BYTES, _ANY_BYTES)
-
-    def pieces(
-        self,
-        epoch: int,
-        cookie: int,
-        number: int,
-        tag: int,
-        body: bytes,
-        units: range = EVERY_UNIT,
-        mark: int = 0,
-        by_stream: bool = False,
-    ) -> bytes:
-        """These units of a message: in one packet, or each in a datagram, end to end. The last has the mark."""
-        first = units.start
-        return _packets.seal(
-            self._seal, self.session, PIECE, epoch, cookie, number, tag, len(body), first, mark,
-            body, first * UNIT_BYTES, units.stop * UNIT_BYTES, _ANY_BYTES if by_stream else UNIT_BYTES,
-        )  # fmt: skip
 
 
 def binding(server_key: bytes, secret: bytes) -> bytes:
