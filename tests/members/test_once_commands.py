@@ -65,6 +65,13 @@ def test_a_file_with_counts_of_its_own_keeps_them_when_it_replaces_another(root)
     assert not (root / "ledger").open().append(b"y", once="till:2").repeated
 
 
+def test_a_file_that_inherits_counts_keeps_the_time_that_it_was_given(root):
+    (root / "ledger").create(b"").append(b"x", once="till:1")
+    (root / "next").create(b"x", mtime_ns=10**12)
+    (root / "next").rename(root / "ledger")
+    assert (root / "ledger").info().mtime_ns == 10**12
+
+
 def test_a_header_has_room_for_every_section_at_its_longest():
     longest = {
         Tag.EXTENTS: Layout(1, 1, 0, [Extent(0, 1)] * placing._ROOT_ENTRIES).sealed(bytes(32)),

@@ -40,7 +40,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
-        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir.write_cap)
+        replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir)
     kept = [old.write_cap] if ends and (old.given or not old.pointers) else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
@@ -88,7 +88,7 @@ def _replaced_at(entry: Entry) -> dict[Cap, int]:
     return dict(zip(entry.pointers, entry.replaced_at[1:], strict=False))
 
 
-async def _take_leave(session: Session, old: Cap, heir: Cap) -> int:
+async def _take_leave(session: Session, old: Cap, heir: Entry) -> int:
     """Returns the old file's number. If programs count their edits of it, an heir that has no such record gets it.
 
     A file that cannot be asked is taken to be at its first version, so that all it has is kept.
@@ -97,8 +97,8 @@ async def _take_leave(session: Session, old: Cap, heir: Cap) -> int:
     async def inherit(draft: Draft) -> None:
         if draft.sections.get(Tag.ONCE):
             raise _NeedlessError
-        draft.sections[Tag.ONCE] = rekeyed(record, old.read_cap().read_key, heir.read_cap().read_key)
-        draft.modified_us = draft.base.modified_ns // 1000
+        draft.sections[Tag.ONCE] = rekeyed(record, old.read_cap().read_key, heir.write_cap.read_cap().read_key)
+        draft.modified_us = max(0, heir.modified_ns(draft.base) // 1000)
 
     try:
         stat = await session.file(old).stat()
@@ -106,7 +106,7 @@ async def _take_leave(session: Session, old: Cap, heir: Cap) -> int:
         return 1
     if record := stat.header and Header.parse(stat.header).section(Tag.ONCE):
         with preparing(), suppress(_NeedlessError, NotFoundError):
-            await session.file(heir).edit(inherit)
+            await session.file(heir.write_cap).edit(inherit)
     return stat.sequence
 
 

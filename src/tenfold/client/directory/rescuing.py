@@ -21,7 +21,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError
-from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import KEY_BYTES, tagged_hash
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
@@ -45,9 +45,9 @@ class Rescue:
         self._copy: Entry | None = None
 
     async def before_deleting(self, cap: WriteCap, draft: Draft) -> None:
-        async def inherit(heir: Cap, last: Header, into: Draft) -> None:
-            await Conflicts(heir, files).take_over(cap, last, draft.displaced, into)
-            into.modified_us = into.base.modified_ns // 1000
+        async def inherit(heir: Entry, last: Header, into: Draft) -> None:
+            await Conflicts(heir.write_cap, files).take_over(cap, last, draft.displaced, into)
+            into.modified_us = max(0, heir.modified_ns(into.base) // 1000)
 
         await self(draft)
         files, version, gone = self._holder.session.file, draft.snapshot, None
@@ -56,7 +56,7 @@ class Rescue:
             if not (heir and heir.kind is Kind.FILE and heir.counted) or heir.cap in (cap, gone):
                 return
             with suppress(NotFoundError):
-                return await files(heir.write_cap).edit(partial(inherit, heir.write_cap, version.header))
+                return await files(heir.write_cap).edit(partial(inherit, heir, version.header))
             gone = heir.cap  # It may just have been replaced in its turn.
 
     async def __call__(self, draft: Draft) -> None:
