@@ -112,3 +112,10 @@ def test_a_move_out_of_a_shared_directory_says_that_unshare_is_needed(cli, grid,
     cli("unshare", f"{top}/private/drafts")
     with pytest.raises(NotFoundError):
         grid.path(kept).entries()
+
+
+def test_the_api_says_so_too(root, caplog):
+    (root / "team/drafts").mkdir(parents=True)
+    (root / "team").cap()
+    (root / "team/drafts").rename(root / "drafts")
+    assert caplog.messages[-1].endswith("tenfold unshare CAP/drafts")

@@ -125,3 +125,15 @@ async def test_the_log_is_freed_with_its_directory(world, recursive):
 
     device = world.device()
     await device.run(work(device.grid))
+
+
+@simulated(converges=False)
+async def test_what_was_found_during_the_pause_is_in_the_next_lap(world):
+    writer, device = world.device(), world.device()
+    top, (file,) = await writer.run(make_directory(writer.grid, 1))
+    listener = Listener(device, top)
+    await asyncio.sleep(1)
+    stat = await writer.run(file.append(b"y"))
+    await asyncio.sleep(LEAST_LAP_S + 12 * GAP_S)
+    assert listener.has("0", stat)
+    listener.task.cancel()

@@ -8,6 +8,7 @@ import time
 import pytest
 
 import tenfold
+from tenfold.client.write.multipart import MultipartUpload
 from tenfold.frontends.sync.ignoring import Rules
 from tenfold.frontends.sync.planner import Do
 from tenfold.frontends.sync.remote import RemoteTree
@@ -54,6 +55,36 @@ async def test_a_stale_device_changes_nothing_that_was_moved_out(a, root, team, 
     a.once()
     assert tree(root / "private") == left
     assert ("mine" in command) == any(content == b"mine\n" for _, content in tree(team).values())
+
+
+@pytest.mark.parametrize(("name", "do"), [("drafts/g", Do.SEND), ("drafts/new", Do.ADD_REMOTE)])
+async def test_a_move_out_during_a_long_upload_stops_the_save(a, root, team, monkeypatch, name, do):
+    send_part, left = MultipartUpload._send_part, {}
+
+    async def move_and_send_part(*arguments):
+        if not left:
+            (team / "drafts").rename(root / "private/moved")
+            left.update(tree(root / "private"))
+        return await send_part(*arguments)
+
+    a.write({name: (mine := os.urandom(3_000_000))})
+    async with planned(a, do):
+        monkeypatch.setattr(MultipartUpload, "_send_part", move_and_send_part)
+    a.once()
+    assert tree(root / "private") == left
+    assert (team / name).open().read() == mine
+
+
+def test_a_move_out_of_a_shared_directory_in_the_folder_warns_until_it_is_unshared(a, root, team):
+    (team / "drafts").cap()
+    a.start()
+    change(a, "mv other drafts/ && mv drafts/g drafts/h && mv drafts/deep mine")
+    wait_for(lambda: a.status().get("warnings"))
+    (warning,) = a.status()["warnings"]
+    assert "a cap of CAP/team/drafts may" in warning and warning.endswith("tenfold unshare CAP/team/mine")
+    (team / "mine").unshare()
+    a.write({"mine/f": b"new"})
+    wait_for(lambda: not a.status()["warnings"])
 
 
 async def test_what_is_written_after_a_move_out_is_not_fetched(a, root, team):

@@ -9,7 +9,6 @@ from contextlib import suppress
 from typing import Any
 
 from tenfold.cli.places import PLACE, on_grid, shown
-from tenfold.cli.sharing import say_still_shared, share_left
 from tenfold.cli.unprinted import create_and_print
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import AT_ONCE, each
@@ -107,14 +106,11 @@ async def _mv(grid: Grid, arguments: argparse.Namespace) -> None:
 
     async def move(source: GridPath) -> None:
         target = targets[source]
-        share = await share_left(source, target)
         if not await source.rename(target, replace=arguments.force) and arguments.force:
             # A rename between hard links of one file does nothing, which must not pass for a move.
             left, there = await each([source, target], GridPath.find)
             if left and there and left != there and left.cap and left.names_same(there):
                 raise BadInputError(f"{source} and {target} are the same file; rm takes one of its names away")
-        if share:
-            say_still_shared(share, target)
 
     await _for_each(list(targets), move)
 

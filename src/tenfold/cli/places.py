@@ -23,8 +23,11 @@ def on_grid(parser: argparse.ArgumentParser, command: Command) -> None:
     """Makes `command` the parser's handler, to be run with a connection as this device."""
 
     async def run(arguments: argparse.Namespace) -> int | None:
+        import logging
+
         from tenfold.client.api.grid import connect
 
+        logging.basicConfig(format="tenfold: %(message)s")
         with _stopping_cleanly():
             async with connect(arguments.home) as grid:
                 return await command(grid, arguments)

@@ -5,11 +5,11 @@ import json
 from contextlib import suppress
 
 from tenfold.cli.places import PLACE, on_grid, shown
-from tenfold.cli.sharing import HOME
 from tenfold.cli.unprinted import unprinted_caps
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.leaving import HOME
 from tenfold.client.directory.rings import open_rings
 from tenfold.client.directory.trashed import trash_cap
 from tenfold.config.units import show_size

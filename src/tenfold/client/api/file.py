@@ -134,13 +134,28 @@ class File(Reader):
         once: str | None = None,
         progress: Progress | None = None,
         mtime_ns: int | None = None,
+        after_upload: Callable[[], Awaitable[object]] | None = None,
     ) -> Stat:
         """Make `data` the whole content, as one version. What the file has already, at any offset, is not sent.
 
         The version has the time of its save, or else `mtime_ns`, to the microsecond and from 1970 on.
+        A change of over 1 MiB calls `after_upload` before it takes effect, which may call it off by raising.
         """
+        failures: list[Exception] = []
+
+        async def may_commit() -> bool:
+            try:
+                if after_upload and not failures:
+                    await after_upload()
+            except Exception as failure:
+                failures.append(failure)
+            return not failures
 
         async def apply(draft: Draft) -> None:
+            if after_upload and failures:  # The last attempt was called off, perhaps only by an outage.
+                await after_upload()
+                failures.clear()
+            draft.after_upload = after_upload and may_commit
             await replace(draft, source, progress)
             if mtime_ns is not None:
                 draft.modified_us = max(0, mtime_ns // 1000)

@@ -111,6 +111,9 @@ class Directory(Upkeep):
         if data == b"" and mtime_ns is None and not replace:
             return await self.make(self.new_entry(name, Kind.FILE, mode))
         upload = Upload(name, lambda: nullcontext(data), mode, mtime_ns, digest, progress)
+        return await self.create_one(upload, replace=replace, wait=wait)
+
+    async def create_one(self, upload: Upload, *, replace: bool, wait: bool = False) -> Entry:
         (outcome,) = await self.create_each([upload], replace=replace, wait=wait)
         if isinstance(outcome, Exception):
             raise outcome

@@ -1,6 +1,7 @@
 """A place on the grid, and everything that can be done there by name."""
 
 import asyncio
+import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
@@ -22,6 +23,7 @@ from tenfold.client.directory.errors import (
     finishing,
 )
 from tenfold.client.directory.guesses import Guesses
+from tenfold.client.directory.leaving import HOME, share_left, still_shared
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.pointers import lasting_cap
 from tenfold.client.directory.removing import Removal
@@ -33,6 +35,8 @@ from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import Data, Progress
 from tenfold.errors import BadInputError, NotFoundError, TenfoldError
 from tenfold.format.caps import Cap
+
+log = logging.getLogger(__name__)
 
 
 class Places(Session, Protocol):
@@ -129,11 +133,7 @@ class GridPath:
 
     async def holder(self) -> Directory:
         """The directory that has this name in it, ready to be changed."""
-        if not self.names:
-            raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
-        holder = await self.parent._directory()
-        holder.cap.write_cap()
-        return holder
+        return (await self._way_to_holder())[0]
 
     async def find(self) -> Entry | None:
         """The entry, or None if there is none."""
@@ -282,9 +282,9 @@ class GridPath:
 
         The caps of a file that is replaced go on to show the moved one, or without `keep_cap` stop working.
         """
-        source = await self.holder()
-        destination = source if target.names and target.parent == self.parent else await target.holder()
-        return await source.rename(
+        source, above = start = await self._way_to_holder()
+        destination, staying = start if target.names and target.parent == self.parent else await target._way_to_holder()
+        displaced = await source.rename(
             self.name,
             destination,
             target.name,
@@ -293,6 +293,9 @@ class GridPath:
             trail=target.parent.trail,
             wait=True,
         )
+        if (depth := share_left(above, staying, from_home=self.root == HOME)) is not None:
+            log.warning("%s", still_shared(str(self._first(depth)), str(target)))
+        return displaced
 
     async def unshare(self) -> None:
         """Moves the file or tree here to fresh keys, so that every cap for it stops working. Its names stay."""
@@ -367,6 +370,14 @@ class GridPath:
         if entry.kind is Kind.DIRECTORY:
             raise IsDirectoryError(f"{self} is a directory")
         return self.grid.file(self._cap_of(entry))
+
+    async def _way_to_holder(self) -> tuple[Directory, list[Entry]]:
+        if not self.names:
+            raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
+        trail = await self.parent.trail()
+        holder = self.parent._directory_of(trail[-1])
+        holder.cap.write_cap()
+        return holder, trail
 
     async def _directory(self) -> Directory:
         return self._directory_of(await self.entry())

@@ -2,7 +2,7 @@
 
 import asyncio
 from array import array
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from copy import copy
 from typing import Any
@@ -27,6 +27,8 @@ class Draft(ChunkDraft):
 
     displaced: tuple[Snapshot, ...] = ()
     """The twins of its base that may have been saved. Unless it is a deletion, its save keeps them as conflicts."""
+    after_upload: Callable[[], Awaitable[bool]] | None = None
+    """A large change asks this before it has a server commit it."""
     _busy: asyncio.Lock | None = None
 
     def __init__(self, snapshot: Snapshot | None, spool: Spool) -> None:

@@ -99,6 +99,9 @@ class MultipartUpload(Upload):
                 if isinstance(reply, Done):
                     delivery.progressed_at = now()
                     report(commit.share, count)
+            check = None if delivery.complete else self.draft.after_upload
+            if isinstance(reply, Done) and check and not await check():
+                reply = None
         except BaseException:
             delivery.receive(key, None)
             raise

@@ -2,10 +2,12 @@
 
 import contextlib
 import errno
+import logging
 from collections.abc import AsyncIterator
 
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError
+from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.frontends.mount.clock import NEVER
@@ -13,6 +15,8 @@ from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
+
+log = logging.getLogger(__name__)
 
 
 class Names:
@@ -110,6 +114,10 @@ class Names:
             if node:
                 node.parent, node.key, node.entry = new_parent, fold(new_name), node.entry.but(name=new_name)
                 new_parent.children[node.key] = node
+        source, target = ([above.entry for above in folder.upwards()][::-1] for folder in (parent, new_parent))
+        if depth := share_left(source, target):
+            share = GridPath(self._nodes.grid, self._nodes.root.cap, self._path(parent).names[:depth])
+            log.warning("%s", still_shared(str(share), str(self._path(new_parent) / new_name)))
         self._nodes.note_changed(displaced)
         self._files.opened.free(displaced)
 

@@ -167,7 +167,7 @@ class Engine:
         for path, failure in self._workers.failures.items():
             (waits if failure.is_overtaken else problems)[path] = failure.reason
         status = describe(self.local, self.remote.nodes, self._record.synced, waits, problems)
-        status.warnings += filter(None, [self._watcher.doubt])
+        status.warnings += filter(None, [self._watcher.doubt, *self.remote.warnings])
         if self._status.files < 0 and identity_of(self.remote.top) not in self.remote.failures:
             self._pulse.heard()
         if self.remote.is_checked and not self.remote.failures:

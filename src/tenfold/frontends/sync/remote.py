@@ -11,6 +11,7 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.leaving import share_left, still_shared
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
@@ -54,7 +55,7 @@ class RemoteTree:
         attempted: Collection[str],
         place: GridPath | None = None,
     ) -> None:
-        self.grid, self.top = grid, trail[-1]
+        self.grid, self.top, self._place = grid, trail[-1], place or grid.path(trail[-1])
         self._share, self._way_in = Share(grid), names_on(place, trail) if place else []
         self._above = {identity_of(name.holder): name.holder for name in self._way_in}
         self._side_files: set[tuple[str, Cap | None]] = set()
@@ -78,6 +79,8 @@ class RemoteTree:
         """Files that are less likely to have changed than the stale ones."""
         self._hints: set[str] = set()
         self._unannounced: set[str] = set()
+        self._moved_out: dict[str, str] = {}
+        """By identity, the shared directory that this device has moved it out of."""
         self._rules: Rules | None = None
         self._outdated = True
 
@@ -132,6 +135,19 @@ class RemoteTree:
             for name in lost:
                 self.suspect(identity_of(name.holder), unannounced=True)
             raise ChangedError("it has been moved or removed on the grid")
+
+    def note_move(self, path: str, to: str, identity: str) -> None:
+        source, target = ([*above(end)][::-1] for end in (path, to))
+        if depth := share_left(*([self.entries[at] for at in way if at in self.entries] for way in (source, target))):
+            self._moved_out[identity] = source[depth]
+
+    @property
+    def warnings(self) -> list[str]:
+        """One ends when `unshare` has given the file another identity, or it is back in the shared directory."""
+        moved = [(share, self._paths[one]) for one, share in self._moved_out.items() if one in self._paths]
+        return [
+            still_shared(*(str(self._place / at) for at in ends)) for ends in moved if ends[0] not in above(ends[1])
+        ]
 
     def leave_out(self, path: str, entry: Entry) -> None:
         """It has turned out to be an SQLite side file."""

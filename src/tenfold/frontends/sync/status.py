@@ -97,7 +97,7 @@ def describe(
     local, rules, gone = tree.nodes, tree.rules, synced.keys() - tree.nodes.keys()
     files, conflicts, unsent = 0, [], dict.fromkeys(gone, Do.REMOVE_REMOTE.value)
     for path, node in local.items():
-        if CONFLICT.search(path):
+        if CONFLICT.search(path) and node.skip != LEFT_OUT:
             conflicts.append(printable(path))
         if not node.skip:
             files += node.kind is Kind.FILE

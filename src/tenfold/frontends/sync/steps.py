@@ -19,9 +19,11 @@ from msgspec.structs import replace
 
 from tenfold.base import system
 from tenfold.base.waiting import together
+from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.trash import remove_unless_changed
+from tenfold.client.local.source import Data
 from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
@@ -35,6 +37,7 @@ from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
+from tenfold.frontends.sync.workers import LARGE_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -79,10 +82,10 @@ class Steps:
             data, mtime_ns = await self._open(step, stack)
             if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
                 await self._check.idle_on_grid(step.path, entry)
-            await self._remote.check_shared(step.path, entry)
+            await (check := partial(self._remote.check_shared, step.path, entry))()
             with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
                 file, version = self._grid.file(entry.write_cap), step.remote.content.decode()
-                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns)
+                saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=check)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
 
@@ -93,7 +96,14 @@ class Steps:
         self._agree(step, sent, saved)
 
     async def _add_remote(self, step: Step) -> None:
+        @asynccontextmanager
+        async def opened() -> AsyncIterator[Data]:
+            yield data
+            if size > LARGE_BYTES:  # The directory may have left the share during the upload.
+                await check_holder()
+
         assert step.local
+        size = step.local.size
         holder, place = self._remote.holder(step.path), self._local.on_disk(step.path)
         name, found, version = os.path.basename(place), os.lstat(place), ""
         check_holder = partial(self._remote.check_shared, parent := parent_of(step.path), self._remote.entries[parent])
@@ -108,7 +118,7 @@ class Steps:
             elif step.local.kind is Kind.DIRECTORY:
                 entry = await holder.add_empty(name, Kind.DIRECTORY, system.mode_of(found))
             else:
-                entry = await holder.create(name, data, mode=system.mode_of(found), mtime_ns=mtime_ns)
+                entry = await holder.create_one(Upload(name, opened, system.mode_of(found), mtime_ns), replace=False)
                 file = self._grid.file(entry.write_cap)
                 if (saved := file.last_seen or await file.stat()).sequence == entry.sequence:
                     self._remote.note(identity_of(file.cap), saved)
@@ -155,6 +165,7 @@ class Steps:
                 await source.remove(entry.name, seen=old, final=True)
             else:
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
+        self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
 
     async def _mode_remote(self, step: Step) -> None:

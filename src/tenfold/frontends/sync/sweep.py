@@ -46,8 +46,9 @@ class Sweep:
         while True:
             if not self._rest:
                 self._pulse.begin_round()
+            await asyncio.sleep(GAP_S)  # The first pass is finding the files.
+            await asyncio.sleep(LEAST_LAP_S - (len(self._remote.stats) + 1) * GAP_S)
             lap = self.next_lap()
-            await asyncio.sleep(max(GAP_S, LEAST_LAP_S - len(lap) * GAP_S))
             for identity in lap:
                 await asyncio.gather(self._visit(identity), asyncio.sleep(GAP_S))
             if lap and not self._rest and not self._remote.failures:
