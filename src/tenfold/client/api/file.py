@@ -402,8 +402,9 @@ class File(Reader):
                 return Landed(end) if offset is None else None
 
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
+            began_at = self._nearby.now()
             stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version, once)
-        self._nearby.note_saved(hint)
+        self._nearby.note_saved(hint, began_at)
         return stat
 
     async def _change(self, edit: Edit, if_version: str | None, once: str | None) -> Stat:
