@@ -41,6 +41,10 @@ def new_device(plan: Plan, keys: Keys, roster: Roster | None = None) -> Grid:
     return Grid(Peers(Host(), keys.identity(), roster, plan.roster))
 
 
+def _popularity(number: int) -> str:
+    return next((f"rank_to_{last}" for last in (1, 10, 1000) if number < last), "rank_other")
+
+
 @dataclass
 class Subject:
     number: int
@@ -83,8 +87,8 @@ class Devices:
         """Make every file warm on the devices that use it: a writer, sometimes two, and more readers if popular."""
         doomed = set(victims(self.roster))
 
-        async def open_file(number: int) -> Subject:
-            cap, place = self.plan.cap(number), number // self.plan.processes
+        async def open_file(place: int, number: int) -> Subject:
+            cap = self.plan.cap(number)
             writers = 2 if number % TWO_WRITERS_EVERY == TWO_WRITERS_EVERY - 1 else 1
             users = [self.grids[(place + n) % len(self.grids)] for n in range(writers + 1 + 100 // (number + 5))]
             files = [await grid.open(cap) for grid in users]
@@ -95,7 +99,7 @@ class Devices:
             history = FileHistory(self.plan.size(number))
             return Subject(number, cap, history, files[:writers], files[writers:], len({*holders} - doomed) >= 7)
 
-        self.subjects = await together(map(open_file, self.mirror.known()), _AT_ONCE)
+        self.subjects = await together(itertools.starmap(open_file, enumerate(self.mirror.known())), _AT_ONCE)
 
     async def load(self, phases: list[Phase], start: float) -> None:
         self._start = start
@@ -112,7 +116,7 @@ class Devices:
                 wait_s = await self._write(subject, file, session, EDIT_BYTES.pick(rng)) - due
                 kind = "cold" if session.startswith("cold") else "two_writers" if subject.writers[1:] else "warm"
                 kept = [f"save_{'keeps' if subject.keeps_seven else 'loses'}_seven"] if stormy else []
-                self._note(["save", f"save_{kind}", *kept], due, wait_s)
+                self._note(["save", f"save_{kind}", f"save_{_popularity(subject.number)}", *kept], due, wait_s)
 
         async def read(due: float) -> None:
             subject = subjects.pick(rng)
@@ -121,7 +125,8 @@ class Devices:
             offset = subject.last_saved if rng.random() < 0.5 else rng.randrange(size)
             async with self._opened(subject, subject.readers, due) as (file, session):
                 answer = await self._read(subject, file, session, offset, min(READ_BYTES, size - offset))
-                self._note(["read"], due, FAILED if answer is None else time.monotonic() - due)
+                wait_s = FAILED if answer is None else time.monotonic() - due
+                self._note(["read", f"read_{_popularity(subject.number)}"], due, wait_s)
 
         await asyncio.gather(
             open_loop(iter(times(phase.saves_s for phase in phases)), save),

@@ -1,6 +1,7 @@
 """A test cooperative: its servers, members and files. Every machine of a run gets a copy of the plan's folder."""
 
 import hashlib
+import heapq
 import os
 import random
 from functools import cached_property
@@ -35,9 +36,9 @@ class Plan(msgspec.Struct, dict=True):
     def load(cls, folder: Path) -> "Plan":
         return msgspec.json.decode((folder / PLAN_FILE).read_bytes(), type=cls)
 
-    def files_of(self, process: int) -> range:
-        """A file's number is its rank by popularity."""
-        return range(process, self.files, self.processes)
+    def files_of(self, process: int) -> list[int]:
+        """A file's number is its rank by popularity, from 0."""
+        return self._dealt[process]
 
     def members_of(self, process: int) -> list[Keys]:
         return self.members[process :: self.processes]
@@ -54,6 +55,17 @@ class Plan(msgspec.Struct, dict=True):
     def popularity(self, file: int) -> float:
         """The file's share of all operations."""
         return (file + 1) ** -SKEW / self._all_popularity
+
+    @cached_property
+    def _dealt(self) -> list[list[int]]:
+        """Each file goes to the process with the least to do, so the busiest files have processes of their own."""
+        hands: list[list[int]] = [[] for _ in range(self.processes)]
+        loads = [(0.0, process) for process in range(self.processes)]
+        for file in range(self.files):
+            load, process = loads[0]
+            hands[process].append(file)
+            heapq.heapreplace(loads, (load + self.popularity(file), process))
+        return hands
 
     @cached_property
     def _all_popularity(self) -> float:

@@ -39,8 +39,10 @@ SCENARIOS = {
         *_START,
         Phase("first_30_s", 30, fault="vanish"),
         Phase("storm", 150),
-        Phase("return", 60, fault="come_back"),
-        Phase("replacing", 240, fault="revoke"),
+        Phase("return_30_s", 30, fault="come_back"),
+        Phase("return", 30),
+        Phase("revoked_30_s", 30, fault="revoke"),
+        Phase("replacing", 270),
     ),
     "rolling": (*_START, Phase("rolling", 120, fault="roll"), Phase("after", 20)),
     # For three faults that come from outside, such as partitions or power cuts: at 40, 100 and 160 s, for 20 s each.

@@ -10,6 +10,7 @@ from tenfold.base.waiting import together
 from tenfold.format.caps import Cap
 from tenfold.format.chunks import NEEDED_SHARES, TOTAL_SHARES
 from tenfold.peers.survey import Survey
+from tenfold.protocol.membership.placement import Group
 
 EVERY_S = 5
 _ANSWER_S = 1.5
@@ -43,9 +44,22 @@ def _awaits(survey: Survey) -> bool:
     return any(survey.peers.link(key).silent_s() < _ANSWER_S for key in survey.pending)
 
 
+async def is_renewed(grid: Grid, cap: Cap) -> bool:
+    """Whether revoked keys have no more power over the file's group. A look at the file must have come first."""
+    groups = grid.peers.groups
+    generation = groups.roster.generation(Group.of(cap.index, groups.roster.placement.bits))
+    if any(holder.generation < generation for holder in groups.view(cap.index).holders):
+        return False
+    if groups.view(cap.index).councils[0].serial < generation:
+        await groups.refresh(cap.index)
+    return groups.view(cap.index).councils[0].serial >= generation
+
+
 async def watch_shares(grid: Grid, caps: list[Cap], start: float, length_s: float, tally: Tally) -> None:
     for second in range(0, int(length_s), EVERY_S):
         await asyncio.sleep(start + second + 0.5 - time.monotonic())
         counts = Counter(await together((shares_of(grid, cap) for cap in caps), 64))
         for shares in range(TOTAL_SHARES + 1):
             tally.add(f"sampled_with_{shares:02}_shares", second, counts[shares])
+        renewed = await together((is_renewed(grid, cap) for cap in caps), 64)
+        tally.add("sampled_not_renewed", second, renewed.count(False))
