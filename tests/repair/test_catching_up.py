@@ -8,7 +8,7 @@ from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
 from tenfold.protocol.wire.messages import Announce, Pin, Write
 from tenfold.protocol.wire.repair_messages import Supply
 from tenfold.protocol.wire.sync_messages import Changed
-from tenfold.server.repair.pace import NARROWEST_BYTES
+from tenfold.server.limits.flow import NARROWEST_BYTES
 from tenfold.store.files import GRACE_S
 from tests.repair.scripts import KIB, MIB, Traffic, budget, head, offers, restored
 from tests.simulation.world import simulated

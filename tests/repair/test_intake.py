@@ -5,7 +5,8 @@ from unittest.mock import AsyncMock, Mock
 from tenfold.format.refusal import Reason
 from tenfold.net.host import Host
 from tenfold.protocol.wire.messages import Refused
-from tenfold.server.repair.pace import Pace
+from tenfold.server.limits.budget import Budget
+from tenfold.server.limits.overload import Overload
 from tenfold.server.repair.supply import Intake
 
 
@@ -14,6 +15,8 @@ async def test_a_source_of_a_shorter_version_is_given_up_past_its_end_too():
     peers = Mock(host=Host(), key=b"own", link=lambda key: link, ask=AsyncMock(return_value=Refused(Reason.NOT_HELD)))
     wanted = Mock(peers=peers, sources=[], find_sources=AsyncMock())
     shorter = Mock(header=Mock(chunks=7), sources=[(b"other", 3)], let_down={b"other": None})
-    intake = Intake(wanted, [(shorter, [])], 3, Pace(peers.host, None, lambda: False), lambda: 5)
+    intake = Intake(
+        wanted, [(shorter, [])], 3, Budget(peers.host.now, Overload(peers.host, None), None).inward, lambda: 5
+    )
     assert await intake.records(7, 1) is None
     assert peers.ask.await_count == 1

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.server.limits import pacing
+from tenfold.format.chunks import CHUNK_BYTES, RECORD_BYTES
+from tenfold.server.limits import budget
 from tests.simulation.world import simulated
 
 CHUNKS = 1280
@@ -13,7 +13,9 @@ PACED_S = 1.6
 
 @simulated(servers=10)
 async def test_an_upload_gives_way_only_to_other_devices_and_only_while_they_ask(world, monkeypatch):
-    monkeypatch.setattr(pacing, "CHUNKS_PER_S", 640)
+    per_s = 640 * RECORD_BYTES / budget.REQUEST_BYTES
+    monkeypatch.setattr(budget, "MOST_PER_S", per_s)
+    monkeypatch.setitem(budget.LEAST_PER_S, budget.Chore.UPLOAD, per_s / 4)
     uploader, other = world.device(), world.device()
     own_file, other_file = await uploader.create(b"a"), await other.create(b"b")
 

@@ -8,10 +8,12 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire import messages, status_messages
 from tenfold.protocol.wire.messages import Message
+from tenfold.server.limits.budget import Budget
+from tenfold.server.limits.overload import Overload
 from tenfold.server.limits.quota import Quota
 from tenfold.server.membership import Files, Membership
 from tenfold.server.repair.service import Repair
-from tenfold.server.serving.connection import Connections, Handler
+from tenfold.server.serving.connection import Connection, Connections, Handler
 from tenfold.server.serving.reads import Reads
 from tenfold.server.serving.relay import Relay
 from tenfold.server.serving.shares import Shares
@@ -42,14 +44,18 @@ class Server:
         self.peers = Peers(host, identity, roster, roster_raw)
         self.shares = Shares(self.peers, store, self._mark_share)
         files = Files(self.shares.learn, self._copy_group, self._is_rotten)
-        self.membership = Membership(self.peers, store, keys, address, files)
+        overload = Overload(host, store)
+        self.budget = Budget(host.now, overload, bandwidth_bytes_s)
+        self.membership = Membership(self.peers, store, keys, address, files, self.budget)
         relay = Relay(host, identity, self.peers.groups.book.find)
         newest_roster = partial(getattr, self.membership.book, "roster")
-        self.connections = Connections(host, store, identity.signer.key, newest_roster, relay, self.membership.gate)
+        self.connections = Connections(
+            host, store, identity.signer.key, newest_roster, relay, self.membership.gate, overload
+        )
         self.reads = reads = Reads(self.shares, self.membership.standing)
         self.quota = Quota(self.shares, newest_roster)
         self.writes = writes = Writes(self.shares, reads, self.membership.standing, self.quota.admit)
-        self.repair = Repair(self.shares, writes, self.membership, self.connections, bandwidth_bytes_s)
+        self.repair = Repair(self.shares, writes, self.membership, self.connections)
         self.reporter = Reporter(self.peers, store, self.quota, self.membership, self.connections, self.repair.stats)
         self._address = address
         self._listener: Listener | None = None
@@ -62,7 +68,7 @@ class Server:
         self.handle(messages.Propose, writes.propose)
         self.handle(messages.Withdraw, writes.withdraw)
         self.handle(messages.Write, writes.write)
-        self.handle(messages.Part, writes.part)
+        self.handle(messages.Part, self._take_part)
         self.handle(messages.Commit, writes.write)
         self.handle(messages.Announce, writes.announce)
         self.handle(status_messages.GetUsage, self.quota.usage)
@@ -73,6 +79,10 @@ class Server:
 
     def handle(self, kind: type[Message], handler: Handler) -> None:
         self.connections.handlers[kind] = handler
+
+    async def _take_part(self, peer: Connection, request: messages.Part) -> Message:
+        await self.budget.upload(peer, len(request.records))
+        return await self.writes.part(peer, request)
 
     # Repair is built on shares and membership, so these are their only calls to it.
 

@@ -45,20 +45,15 @@ LASTING_S = 0.25
 """A queue that is gone sooner, such as the one after a pause, is no overload."""
 SMOOTHING = 16
 """The wait is averaged over about this many requests, so that a file's holders come to much the same arc."""
+FORGOTTEN_S = 1.0
+"""Where requests are few, it is averaged over this long."""
 CROWD = 24
 """Fewer devices than this slow down as their answers do, and refusing them would gain nothing."""
 LINGERING_S = 5.0
 """A server still calls itself overloaded for this long, since its queue may be short only because devices ask first."""
 TURN_US = 4_000_000
 _SMALL_CHUNKS = 2 * SEGMENT_CHUNKS
-
-
-def is_small(request: Message) -> bool:
-    if isinstance(request, Write):
-        return bool(request.runs) and len(request.runs[0][1]) <= _SMALL_CHUNKS * RECORD_BYTES
-    if isinstance(request, Fetch):
-        return request.count <= _SMALL_CHUNKS
-    return isinstance(request, (Look, GetHashes))
+_SMALL_BYTES = _SMALL_CHUNKS * RECORD_BYTES
 
 
 def is_reading(request: Message) -> bool:
@@ -73,20 +68,28 @@ def _must_read(request: Look | Propose | Fetch | GetHashes) -> bool:
 def urgency_of(request: Message, role: int) -> Urgency:
     if role == Role.SERVER:
         return Urgency.REPAIR
-    return Urgency.BULK if isinstance(request, Fetch) and not is_small(request) else Urgency.MEMBER
+    return Urgency.BULK if isinstance(request, Fetch) and request.count > _SMALL_CHUNKS else Urgency.MEMBER
 
 
 class Overload:
     def __init__(self, host: Host, store: Store) -> None:
         self.arc = 1.0
         """The share of new operations that the processor has time for."""
+        self.wait_s = 0.0
+        """How long members' requests have lately waited for the processor."""
+        self.asked_at = -math.inf
+        """When the last of them came."""
         self._host = host
         self._store = store
-        self._wait_s = self._last_wait_s = self._late_since = 0.0
+        self._last_wait_s = self._late_since = 0.0
         self._crowd: set[object] = set()
         """Who has asked since the waits were last short."""
         self._overloaded_until = self._disk_overloaded_until = self._disk_checked_at = -math.inf
         self._queued_reads = self._growths = 0
+        self._disk_calm_until = -math.inf
+        self._asker: object = None
+        self._small_at = self._other_small_at = -math.inf
+        """The last small request, which came from `_asker`, and the last from anyone else."""
 
     @property
     def is_overloaded(self) -> bool:
@@ -96,6 +99,7 @@ class Overload:
     def disk_arc(self) -> float:
         """The share of reads that the disk has time for."""
         reads, waited_s = self._store.backlog
+        self._disk_calm_until = self.asked_at + QUEUED_S - waited_s
         arc = min(1.0, max(0.0, (3 - min(reads / QUEUED_READS, waited_s / QUEUED_S)) / 2))
         if arc == 1.0:
             self._queued_reads = 0
@@ -113,14 +117,35 @@ class Overload:
         self._disk_overloaded_until = now + 2 * GROWING_S
         return arc
 
+    def others_asked_at(self, peer: object) -> float:
+        """When another device last made a small request."""
+        return self._other_small_at if peer is self._asker else self._small_at
+
     def admit(self, request: Message, peer: object, arrived_at: float) -> Message:
         """A member's request, as far as it is let in. Raises a refusal for new work outside an arc."""
-        self._note(peer, self._host.now() - arrived_at)
-        if not isinstance(request, (Look, Propose, GetHashes)) and not (
-            isinstance(request, Fetch) and is_small(request)
-        ):
+        now = self._host.now()
+        waited_s = self._last_wait_s = now - arrived_at
+        weight = (now - self.asked_at) / FORGOTTEN_S
+        self.wait_s += (waited_s - self.wait_s) * (1 / SMOOTHING if weight < 1 / SMOOTHING else min(weight, 1.0))
+        self.asked_at = now
+        if self.wait_s > PROMPT_S or self._crowd or self.arc < 1.0:
+            self._note_crowd(peer, now)
+        match request:
+            case Write(runs=[(_, records), *_]) if len(records) <= _SMALL_BYTES:
+                pass
+            case Look() | GetHashes() | Propose():
+                pass
+            case Fetch() if request.count <= _SMALL_CHUNKS:
+                pass
+            case _:
+                return request
+        if type(request) is not Propose:  # An upload begins with a claim too.
+            if peer is not self._asker:
+                self._asker, self._other_small_at = peer, self._small_at
+            self._small_at = now
+        if isinstance(request, Write):
             return request
-        arc, disk_arc = self.arc, self.disk_arc
+        arc, disk_arc = self.arc, 1.0 if now < self._disk_calm_until else self.disk_arc
         if arc == disk_arc == 1.0:
             return request
         index = parse_statement(request.claim).index if isinstance(request, Propose) else request.index
@@ -129,23 +154,18 @@ class Overload:
             raise Refusal(Reason.OVERLOADED)
         return replace(request, count=0) if place >= disk_arc else request
 
-    def _note(self, peer: object, waited_s: float) -> None:
-        self._last_wait_s = waited_s
-        self._wait_s += (waited_s - self._wait_s) / SMOOTHING
-        if self._wait_s > PROMPT_S or self._crowd:
-            if not self._crowd:
-                self._late_since = self._host.now()
-            if self._wait_s <= PROMPT_S / 2:
-                self._crowd.clear()
-            elif len(self._crowd) < CROWD:
-                self._crowd.add(peer)
-        if self._crowd or self.arc < 1.0:
-            self._steer(self._host.now())
+    def _note_crowd(self, peer: object, now: float) -> None:
+        if self.wait_s <= PROMPT_S / 2:
+            self._crowd.clear()
+        elif len(self._crowd) < CROWD and (self._crowd or self.wait_s > PROMPT_S):
+            self._late_since = self._late_since if self._crowd else now
+            self._crowd.add(peer)
+        self._steer(now)
 
     def _steer(self, now: float) -> None:
         # The average is slow to fall when few requests come, but one that did not wait shows that the queue has gone.
         is_queued = self._last_wait_s > PROMPT_S / 2 and now > self._late_since + LASTING_S
-        late_s = max(0.0, self._wait_s - PROMPT_S) if is_queued and len(self._crowd) >= CROWD else 0.0
+        late_s = max(0.0, self.wait_s - PROMPT_S) if is_queued and len(self._crowd) >= CROWD else 0.0
         self.arc = math.exp2(-late_s / HALVING_S)
         if late_s:
             if now >= self._overloaded_until:

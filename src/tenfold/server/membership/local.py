@@ -10,6 +10,7 @@ from tenfold.peers.peers import Peers
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire.message import Message
+from tenfold.server.limits.budget import Budget, Chore
 from tenfold.server.membership.rollback_guard import RollbackGuard
 from tenfold.store.disk import Disk
 from tenfold.store.store import Store
@@ -50,6 +51,7 @@ class Local(Contacts):
         store: Store,
         keys: Disk,
         files: Files,
+        budget: Budget,
         answer: Callable[[Message], Awaitable[Message | None]],
     ) -> None:
         super().__init__(peers.host, peers.links, peers.groups.book, on_news)
@@ -57,6 +59,7 @@ class Local(Contacts):
         self.key = self.signer.key
         self.store = store
         self.files = files
+        self.budget = budget
         self.boot = self.host.random.getrandbits(62)
         self.guard = RollbackGuard(self.host, self.signer, self.boot, store, keys)
         self.checked = asyncio.Event()
@@ -82,4 +85,5 @@ class Local(Contacts):
         if key == self.key:
             self.spawn(answer())
         else:
+            self.budget.spend(Chore.MEMBERSHIP, 1)
             super().send(key, request, on_reply)

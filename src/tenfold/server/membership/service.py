@@ -21,6 +21,7 @@ from tenfold.protocol.wire import group_messages as asked
 from tenfold.protocol.wire import sync_messages as compared
 from tenfold.protocol.wire.group_messages import AMPLE_ROOM
 from tenfold.protocol.wire.messages import Done, Message
+from tenfold.server.limits.budget import Budget
 from tenfold.server.membership import doubts, endorsing
 from tenfold.server.membership.duty import Duty, has_loose_ends
 from tenfold.server.membership.heartbeat import Heartbeat
@@ -51,11 +52,12 @@ def _is_waiting(seat: Seat) -> bool:
 
 
 class Membership:
-    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, files: Files) -> None:
+    def __init__(self, peers: Peers, store: Store, keys: Disk, address: str, files: Files, budget: Budget) -> None:
         """`address` is where this server can be reached, which may not be what the roster says."""
         self.book = peers.groups.book
         self.gate = Gate()
-        self._local = Local(peers, self._on_news, store, keys, files, self._answer_self)
+        self.budget = budget
+        self._local = Local(peers, self._on_news, store, keys, files, budget, self._answer_self)
         peers.groups.share(self._local, self.seat)
         self._heartbeat = Heartbeat(self._local, self.held, self._on_beat)
         self._newsroom = Newsroom(self._local, self._heartbeat, address, self._on_news)

@@ -13,10 +13,10 @@ from tenfold.peers.inquiry import Inquiry
 from tenfold.protocol.file import accept, danger, recovery
 from tenfold.protocol.file.state import Copy
 from tenfold.protocol.wire.messages import Report
+from tenfold.server.limits.budget import Transfers
 from tenfold.server.repair import rot
 from tenfold.server.repair.jobs import Job, Jobs
 from tenfold.server.repair.miscoded import condemning, is_miscoded
-from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Patch
 from tenfold.server.repair.pull import Pull, window_of
 from tenfold.server.serving.shares import Shares
@@ -47,11 +47,11 @@ class _Turn:
 
 
 class Filler:
-    def __init__(self, shares: Shares, pace: Pace, jobs: Jobs) -> None:
+    def __init__(self, shares: Shares, transfers: Transfers, jobs: Jobs) -> None:
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers
-        self._pace = pace
+        self._transfers = transfers
         self._jobs = jobs
 
     async def verify(self, job: Job, start: int) -> int | None:
@@ -111,7 +111,7 @@ class Filler:
                 if key != self._peers.key and recovery.is_current(answer, header)
             )
             job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
-        return Pull(self._shares, self._pace, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
+        return Pull(self._shares, self._transfers, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
 
     def _to_fill(self, job: Job) -> list[Copy]:
         copies = [] if job.changes_only else accept.to_fill(self._store.head(job.index), job.share)

@@ -15,12 +15,12 @@ from tenfold.protocol.file.reading import WRITE_QUORUM, is_spread
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.twins import are_twins
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Mend, Mending
+from tenfold.server.limits.budget import Transfers
 from tenfold.server.membership import Membership
 from tenfold.server.repair.filler import Filler
 from tenfold.server.repair.jobs import LATE_BASE_S, REVIEW_S, Job, Jobs
 from tenfold.server.repair.judging import judge
 from tenfold.server.repair.miscoded import condemning, is_miscoded
-from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patch import Patch
 from tenfold.server.serving.shares import Shares
 from tenfold.server.serving.writes import Writes
@@ -39,10 +39,12 @@ _IN_FLIGHT_TRIES = 2
 
 
 class Mender:
-    def __init__(self, shares: Shares, writes: Writes, membership: Membership, pace: Pace, jobs: Jobs) -> None:
+    def __init__(
+        self, shares: Shares, writes: Writes, membership: Membership, transfers: Transfers, jobs: Jobs
+    ) -> None:
         self.rebuilt = 0
         """How often a share has been made complete."""
-        self._filler = Filler(shares, pace, jobs)
+        self._filler = Filler(shares, transfers, jobs)
         self._shares = shares
         self._store = shares.store
         self._peers = shares.peers

@@ -16,7 +16,7 @@ from tenfold.peers.gathering import FetchError, RottenError
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS
-from tenfold.server.repair.pace import Pace
+from tenfold.server.limits.budget import Transfers
 from tenfold.server.repair.patch import Fit, Patch
 from tenfold.server.repair.supply import Intake
 from tenfold.server.serving.shares import Shares, Step
@@ -65,10 +65,12 @@ def _aligned(spans: Sequence[Span], portion_chunks: Callable[[], int]) -> Iterat
 class Pull:
     """`patch` may still have what an earlier attempt fetched."""
 
-    def __init__(self, shares: Shares, pace: Pace, patch: Patch, index: bytes, share: int, turn: Turn) -> None:
+    def __init__(
+        self, shares: Shares, transfers: Transfers, patch: Patch, index: bytes, share: int, turn: Turn
+    ) -> None:
         self._shares = shares
         self._store = shares.store
-        self._pace = pace
+        self._transfers = transfers
         self._patch = patch
         self._index = index
         self._share = share
@@ -216,7 +218,7 @@ class Pull:
             if (asked := (fetcher.header.id, *nodes)) in self._unknown:
                 raise RottenError
             self._hold(fetcher)
-            self._pace.charge(len(nodes) * len(EMPTY))
+            self._transfers.charge(len(nodes) * len(EMPTY))
             try:
                 return await fetcher.hashes(nodes)
             except RottenError:
@@ -240,7 +242,7 @@ class Pull:
         if not wanted:
             return []
         self._turn.start(tree.total(wanted))
-        intake = Intake(fetcher, others, self._share, self._pace, self._turn.rank)
+        intake = Intake(fetcher, others, self._share, self._transfers, self._turn.rank)
         small = self._patch.is_empty and tree.total(wanted) <= MAX_SUPPLY_CHUNKS
         lost: list[Span] = []
 

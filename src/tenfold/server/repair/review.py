@@ -15,6 +15,7 @@ from tenfold.protocol.file.summary import Summary, is_ahead, is_news, is_wanting
 from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.sync_messages import MAX_CHANGED, Changed, Noted
+from tenfold.server.limits.budget import REQUEST_FILES, Chore
 from tenfold.server.membership import Membership, Seat
 from tenfold.server.repair.jobs import MAX_JOBS, REVIEW_S, Job, Jobs, queue_full
 from tenfold.server.serving.shares import Shares
@@ -171,6 +172,8 @@ class Reviews:
         return now >= progress.due_at and len(self._jobs.jobs) < MAX_JOBS // 2
 
     async def _review(self, seat: Seat, progress: _Progress) -> None:
+        cost = len(seat.holders) + tally_of(self._store, seat.group).files / REQUEST_FILES
+        await self._membership.budget.turn(Chore.REPAIR, cost)  # Ahead of the jobs, which it ranks.
         started_at, present = self._now(), self._membership.present(seat.holders)
         progress.present, progress.due_at = list(present.values()), started_at + REVIEW_S
         untold: set[bytes] = set()

@@ -7,6 +7,7 @@ import msgspec
 
 from tenfold.format.chunks import RECORD_BYTES
 from tenfold.protocol.membership.placement import Group
+from tenfold.server.limits.budget import REQUEST_BYTES, Budget, Chore
 from tenfold.server.repair import rot
 from tenfold.server.serving.shares import Shares
 from tenfold.server.sync import table
@@ -32,10 +33,11 @@ class _Place(msgspec.Struct, array_like=True):
 
 
 class Scrubber:
-    def __init__(self, shares: Shares) -> None:
+    def __init__(self, shares: Shares, budget: Budget) -> None:
         self.scrubbed_bytes = 0
         self.passes = 0
         self._shares = shares
+        self._budget = budget
         self._store = shares.store
         self._host = shares.peers.host
         raw = self._store.get_meta(_PLACE)
@@ -69,13 +71,15 @@ class Scrubber:
             self._store.put_meta(_PLACE, None)
 
     async def _pay(self, size: int) -> None:
-        self._owed_s += size / max(SLOWEST_BYTES_S, self._store.used_bytes / PASS_S)
+        bytes_s = max(SLOWEST_BYTES_S, self._store.used_bytes / PASS_S)
+        self._owed_s += size / bytes_s
         if self._owed_s >= _NAP_S:
             if self._host.now() - self._saved_at >= _SAVE_S:
                 self._saved_at = self._host.now()
                 with suppress(DiskFullError):
                     self._store.put_meta(_PLACE, msgspec.msgpack.encode(self._place))
             await asyncio.sleep(self._owed_s)
+            await self._budget.turn(Chore.SCRUB, self._owed_s * bytes_s / REQUEST_BYTES)
             self._owed_s = 0.0
         else:
             await asyncio.sleep(0)

@@ -13,11 +13,11 @@ from tenfold.protocol.membership.placement import Group
 from tenfold.protocol.wire import repair_messages as asked
 from tenfold.protocol.wire.messages import Done, Message
 from tenfold.protocol.wire.sync_messages import Changed
+from tenfold.server.limits.budget import repair_chore
 from tenfold.server.membership import Membership
 from tenfold.server.repair.jobs import Job, Jobs, queue_full
 from tenfold.server.repair.mender import MEND_S, Mender
 from tenfold.server.repair.overdue import Overdue
-from tenfold.server.repair.pace import Pace
 from tenfold.server.repair.patience import Patience
 from tenfold.server.repair.review import Reviews
 from tenfold.server.repair.scrub import Scrubber
@@ -32,7 +32,8 @@ from tenfold.server.sync.feed import Feed
 from tenfold.store.store import DiskFullError, StoreError
 
 TICK_S = 2.0
-_MEMBERS_QUIET_S = 0.25
+_JOB_COST = 12
+"""It asks every holder what it has, and saves what it gets."""
 _AFTER_NOTICE_S = 0.5
 """A notice may overtake the last of the writes that it speaks of."""
 
@@ -51,31 +52,23 @@ class Stats(msgspec.Struct, frozen=True):
 
 
 class Repair:
-    def __init__(
-        self,
-        shares: Shares,
-        writes: Writes,
-        membership: Membership,
-        connections: Connections,
-        bandwidth_bytes_s: int | None,
-    ) -> None:
+    def __init__(self, shares: Shares, writes: Writes, membership: Membership, connections: Connections) -> None:
         host = shares.peers.host
         self._shares = shares
         self._membership = membership
         self._connections = connections
         self._tasks: list[asyncio.Task[None]] = []
-        self.inward = Pace(host, bandwidth_bytes_s, self._members_active)
-        self.outward = Pace(host, bandwidth_bytes_s, self._members_active)
+        self._budget = budget = membership.budget
         self.jobs = Jobs(host, self._work)
-        self.mender = Mender(shares, writes, membership, self.inward, self.jobs)
+        self.mender = Mender(shares, writes, membership, budget.inward, self.jobs)
         self.patience = Patience(host, shares.store, membership)
-        self.feed = Feed(shares.peers, shares.store, membership.is_absent)
+        self.feed = Feed(shares.peers, shares.store, budget, membership.is_absent)
         self.reviews = Reviews(shares, membership, self.jobs, self.feed)
         self.tallies = Tallies(shares.store, membership)
         self.surplus = Surplus(shares, membership, self.jobs, self.reviews)
         self.spares = Spares(membership, self.reviews)
         self.overdue = Overdue(shares)
-        self.scrubber = Scrubber(shares)
+        self.scrubber = Scrubber(shares, budget)
         membership.on_change(self._on_change)
         connections.handlers |= dict.fromkeys((*asked.RepairRequest.__args__, Changed), self._answer)
 
@@ -87,15 +80,13 @@ class Repair:
             task.cancel()
         parts = self.feed, self.reviews, self.surplus, self.spares, self.overdue, self.jobs
         await asyncio.gather(*self._tasks, *(part.close() for part in parts), return_exceptions=True)
-        self.inward.close()
-        self.outward.close()
 
     def stats(self, silent: Collection[bytes] = ()) -> Stats:
         return Stats(
             self.tallies.files_by_shares(silent),
             len(self.jobs.jobs),
             self.mender.rebuilt,
-            self.inward.moved_bytes,
+            self._budget.inward.flow.moved_bytes,
             self.scrubber.scrubbed_bytes,
             self._shares.rotten_chunks,
         )
@@ -124,12 +115,13 @@ class Repair:
         self.overdue.tick()
 
     async def _work(self, job: Job) -> None:
-        job.changes_only = self.patience.holds_back(job)
-        if job.is_awaited(self._shares.peers.host.now()) or not job.changes_only:
-            await self.mender.mend(job)
+        def is_awaited() -> bool:
+            return job.is_awaited(self._budget.now())
 
-    def _members_active(self) -> bool:
-        return asyncio.get_running_loop().time() - self._connections.member_request_at < _MEMBERS_QUIET_S
+        job.changes_only = self.patience.holds_back(job)
+        if is_awaited() or not job.changes_only:
+            await self._budget.turn(repair_chore(job.rank), _JOB_COST, job.rank, is_awaited)
+            await self.mender.mend(job)
 
     def _on_change(self, group: Group) -> None:
         self.feed.repeat_tallies(self._membership.seat_of(group).holders)
@@ -163,7 +155,7 @@ class Repair:
             case _ if peer.admission.role != Role.SERVER:
                 pass
             case asked.Supply():
-                return await supply(self._shares, self.outward, request)
+                return await supply(self._shares, self._budget.outward, request)
             case asked.Verify():
                 return await self.surplus.verify(request)
             case Changed():

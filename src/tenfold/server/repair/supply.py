@@ -1,4 +1,4 @@
-"""Records moving between servers, at the pace of both."""
+"""Records moving between servers, within the budgets of both."""
 
 import asyncio
 import contextlib
@@ -16,12 +16,12 @@ from tenfold.peers.timing import LATE_S, cost_s
 from tenfold.protocol.file.danger import WAITED_FOR
 from tenfold.protocol.wire.messages import Records, Refused
 from tenfold.protocol.wire.repair_messages import MAX_SUPPLY_CHUNKS, Supply
-from tenfold.server.repair.pace import Pace
+from tenfold.server.limits.budget import Transfers
 from tenfold.server.serving.shares import Shares
 from tenfold.store.store import Run, Urgency
 
 _QUEUE_S = 2.0
-"""How long a request waits for the supplier's pace before it is told to try elsewhere."""
+"""How long a request waits for the supplier's budget before it is told to try elsewhere."""
 _RERANK_S = 1.0
 _REPLY_S = 20.0
 _PRESSING_REPLY_S = LATE_S
@@ -51,16 +51,16 @@ def urgency_of(rank: int) -> Urgency:
     return Urgency.MEMBER if rank == WAITED_FOR else Urgency.REPAIR
 
 
-async def supply(shares: Shares, pace: Pace, request: Supply) -> Records:
+async def supply(shares: Shares, transfers: Transfers, request: Supply) -> Records:
     copy = await shares.readable(request.index, request.version, request.share)
     shares.check_present(copy, request.first, request.count)
     try:
-        async with pace.transfer(request.count * RECORD_BYTES, request.rank, shares.peers.host.now(), _QUEUE_S):
+        async with transfers.transfer(request.count * RECORD_BYTES, request.rank, shares.peers.host.now(), _QUEUE_S):
             with shares.store.working_for(urgency_of(request.rank)):
                 records, proof = await shares.records(copy, request.first, request.count)
     except TimeoutError:
         raise Refusal(Reason.BUSY, "this server is at its limit for repair traffic") from None
-    pace.charge(len(proof))
+    transfers.charge(len(proof))
     return Records(request.first, records, proof)
 
 
@@ -76,14 +76,14 @@ class Intake:
         fetcher: Fetcher,
         others: Sequence[tuple[Fetcher, list[Span]]],
         share: int,
-        pace: Pace,
+        transfers: Transfers,
         rank: Callable[[], int],
     ) -> None:
         self._fetcher = fetcher
         self._differing = dict([(fetcher, []), *others])
         self._peers = fetcher.peers
         self._share = share
-        self._pace = pace
+        self._transfers = transfers
         self._rank = rank
         self._since = fetcher.peers.host.now()
         self._busy: dict[bytes, int] = {}
@@ -94,7 +94,7 @@ class Intake:
         self._checking = asyncio.Lock()
 
     def portion_chunks(self) -> int:
-        fitting = self._pace.portion_bytes(self._rank()) // (NEEDED_SHARES * RECORD_BYTES)
+        fitting = self._transfers.portion_bytes(self._rank()) // (NEEDED_SHARES * RECORD_BYTES)
         return min(MAX_SUPPLY_CHUNKS, 1 << max(1, fitting).bit_length() - 1)
 
     def pieces(self, span: Span) -> list[Span]:
@@ -138,7 +138,9 @@ class Intake:
         async with contextlib.AsyncExitStack() as stack:
             while True:
                 with contextlib.suppress(TimeoutError):
-                    await stack.enter_async_context(self._pace.transfer(size, self._rank(), self._since, _RERANK_S))
+                    await stack.enter_async_context(
+                        self._transfers.transfer(size, self._rank(), self._since, _RERANK_S)
+                    )
                     break
             yield
 
@@ -175,7 +177,7 @@ class Intake:
         hasty = rank == WAITED_FOR and count <= INLINE_CHUNKS and key not in fetcher.let_down
         reply = await self._peers.ask(key, request, _PRESSING_REPLY_S if hasty else _REPLY_S)
         if not isinstance(reply, Records):
-            self._pace.charge(-count * RECORD_BYTES)
+            self._transfers.charge(-count * RECORD_BYTES)
         if isinstance(reply, Refused) and reply.reason == Reason.BUSY:
             self._busy[key] = self._busy.get(key, 0) + 1
             return
@@ -184,7 +186,7 @@ class Intake:
             return
         try:
             reply = records_in(reply, count * RECORD_BYTES)
-            self._pace.charge(len(reply.proof))
+            self._transfers.charge(len(reply.proof))
             leaves = await compute(self._peers.host, count, partial(validate.leaves_of, reply.records, share))
             proved = validate.check_leaves(header, first, leaves, reply.proof)
         except Refusal:

@@ -7,7 +7,6 @@ tells of a file's state leaves once the disk has that state, so that a crash can
 import asyncio
 import contextlib
 import logging
-import math
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
@@ -26,7 +25,6 @@ from tenfold.protocol.membership.roster import Roster
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_REQUESTS_PER_CONNECTION, Message, Refused
 from tenfold.server.limits.overload import Overload, is_reading, urgency_of
-from tenfold.server.limits.pacing import Pacer
 from tenfold.server.limits.pool import Pool
 from tenfold.server.serving.gate import Gate
 from tenfold.server.serving.relay import Relay
@@ -69,12 +67,18 @@ class Connections:
     """Every open connection, and the limits that they share."""
 
     def __init__(
-        self, host: Host, store: Store, key: bytes, roster: Callable[[], Roster], relay: Relay, gate: Gate
+        self,
+        host: Host,
+        store: Store,
+        key: bytes,
+        roster: Callable[[], Roster],
+        relay: Relay,
+        gate: Gate,
+        overload: Overload,
     ) -> None:
         self.now = host.now
-        self.overload = Overload(host, store)
+        self.overload = overload
         self.store = store
-        self.pacer = Pacer(host.now)
         self.key = key
         self.roster = roster
         self.relay = relay
@@ -85,8 +89,6 @@ class Connections:
         self.places = Pool(MAX_CONNECTIONS)
         self.request_bytes = Pool(MAX_REQUEST_BYTES)
         self.bulk_reads = asyncio.Semaphore(MAX_BULK_READS)
-        self.member_request_at = -math.inf
-        """On the event loop's clock. Repair gives way to members."""
         self.uncounted_bytes = 0
 
     def accept(self, channel: Accepted, greeting: bytes, binding: bytes) -> "Connection":
@@ -220,10 +222,7 @@ class Connection:
             if not (handler := everyone.handlers.get(kind)):
                 raise Refusal(Reason.MALFORMED, "this server does not take that request")
             if self._is_member:
-                everyone.member_request_at = self._loop.time()
                 request = self.overload.admit(request, self, everyone.now() - self.channel.waited_s)
-                if delay_s := everyone.pacer.delay_s(request, self):
-                    await asyncio.sleep(delay_s)
             if kind is messages.Fetch or not self._is_member:
                 everyone.store.work_for(urgency_of(request, self.admission.role))
             if kind not in _AT_ONCE:

@@ -8,6 +8,7 @@ from tenfold.base.tasks import Tasks
 from tenfold.peers.peers import Peers
 from tenfold.protocol.membership.placement import BUCKET_BITS, Group
 from tenfold.protocol.wire.sync_messages import MAX_CHANGED, MAX_TALLIES, Changed, Noted, Tally
+from tenfold.server.limits.budget import REQUEST_FILES, Budget, Chore
 from tenfold.server.sync import table
 from tenfold.server.sync.sources import TIMEOUT_S
 from tenfold.store.store import Store, StoreError
@@ -30,9 +31,10 @@ def tally_of(store: Store, group: Group) -> Tally:
 class Feed:
     """The place that each holder has reached is kept only in memory. A server that starts compares everything."""
 
-    def __init__(self, peers: Peers, store: Store, is_absent: Callable[[bytes], bool]) -> None:
+    def __init__(self, peers: Peers, store: Store, budget: Budget, is_absent: Callable[[bytes], bool]) -> None:
         self._peers = peers
         self._store = store
+        self._budget = budget
         self._is_absent = is_absent
         self._shared: Mapping[bytes, Sequence[Group]] = {}
         self._told_up_to: dict[bytes, int] = {}
@@ -76,10 +78,12 @@ class Feed:
     async def _tell(self, key: bytes) -> None:
         # Each holder at a moment of its own, since a burst would queue up in front of members' replies.
         await asyncio.sleep(self._peers.host.random.uniform(0, _SPREAD_S))
+        await self._budget.turn(Chore.FEED, 1)
         with suppress(StoreError):
             while key in self._shared and await self._tell_page(key):
                 async with self._backlog:
                     await asyncio.sleep(_PAGE_GAP_S)
+                    await self._budget.turn(Chore.FEED, 1 + MAX_CHANGED / REQUEST_FILES)
         await asyncio.sleep(GAP_S - _SPREAD_S)
 
     async def _tell_page(self, key: bytes) -> bool:

@@ -1,0 +1,196 @@
+"""One budget for all that a server starts by itself, and for uploads: no such work starts without credit.
+
+Costs are in requests. Bytes and processor time count as the requests that would take as long. While no member asks for
+anything, credit is unlimited. Otherwise it comes at a rate that shrinks as members' requests wait, and is all but gone
+before `overload.py` refuses any of them.
+
+Credit goes to the most urgent chore first, and each chore keeps a minimum whatever the load. Work that a save waits for
+is `pressing`: it starts at once, and the rest makes up for it. Only the start of a piece of work ever waits, so nothing
+times out for lack of credit.
+"""
+
+import asyncio
+import bisect
+import contextlib
+import enum
+import math
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass
+
+from tenfold.protocol.file.danger import SAVABLE, WAITED_FOR
+from tenfold.server.limits.flow import Flow
+from tenfold.server.limits.overload import Overload
+
+
+class Chore(enum.IntEnum):
+    UPLOAD = 0
+    RESCUE = 1
+    """Repair of files that have too few shares to be saved to."""
+    MEMBERSHIP = 2
+    REPAIR = 3
+    FEED = 4
+    SCRUB = 5
+
+
+MOST_PER_S = 1400.0
+"""While members are served promptly. As uploads that is 64 MiB of their files, a fifth of what a hard disk writes."""
+LEAST_PER_S = {
+    Chore.UPLOAD: 350.0,
+    Chore.RESCUE: 40.0,
+    Chore.MEMBERSHIP: 20.0,
+    Chore.REPAIR: 10.0,
+    Chore.FEED: 2.0,
+    Chore.SCRUB: 2.0,
+}
+PROMPT_S = 0.008
+HALVING_S = 0.005
+"""Once members' requests wait longer than `PROMPT_S`, the rate halves for each further `HALVING_S`."""
+REQUEST_BYTES = 16 << 10
+"""Moving or reading so much costs as much as a request."""
+REQUEST_FILES = 100
+"""So does comparing this many."""
+QUIET_S = 0.5
+MAX_UPLOAD_DELAY_S = 0.5
+_SAVED_S = 0.05
+_OWED_S = 0.5
+"""The most credit that is saved up and the most that is owed, in seconds at the full rate."""
+_LONGEST_GAP_S = 4.0
+"""A chore that waits starts something at least this often, whatever its last piece of work cost."""
+_REVIEW_S = 0.05
+
+
+def repair_chore(rank: int) -> Chore:
+    return Chore.RESCUE if rank < SAVABLE else Chore.REPAIR
+
+
+@dataclass(slots=True, eq=False)
+class _Turn:
+    chore: Chore
+    order: tuple[int, float]
+    cost: float
+    is_pressing: Callable[[], object]
+    granted: asyncio.Future[None]
+    flow: Flow | None = None
+    size: int = 0
+
+    def place(self) -> tuple[Chore, tuple[int, float]]:
+        return self.chore, self.order
+
+
+class Budget:
+    def __init__(self, now: Callable[[], float], members: Overload, limit_bytes_s: int | None) -> None:
+        self.now = now
+        self.inward, self.outward = Transfers(self, limit_bytes_s), Transfers(self, limit_bytes_s)
+        self._members = members
+        self._credit, self._counted_at = 0.0, now()
+        self._due_at = dict.fromkeys(Chore, -math.inf)
+        """When each chore's minimum has paid for what it has spent."""
+        self._started_at = dict.fromkeys(Chore, -math.inf)
+        self._waiting: list[_Turn] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def has_members(self) -> bool:
+        return self.now() < self._members.asked_at + QUIET_S
+
+    @property
+    def per_s(self) -> float:
+        """The rate at which credit comes while there are members."""
+        return MOST_PER_S * math.exp2(-min(max(0.0, self._members.wait_s - PROMPT_S) / HALVING_S, 20))
+
+    async def turn(self, chore: Chore, cost: float, rank: int = 0, is_pressing: Callable[[], object] = bool) -> None:
+        """Wait for credit, or until the work has become pressing. Within a chore, a lower rank goes first."""
+        granted = asyncio.get_running_loop().create_future()
+        await self.wait(_Turn(chore, (rank, self.now()), cost, is_pressing, granted))
+
+    async def upload(self, peer: object, size: int) -> None:
+        """A part gives way only to other devices' small requests, and not for long."""
+        if (now := self.now()) < self._members.others_asked_at(peer) + QUIET_S:
+            await self.turn(Chore.UPLOAD, size / REQUEST_BYTES, 0, lambda: self.now() > now + MAX_UPLOAD_DELAY_S)
+
+    def spend(self, chore: Chore, cost: float) -> None:
+        """Count work that did not wait for a turn, or more of it than its turn paid for."""
+        now = self._count()
+        self._credit = max(self._credit - cost, -_OWED_S * MOST_PER_S)
+        self._due_at[chore] = min(max(self._due_at[chore], now) + cost / LEAST_PER_S[chore], now + _LONGEST_GAP_S)
+
+    async def wait(self, turn: _Turn) -> None:
+        bisect.insort(self._waiting, turn, key=_Turn.place)
+        self.review()
+        await turn.granted
+
+    def review(self) -> None:
+        """Start whatever may start."""
+        if self._timer:
+            self._timer.cancel()
+        now, has_members, per_s = self._count(), self.has_members, self.per_s
+        waiting, self._waiting, self._timer = self._waiting, [], None
+        blocked: set[Flow | None] = set()
+        next_at = now + _REVIEW_S
+        for turn in waiting:
+            if turn.granted.done():
+                continue
+            if turn.flow not in blocked:
+                chore, pressing, start_at = turn.chore, bool(turn.is_pressing()), now
+                if has_members and not pressing:
+                    least_at = min(self._due_at[chore], self._started_at[chore] + _LONGEST_GAP_S)
+                    start_at = min(now - self._credit / per_s, least_at)
+                if turn.flow:
+                    narrow = has_members and not pressing
+                    start_at = max(start_at, turn.flow.room_at(turn.size, pressing=pressing, narrow=narrow))
+                if start_at <= now:
+                    self._start(turn, now, pressing=pressing)
+                    continue
+                next_at = min(next_at, start_at)
+                if turn.flow:
+                    blocked.add(turn.flow)
+            self._waiting.append(turn)
+        if self._waiting:  # Event loops round their timers to the millisecond.
+            self._timer = asyncio.get_running_loop().call_later(next_at - now + 0.001, self.review)
+
+    def _start(self, turn: _Turn, now: float, *, pressing: bool) -> None:
+        self.spend(turn.chore, turn.cost)
+        if not pressing:
+            self._started_at[turn.chore] = now
+        if turn.flow:
+            turn.flow.start(turn.size, now, pressing=pressing)
+        turn.granted.set_result(None)
+
+    def _count(self) -> float:
+        now = self.now()
+        earned = (now - self._counted_at) * (per_s := self.per_s)
+        self._credit = min(self._credit + earned, _SAVED_S * per_s) if self.has_members else 0.0
+        self._counted_at = now
+        return now
+
+
+class Transfers:
+    """Repair's traffic in one direction."""
+
+    def __init__(self, budget: Budget, limit_bytes_s: int | None) -> None:
+        self.flow = Flow(limit_bytes_s, budget.now())
+        self._budget = budget
+
+    def portion_bytes(self, rank: int) -> int:
+        return self.flow.portion_bytes(narrow=rank != WAITED_FOR and self._budget.has_members)
+
+    @contextlib.asynccontextmanager
+    async def transfer(self, size: int, rank: int, since: float, timeout_s: float) -> AsyncIterator[None]:
+        """Among equal ranks the oldest work goes first, so that files finish one by one. Raises TimeoutError."""
+        budget, pressing, granted = self._budget, rank == WAITED_FOR, asyncio.get_running_loop().create_future()
+        cost, started_at = 1 + size / REQUEST_BYTES, math.inf
+        try:
+            async with asyncio.timeout(timeout_s):
+                await budget.wait(
+                    _Turn(repair_chore(rank), (rank, since), cost, lambda: pressing, granted, self.flow, size)
+                )
+            started_at = budget.now()
+            yield
+        finally:
+            if not granted.cancel() and not granted.cancelled():
+                self.flow.end(size, budget.now() - started_at, pressing=pressing)
+            budget.review()
+
+    def charge(self, size: int) -> None:
+        """Count traffic that did not wait for its turn. What follows waits that much longer."""
+        self.flow.charge(size, self._budget.now())

@@ -1,0 +1,81 @@
+"""A server's own work needs credit, which shrinks as members wait and goes to the most urgent first."""
+
+import asyncio
+import math
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from tenfold.protocol.file.danger import ROUTINE, WAITED_FOR
+from tenfold.server.limits.budget import LEAST_PER_S, MOST_PER_S, REQUEST_BYTES, Budget, Chore
+from tenfold.server.limits.overload import PROMPT_S
+from tests.simulation.world import simulated
+
+LENGTH_S = 10
+
+
+def budget_of(world, wait_s, asked_at=math.inf):
+    return Budget(world.clock, SimpleNamespace(wait_s=wait_s, asked_at=asked_at), None)
+
+
+async def rates(budget, chores, cost=10):
+    """What each chore gets a second while all of them always want more."""
+    spent = Counter()
+
+    async def work(chore):
+        while True:
+            await budget.turn(chore, cost)
+            spent[chore] += cost / LENGTH_S
+
+    tasks = [asyncio.create_task(work(chore)) for chore in chores for _ in range(2)]
+    await asyncio.sleep(LENGTH_S)
+    for task in tasks:
+        task.cancel()
+    return spent
+
+
+@simulated(servers=0, converges=False)
+async def test_credit_shrinks_as_members_wait_and_only_minimums_are_left_before_any_is_refused(world):
+    calm, busy, crowded = [await rates(budget_of(world, wait_s), [Chore.REPAIR]) for wait_s in (0, 0.02, PROMPT_S)]
+    assert calm.total() == pytest.approx(MOST_PER_S, rel=0.05)
+    assert 2 * crowded.total() < busy.total() < calm.total() / 2
+    assert crowded.total() == pytest.approx(LEAST_PER_S[Chore.REPAIR], rel=0.2)
+
+
+@simulated(servers=0, converges=False)
+async def test_the_most_urgent_chore_gets_the_credit_and_every_other_its_minimum(world):
+    spent = await rates(budget_of(world, 0), [Chore.SCRUB, Chore.REPAIR, Chore.MEMBERSHIP, Chore.RESCUE])
+    assert spent[Chore.RESCUE] > 0.9 * MOST_PER_S
+    for chore in Chore.MEMBERSHIP, Chore.REPAIR, Chore.SCRUB:
+        assert LEAST_PER_S[chore] <= spent[chore] + 1e-6 <= LEAST_PER_S[chore] + 20
+
+
+@simulated(servers=0, converges=False)
+async def test_nothing_waits_where_no_member_asks(world):
+    budget, began_s = budget_of(world, 1, asked_at=-math.inf), world.clock()
+    for _ in range(100):
+        await budget.turn(Chore.SCRUB, 1000)
+    assert world.clock() < began_s + 0.001
+
+
+@simulated(servers=0, converges=False)
+async def test_work_that_a_save_waits_for_starts_at_once_and_starves_nothing(world):
+    budget, pressing = budget_of(world, 1), []
+    await budget.turn(Chore.REPAIR, 1000)
+    waiting = asyncio.create_task(budget.turn(Chore.REPAIR, 1, is_pressing=lambda: pressing))
+    await asyncio.sleep(1)
+    assert not waiting.done()
+    pressing.append(True)
+    await asyncio.wait_for(waiting, 0.1)
+
+    async def press():
+        while True:
+            async with budget.inward.transfer(100 * REQUEST_BYTES, WAITED_FOR, 0, 0.001):
+                budget.spend(Chore.REPAIR, 100)
+                await asyncio.sleep(0.01)
+
+    pressed = asyncio.create_task(press())
+    async with budget.outward.transfer(REQUEST_BYTES, ROUTINE, 0, 5):
+        assert not pressed.done()
+    pressed.cancel()
