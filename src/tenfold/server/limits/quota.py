@@ -19,7 +19,7 @@ import os
 from collections.abc import Callable
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.format.deed import owner_of
+from tenfold.format.deed import Pass, owner_of
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.sections import Tag
 from tenfold.format.statements import Header
@@ -60,11 +60,10 @@ class Quota:
         roster, owner, head = self._roster(), owner_of(header.deed), state.head
         if owner.key in roster.barred:
             raise Refusal(Reason.BAD_DEED, "the cooperative has revoked the file's owner")
-        limit = share_bytes(roster.quotas.get(owner.key, owner.quota_bytes))
-        if header.section(Tag.OVERDRAFT) or (head and header.size < head.size):
-            limit += share_bytes(OVERDRAFT_BYTES)
-        if staged_chunks and staged_chunks * RECORD_BYTES > 2 * max(limit, self._store.usage(owner.key)):
-            raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
+        if staged_chunks:
+            allowed = 2 * max(_limit(roster, owner, head, header), self._store.usage(owner.key))
+            if staged_chunks * RECORD_BYTES > allowed:
+                raise Refusal(Reason.BUSY, "too much is in unfinished uploads")
         if not head:
             self._check_deletions(owner.key)
             self._check_memory()
@@ -73,12 +72,13 @@ class Quota:
             return
         if head and header.chunks < head.chunks and added_chunks <= 1:
             return  # Cutting a file short rewrites at most its last chunk.
-        if head and owner_of(head.deed).key == owner.key:
+        if head and (head.deed == header.deed or owner_of(head.deed).key == owner.key):
             if (header.chunks <= head.chunks and not _piled_up(state, head)) or _settles(state, header, added_chunks):
                 return
             growth = max(header.chunks - head.chunks, added_chunks) * RECORD_BYTES + FILE_OVERHEAD_BYTES
         else:
             growth = header.chunks * RECORD_BYTES + FILE_OVERHEAD_BYTES
+        limit = _limit(roster, owner, head, header)
         if self._store.usage(owner.key) + growth > limit:
             self._notices.settle_all(but=header.index)
         if (used := self._store.usage(owner.key)) + growth > limit:
@@ -111,6 +111,12 @@ class Quota:
     def _check_deletions(self, member: bytes) -> None:
         if self._deleting_until.get(member, 0.0) - self._now() > self.deletions_at_once / self.deletions_per_s:
             raise Refusal(Reason.BUSY, "the owner has been making and deleting files too fast")
+
+
+def _limit(roster: Roster, owner: Pass, head: Header | None, header: Header) -> int:
+    overdraws = header.section(Tag.OVERDRAFT) or (head and header.size < head.size)
+    limit = share_bytes(roster.quotas.get(owner.key, owner.quota_bytes))
+    return limit + share_bytes(OVERDRAFT_BYTES) if overdraws else limit
 
 
 def _settles(state: FileState, header: Header, added_chunks: int) -> bool:

@@ -1,6 +1,5 @@
 """The requests that change nothing."""
 
-import contextlib
 from collections.abc import Callable
 
 from tenfold.format.chunks import RECORD_BYTES, SALT_BYTES, TOTAL_SHARES
@@ -53,7 +52,7 @@ class Reads:
         report = Report(
             self._standing(index, request.stamp),
             [(copy.header.raw, copy.share) for copy in state.copies],
-            [header.raw for header in state.doubts],
+            [header.raw for header in state.doubts] if state.doubts else [],
             state.claim.raw if state.claim else b"",
             state.notice.raw if state.notice else b"",
             _mark(state),
@@ -70,8 +69,10 @@ class Reads:
             head = state.copies[-1]
             first = head.header.chunks - 1 if request.first is None else request.first
             count = min(request.count, head.header.chunks - first, INLINE_CHUNKS)
-            with contextlib.suppress(Refusal):
+            try:
                 report.data = Records(first, *await self._shares.records(head, first, count))
+            except Refusal:
+                return report
         return report
 
     async def fetch(self, peer: Connection, request: Fetch) -> Records:
