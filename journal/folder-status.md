@@ -31,3 +31,11 @@ and any tracking of renames. The others use `watchdog`, and macOS is never trust
 
 Distrusting the watcher whenever a full scan finds an unreported change was considered. A notice on its way looks the same, and the first
 miss would still take five minutes. So Linux's network disks are known by their type.
+
+## Changes that no watch reports
+
+In a trial with running folders, a file that was written through a hard link outside the folder stayed unsent behind "all synced" until the next full scan.
+A watch on each such file would use up watches, and scanning them again would hash every open disk image. So their stamps are polled. A link that is
+made after the scan is still known only from the next full one.
+
+The same trial saw a file from a mount arrive after 53 s where the manual says 20. The sweep had listed its first lap before its pause, when it knew no file yet.

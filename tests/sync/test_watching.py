@@ -120,3 +120,16 @@ async def test_a_notifier_that_cannot_be_trusted_is_backed_by_scans(tmp_path, mo
         (tmp_path / "x").touch()
         await until(lambda: "x" in tree.nodes)
         assert "does not tell" in watcher.doubt
+
+
+async def test_a_write_through_a_name_outside_the_folder_is_found_without_a_full_scan(tmp_path, monkeypatch):
+    monkeypatch.setattr("tenfold.frontends.sync.watching.DOUBTED_S", 0.1)
+    (top := tmp_path / "folder").mkdir()
+    (tmp_path / "outside").write_bytes(b"")
+    (top / "f").hardlink_to(tmp_path / "outside")
+    async with watched(top, Inotify) as (tree, _):
+        scanned_s = tree.scanned_s
+        for size in (1, 2):
+            (tmp_path / "outside").write_bytes(b"x" * size)
+            await until(lambda: size_of(tree, "f") == size)  # noqa: B023
+        assert tree.scanned_s == scanned_s

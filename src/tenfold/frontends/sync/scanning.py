@@ -187,10 +187,12 @@ class LocalTree:
                     "what is mounted here has changed, so nothing in it is synced or deleted until that is undone;"
                     " to have its files fetched instead, remove this name"
                 )
-            if known:
-                return known
-            clean_name(name_of(path))
-            return self._read(place, found, kind, identity)
+            if not known:
+                clean_name(name_of(path))
+            node = known or self._read(place, found, kind, identity)
+            if kind is Kind.FILE:
+                self._watcher.poll(path, place, node.stamp if found.st_nlink > 1 or not node.settled else None)
+            return node
         except FileNotFoundError:
             return None
         except BadInputError as error:

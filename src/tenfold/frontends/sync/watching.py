@@ -6,11 +6,13 @@ falls between the two.
 
 import asyncio
 import errno
+import os
 from collections.abc import Callable, Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from tenfold.base import system, waiting
+from tenfold.frontends.sync.content import stamp_of
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.notifiers import NATIVE, Notifier
 from tenfold.frontends.sync.trees import TOP
@@ -38,6 +40,9 @@ class Watcher:
         self._heard_at = 0.0
         self._scanned_at: float | None = None
         """None while a full scan is wanted or under way."""
+        self._polled: dict[str, tuple[str, str]] = {}
+        """By path, the place and stamp of each file that may change without a notice."""
+        self._polled_at = system.now()
 
     @property
     def fault(self) -> str:
@@ -65,6 +70,13 @@ class Watcher:
             notifier.leave(path)
             self._failures.pop(path, None)
 
+    def poll(self, path: str, place: str, stamp: str | None) -> None:
+        """For a file that may be written through another name or a memory map. No stamp ends that."""
+        if stamp:
+            self._polled[path] = place, stamp
+        else:
+            self._polled.pop(path, None)
+
     def scanned_all(self) -> None:
         self._scanned_at = system.now()
 
@@ -89,6 +101,11 @@ class Watcher:
 
     async def _pass_on(self, on_changes: Callable[[Iterable[str]], None]) -> None:
         await waiting.wait(self._heard, LONGEST_S)
+        if self._polled and system.now() > self._polled_at + DOUBTED_S:
+            for path in await asyncio.to_thread(_changed_of, self._polled.copy()):
+                self._polled.pop(path, None)
+                self._on_change(path)
+            self._polled_at = system.now()
         latest = system.now() + LONGEST_S
         while (left_s := min(self._heard_at + QUIET_S, latest) - system.now()) > 0.001:
             await asyncio.sleep(left_s)
@@ -112,6 +129,15 @@ class Watcher:
             self._changed.add(path)
             self._heard_at = system.now()
             self._heard.set()
+
+
+def _changed_of(files: dict[str, tuple[str, str]]) -> set[str]:
+    changed = set(files)
+    for path, (place, stamp) in files.items():
+        with suppress(OSError):
+            if stamp_of(os.lstat(place)) == stamp:
+                changed.remove(path)
+    return changed
 
 
 def _explain(error: OSError) -> str:
