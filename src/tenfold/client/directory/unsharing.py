@@ -183,6 +183,7 @@ class _Copy:
 
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
+        await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
         await self._new.create(b"", None, new_key=False)
         for _ in range(_ATTEMPTS):
             self._known, self._copied = await self._new.stat(), None
@@ -193,12 +194,15 @@ class _Copy:
                 return self._copied, self._known
         raise ConflictError(f"someone else is unsharing {self._entry.name!r} too")
 
+    async def _check_names(self) -> None:
+        if self._entry.register and {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
+            raise NoSuchEntryError
+
     async def _close(self, draft: Draft) -> bytes:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
+        await self._check_names()
         if self._entry.register:
-            if {*await Register(self._session, self._entry).tokens()} != {*_tokens(self._names)}:
-                raise NoSuchEntryError
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names))
         return pointer.closed(self._cap)
 
