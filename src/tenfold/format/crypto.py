@@ -33,7 +33,10 @@ class Signer:
         self.key, self._secret = bindings.crypto_sign_seed_keypair(seed)
 
     def sign(self, tag: str, data: bytes) -> bytes:
-        return bindings.crypto_sign(_TAGGED % (tag.encode(), data), self._secret)[:SIGNATURE_BYTES]
+        message = _TAGGED % (tag.encode(), data)
+        signed = ffi.from_buffer(buffer := bytearray(SIGNATURE_BYTES + len(message)))
+        lib.crypto_sign(signed, ffi.NULL, message, len(message), self._secret)  # It cannot fail.
+        return bytes(buffer[:SIGNATURE_BYTES])
 
 
 def verify(key: bytes, tag: str, data: bytes, signature: bytes) -> None:

@@ -91,7 +91,10 @@ class Statement(msgspec.Struct, frozen=True, gc=False):
     @classmethod
     def _sign(cls, signer: Signer, sequence: int, fields: bytes, version: int = FORMAT) -> Self:
         signed = _START.pack(version, cls.kind, signer.key, sequence) + fields
-        return cls.parse(signed + signer.sign(cls.tag, crypto.tagged_hash(cls.tag, signed)))
+        if not 0 < sequence <= MAX_SEQUENCE:
+            raise Refusal(Reason.MALFORMED, f"this is not a {cls.tag}")
+        own_id, key = crypto.tagged_hash(cls.tag, signed), signer.key
+        return cls._build(signed + signer.sign(cls.tag, own_id), own_id, key, crypto.storage_index(key), sequence)
 
     @classmethod
     def _only_field(cls, raw: bytes, length: int) -> bytes:
@@ -169,7 +172,7 @@ class Header(Statement, frozen=True, gc=False):
         """Only a header with `sections` can have other `chunks` than its size needs."""
         content = NEEDED_SHARES, TOTAL_SHARES, deleted, size, modified_us, root
         fixed = _HEADER.pack(*content, parent, *saved, deed, forgotten, session)
-        listed = b"".join(_EDITOR.pack(*entry) for entry in (editors or {}).items())
+        listed = b"".join(map(_EDITOR.pack, editors, editors.values())) if editors else b""
         if not (sections and any(sections.values())):
             return cls._sign(signer, sequence, fixed + listed)
         fixed += (chunk_count(size) if chunks is None else chunks).to_bytes(_CHUNKS_BYTES)

@@ -392,24 +392,26 @@ class File(Reader):
     async def _write(
         self, offset: int | None, data: Data, if_version: str | None, once: str | None, progress: Progress | None
     ) -> Stat:
+        async def apply(draft: Draft) -> Landed | None:
+            end = draft.size
+            await source.write_to(draft.write, end if offset is None else offset)
+            return Landed(end) if offset is None else None
+
         self.cap.write_cap()
-        with contextlib.closing(await self._in_turn(data)) as source:
+        source = await self._in_turn(data)
+        try:
             check_size((offset or 0) + source.size if source.size else 0)
-
-            async def apply(draft: Draft) -> Landed | None:
-                end = draft.size
-                await source.write_to(draft.write, end if offset is None else offset)
-                return Landed(end) if offset is None else None
-
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
             began_at = self._nearby.now()
             stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version, once)
+        finally:
+            source.close()
         self._nearby.note_saved(hint, began_at)
         return stat
 
-    async def _change(self, edit: Edit, if_version: str | None, once: str | None) -> Stat:
+    def _change(self, edit: Edit, if_version: str | None, once: str | None) -> Awaitable[Stat]:
         self._refuse_directory()
-        return await self._save(edit, if_version, once)
+        return self._save(edit, if_version, once)
 
     def _refuse_directory(self) -> None:
         if self.cap.directory:
@@ -427,8 +429,8 @@ class File(Reader):
             return dataclasses.replace(self.last_seen or earlier.base, offset=earlier.offset, repeated=True)
         return dataclasses.replace(stat, offset=result.offset) if isinstance(result, Landed) else stat
 
-    async def _apply(self, edit: Edit) -> tuple[object, Stat]:
-        return await self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
+    def _apply(self, edit: Edit) -> Awaitable[tuple[object, Stat]]:
+        return self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
 
     async def _apply_here(self, edit: Edit) -> tuple[object, Stat]:
         # Making room takes edits of directories, so those must not wait for it. They have the overdraft.

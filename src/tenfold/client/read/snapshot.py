@@ -54,9 +54,10 @@ class Stat:
 
 
 def check_place(offset: int, length: int | None = None) -> None:
-    for name, number in (("offset", offset), ("length", 0 if length is None else length)):
-        if not isinstance(number, int) or number < 0:
-            raise BadInputError(f"the {name} must be a whole number, zero or more")
+    if not isinstance(offset, int) or offset < 0:
+        raise BadInputError("the offset must be a whole number, zero or more")
+    if length is not None and (not isinstance(length, int) or length < 0):
+        raise BadInputError("the length must be a whole number, zero or more")
 
 
 def chunks_under(offset: int, length: int) -> tuple[int, int]:

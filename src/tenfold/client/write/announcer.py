@@ -92,12 +92,12 @@ class Announcer:
             sent = sent if sent.expects_more() or sent.is_taken() else None
 
     def stop(self, delivery: Delivery | None) -> None:
-        if delivery:
+        if delivery and delivery.tasks:
             abandon(delivery.tasks)
 
     def finish(self, delivery: Delivery | None, spool: Spool) -> None:
         """Let a saved upload's slowest servers finish, and then free its spool."""
-        if delivery and delivery.complete and not all(task.done() for task in delivery.tasks):
+        if delivery and delivery.tasks and delivery.complete and not all(task.done() for task in delivery.tasks):
             task = asyncio.create_task(_until_sent(delivery))
             self._stragglers[task] = delivery.elapsed_s()
             task.add_done_callback(self._stragglers.pop)

@@ -25,12 +25,11 @@ class Author:
         replaced: list[bytes],
         *,
         anew: bool,
-    ) -> Header:
-        """A version that begins the file `anew` says nothing of who wrote before it."""
+    ) -> tuple[Header, bytes, int]:
+        """With its tag and mark. A version that begins the file `anew` says nothing of who wrote before it."""
         base, host = draft.snapshot.header if draft.snapshot else None, self._peers.host
-        editors, forgotten = next_editors(
-            base, host.random.randbytes(SESSION_BYTES), replaced, sequence, host.wall_us()
-        )
+        tag, wall_us = host.random.randbytes(SESSION_BYTES), host.wall_us()
+        editors, forgotten = next_editors(base, tag, replaced, sequence, wall_us)
         header = Header.sign(
             self.signer,
             sequence=sequence,
@@ -43,12 +42,12 @@ class Author:
             saved=saved,
             editors=editors,
             forgotten=sequence - 1 if anew and not base else forgotten,
-            modified_us=max(0, self._peers.host.wall_us()) if draft.modified_us is None else draft.modified_us,
+            modified_us=max(0, wall_us) if draft.modified_us is None else draft.modified_us,
             deleted=draft.deleted or bool(base and base.deleted),
             sections=draft.sections,
         )
         self._peers.trust(header)
-        return header
+        return header, tag, editors[tag]
 
     def sign_deletion(self, sequence: int) -> Header:
         """One that needs no base."""

@@ -1,7 +1,6 @@
 """One call that changes a file, and applying several to a draft."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 
 from msgspec import Struct, field
@@ -56,7 +55,7 @@ class Edit(Struct, eq=False):
         return self.size <= SMALL_BYTES and not self.creates
 
     def settle(self, outcome: tuple[object, Stat] | BaseException) -> None:
-        with contextlib.suppress(asyncio.InvalidStateError):
+        if not self.done.done():
             if isinstance(outcome, BaseException):
                 self.done.set_exception(outcome)
             else:
@@ -67,17 +66,20 @@ async def apply_all(edits: list[Edit], draft: Draft) -> Results:
     """An edit that fails leaves no trace, and does not stop the others."""
     results: Results = []
     for edit in edits:
-        mark = draft.mark()
+        mark = draft.mark() if results else None
         try:
             if draft.snapshot:
-                check_exists(draft.snapshot.header)
-                if not edit.itself:
-                    check_not_replaced(draft.snapshot.header)
+                check_exists(header := draft.snapshot.header)
+                if header.tags and not edit.itself:
+                    check_not_replaced(header)
             results.append((await edit.apply(draft), None))
             edit.checking = draft.checking
         except (FetchError, asyncio.CancelledError, GeneratorExit, KeyboardInterrupt):
             raise
         except BaseException as failure:  # Even `sys.exit` may only be due to a base that is out of date.
-            draft.undo(mark)
+            if mark:
+                draft.undo(mark)
+            else:
+                draft.reset()
             results.append((None, failure))
     return results

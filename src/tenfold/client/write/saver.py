@@ -4,6 +4,7 @@ import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from operator import itemgetter
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -15,7 +16,7 @@ from tenfold.client.write.author import Author
 from tenfold.client.write.batcher import Batcher
 from tenfold.client.write.claims import Claims, Overtaken, Proposal
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.edits import Edit, Results, apply_all
+from tenfold.client.write.edits import Results, apply_all
 from tenfold.client.write.line import Batch, State
 from tenfold.client.write.multipart import upload_of
 from tenfold.client.write.spool import Spool
@@ -101,19 +102,13 @@ class Saver:
         self._author = Author(self._peers, signer, finder.index)
         self._claims = Claims(finder, signer)
         self._batcher = Batcher(finder, self._save_batch)
-        self._line = self._batcher.line
+        self._line, self.save, self.drain = self._batcher.line, self._batcher.save, self._batcher.drain
         self._session: Session | None = None
         """Taken from the device's idle ones while the line is not empty."""
         self._name = b""
         """Servers keep turns and uploads under it. It is drawn anew while none is held, so copies differ."""
         self._highest_failed = 0
         """The highest number of an attempt that failed, but that some server may have stored."""
-
-    async def save(self, edit: Edit) -> tuple[object, Stat]:
-        return await self._batcher.save(edit)
-
-    async def drain(self) -> None:
-        await self._batcher.drain()
 
     def start_new_file(self) -> None:
         """No claim can be lower than a file's first number, so the maker of its key needs none."""
@@ -187,13 +182,15 @@ class Saver:
             self._announcer.finish(save.delivery, spool)
 
     async def _take_steps(self, save: _Save) -> None:
-        await wait_for_room(self._peers, self._finder.index, save.patience)
-        save.patience.renew()
-        step = Step.BEGIN
+        if self._peers.crowding:
+            await wait_for_room(self._peers, self._finder.index, save.patience)
+            save.patience.renew()
+        step, is_logged = Step.BEGIN, log.isEnabledFor(logging.DEBUG)
         while step is not Step.SAVED:
             if step is Step.FAILED:
                 raise save.refusal or save.error
-            log.debug(step.name)
+            if is_logged:
+                log.debug(step.name)
             try:
                 event = await _STEPS[step](self, save)
             except Overtaken:
@@ -205,7 +202,7 @@ class Saver:
             if event is Event.OVERTAKEN and step in (Step.BUILD, Step.WRITE):
                 save.work_s = self._host.now() - save.attempt.started_at
             step = NEXT[step][event]
-            if step is not Step.WRITE:
+            if step not in (Step.BUILD, Step.WRITE, Step.SAVED):
                 save.leave()
 
     # ---- The steps ----
@@ -263,7 +260,7 @@ class Saver:
             earlier = batch.attempts.results_in(attempt.base_header, self._finder.floor)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
             attempt.results = earlier or refused or await apply_all(batch.edits, draft)
-            if all(failure for _, failure in attempt.results):
+            if all(map(itemgetter(1), attempt.results)):
                 if self._may_end_unsaved(save):
                     return Event.NO_CHANGE
                 draft.stand_for_base(attempt.sequence)
@@ -344,10 +341,9 @@ class Saver:
     def _send(self, save: _Save, upload: Upload, *, more: bool) -> Delivery:
         attempt, batch, first = save.attempt, save.batch, save.batch.edits[0]
         replaced, floor = self._line.needless_tags(batch, save.session.tags), self._finder.floor
-        header = self._author.sign(
+        header, tag, mark = self._author.sign(
             upload.draft, self._name, attempt.sequence, upload.root, floor, replaced, anew=first.anew
         )
-        tag, mark = header.editors.popitem()
         save.session.note_tag(tag)
         self._announcer.stop(save.delivery)
         delivery = save.delivery = Delivery(self._peers, header)
@@ -371,7 +367,8 @@ class Saver:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
         batch, saved = save.batch, False
         try:
-            await self._batcher.until(lambda: self._line.is_first(batch) or batch.state is State.STRANDED)
+            if not self._line.is_first(batch):
+                await self._batcher.until(lambda: self._line.is_first(batch) or batch.state is State.STRANDED)
             saved = batch.state is not State.STRANDED and await delivery.outcome()
         finally:
             if not saved:

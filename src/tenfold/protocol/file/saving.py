@@ -37,7 +37,7 @@ _PAUSE_S = 0.1
 _LONE_PAUSE_S = 1.0
 
 
-class Step(enum.Enum):
+class Step(enum.IntEnum):
     BEGIN = enum.auto()
     """Use the standing claim, if there is one."""
     CLAIM = enum.auto()
@@ -53,7 +53,7 @@ class Step(enum.Enum):
     FAILED = enum.auto()
 
 
-class Event(enum.Enum):
+class Event(enum.IntEnum):
     DONE = enum.auto()
     NO_CLAIM = enum.auto()
     NO_CHANGE = enum.auto()
