@@ -28,7 +28,7 @@ from tenfold.format.chunks import CHUNK_BYTES, HASH_BYTES, RECORD_BYTES, chunk_c
 from tenfold.format.crypto import SIGNATURE_BYTES, Signer, storage_index
 from tenfold.format.deed import DEED_BYTES
 from tenfold.format.statements import NO_VERSION, Header
-from tenfold.format.tree import EMPTY, Node, around, cover_hashes, fold
+from tenfold.format.tree import EMPTY, Node, around, cover_hashes, fold, unpack
 from tenfold.protocol.file.accept import with_copy
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.store.disk import FolderDisk
@@ -99,8 +99,8 @@ class File:
 
     async def read(self, store: Store, first: int, count: int) -> tuple[bytes, dict[Node, bytes]]:
         header, nodes = self.state.copies[-1].header, around([(first, count)], self.chunks)
-        records, hashes = await store.read_with_nodes(header.index, header.id, 0, first, count, nodes)
-        return records, dict(zip(nodes, hashes, strict=True))
+        records, hashes = await store.read_with_proof(header.index, header.id, 0, first, count)
+        return records, unpack(nodes, hashes)
 
     async def check(self, store: Store) -> None:
         header = self.state.copies[-1].header

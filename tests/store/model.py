@@ -152,6 +152,11 @@ class ModelFile:
             if await store.read(self.index, version_id, SHARE, first, count) != expected:
                 raise WrongRecords(f"chunks {first} to {first + count}")
         at = self.random.choice([last, *content.chunks])
+        if content.header.chunks:
+            first = max(0, at - len(content.chunks) % 40)
+            count, hashes = min(1 + at % 70, last + 1 - first), content.hashes()
+            _, proof = await store.read_with_proof(self.index, version_id, SHARE, first, count)
+            assert proof == b"".join(hashes[node] for node in around([(first, count)], last + 1))
         top = height(content.header.chunks)
         nodes = [(level, at >> level) for level in (0, min(5, top), top, self.random.randint(0, top))]
         assert await store.nodes(self.index, version_id, SHARE, nodes) == list(map(content.hashes().__getitem__, nodes))

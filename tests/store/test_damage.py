@@ -105,10 +105,10 @@ async def unsound_chunks(store, file):
     for at, (record, _) in content.chunks.items():
         nodes = around([(at, 1)], content.header.chunks)
         try:
-            given = await store.read_with_nodes(file.index, content.header.id, SHARE, at, 1, nodes)
+            given = await store.read_with_proof(file.index, content.header.id, SHARE, at, 1)
         except DamagedError:
             given = None
-        if given != (record, [hashes[node] for node in nodes]):
+        if given != (record, b"".join(hashes[node] for node in nodes)):
             found.add(at)
     return found
 

@@ -172,8 +172,8 @@ def test_a_cold_chunk_and_its_proof_take_two_reads_at_most(chunks, chunk, reads)
     async def scenario(machine):
         store, file = await cold_store(machine, chunks=chunks)
         nodes, hashes = around([(chunk, 1)], chunks), file.head.hashes()
-        found = await machine.run(store.read_with_nodes(file.index, file.head.header.id, SHARE, chunk, 1, nodes))
-        assert found == (file.head.chunks[chunk][0], [hashes[node] for node in nodes])
+        found = await machine.run(store.read_with_proof(file.index, file.head.header.id, SHARE, chunk, 1))
+        assert found == (file.head.chunks[chunk][0], b"".join(hashes[node] for node in nodes))
         assert machine.drive.counts["read"] <= reads
 
     simulate(scenario)

@@ -125,7 +125,62 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     return folded(&f, tree, top, 0);
 }
 
-static PyMethodDef methods[] = {{"build", build, METH_VARARGS, NULL}, {"fold", fold, METH_VARARGS, NULL}, {NULL}};
+/* ---- locate ---- */
+
+typedef struct {
+    PyObject *fork, *mapped, *open, *tips;
+    long long first, stop, chunks;
+    u8 beside[2][(MAX_LEVEL + 1) * HASH]; /* A span has at most one node of each level on either side. */
+    Py_ssize_t lengths[2];
+} Locating;
+
+static int located(Locating *l, PyObject *tree, int level, long long index) {
+    long long start = index << level;
+    int is_after = start >= l->stop, good = 1;
+    if (is_after || start + (1LL << level) <= l->first) {
+        if (start >= l->chunks) return 1;
+        l->lengths[is_after] += HASH;
+        return hash_of(l->beside[is_after] + l->lengths[is_after] - HASH, tree);
+    }
+    tree = (PyObject *)Py_TYPE(tree) == l->mapped ? PyObject_CallFunction(l->open, "OiL", tree, level, index)
+                                                  : Py_NewRef(tree);
+    if (!tree) return 0;
+    if (is_fork(tree, l->fork)) {
+        for (int side = 0; side < 2 && good; side++) {
+            PyObject *half = check_level(level - 1) ? PyObject_GetAttr(tree, side ? right_name : left_name) : NULL;
+            good = half && located(l, half, level - 1, 2 * index + side);
+            Py_XDECREF(half);
+        }
+    } else {
+        PyObject *tip = Py_BuildValue("OLL", tree, start, start + (1LL << level));
+        good = tip && PyList_Append(l->tips, tip) == 0;
+        Py_XDECREF(tip);
+    }
+    Py_DECREF(tree);
+    return good;
+}
+
+static PyObject *locate(PyObject *module, PyObject *args) {
+    Locating l;
+    PyObject *tree, *found = NULL;
+    int top;
+    if (!PyArg_ParseTuple(args, "OOOOiLLL", &l.fork, &l.mapped, &l.open, &tree, &top, &l.first, &l.stop, &l.chunks))
+        return NULL;
+    if (l.first >= l.stop) return PyErr_Format(PyExc_ValueError, "there are no such chunks");
+    l.lengths[0] = l.lengths[1] = 0;
+    if (!check_level(top) || !(l.tips = PyList_New(0))) return NULL;
+    if (located(&l, tree, top, 0))
+        found = Py_BuildValue("y#Oy#", l.beside[0], l.lengths[0], l.tips, l.beside[1], l.lengths[1]);
+    Py_DECREF(l.tips);
+    return found;
+}
+
+static PyMethodDef methods[] = {
+    {"build", build, METH_VARARGS, NULL},
+    {"fold", fold, METH_VARARGS, NULL},
+    {"locate", locate, METH_VARARGS, NULL},
+    {NULL},
+};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_trees", NULL, -1, methods};
 
 PyMODINIT_FUNC PyInit__trees(void) {

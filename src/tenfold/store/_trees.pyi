@@ -27,3 +27,19 @@ def fold(
     /,
 ) -> T:
     """Gives each node a value, children first, unless it has one in `done`. A tip comes with its level and index."""
+
+def locate(
+    fork: type[Fork],
+    mapped: type[Mapped],
+    open: Callable[[Mapped, int, int], Tree],
+    tree: Tree,
+    top: int,
+    first: int,
+    stop: int,
+    chunks: int,
+    /,
+) -> tuple[bytes, list[tuple[Block | None, int, int]], bytes]:
+    """The tips that hold some chunks, each with where it starts and stops, between the hashes on either side of them.
+
+    Nodes from `chunks` on are left out of those hashes.
+    """

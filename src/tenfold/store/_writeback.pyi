@@ -4,5 +4,8 @@ def start(descriptor: int, offset: int, length: int, /) -> None:
 def finish(descriptor: int, /) -> None:
     """Write a file's dirty pages, and wait for them. An error raised here is not reported again by a sync."""
 
-def is_cached(descriptor: int, offset: int, length: int, /) -> bool:
-    """Whether the page cache has all of this range. It reads nothing."""
+def window(descriptor: int, /) -> object | None:
+    """What `read_cached` needs for the first 256 MiB of a file, if that can be mapped. It keeps the file open."""
+
+def read_cached(descriptor: int, window: object, offset: int, length: int, /) -> bytes | None:
+    """This range, if the page cache has all of it. Otherwise it reads nothing."""

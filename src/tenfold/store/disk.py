@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from functools import cached_property
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -96,6 +97,10 @@ class _Descriptor:
     def __init__(self, number: int) -> None:
         self.number = number
 
+    @cached_property
+    def window(self) -> object | None:
+        return _writeback.window(self.number)
+
     def __del__(self, close: Callable[[int], None] = os.close) -> None:
         close(self.number)
 
@@ -156,16 +161,10 @@ class FolderDisk:
 
     def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
         descriptor = self._open.get(name)
-        if descriptor is None or not hasattr(os, "RWF_NOWAIT"):
+        if descriptor is None or not (window := descriptor.window):
             return None
-        # A read that may not wait still sets the disk going, ahead of the store's queue and of the next save's sync.
-        if not _writeback.is_cached(descriptor.number, offset, length):
-            return None
-        buffer = bytearray(length)
-        try:
-            return bytes(buffer) if os.preadv(descriptor.number, [buffer], offset, os.RWF_NOWAIT) == length else None
-        except OSError:
-            return None
+        # A read with RWF_NOWAIT would still set the disk going, ahead of the store's queue and the next save's sync.
+        return _writeback.read_cached(descriptor.number, window, offset, length)
 
     def write(self, name: str, offset: int, *pieces: bytes) -> None:
         descriptor, started = self._open.get(name) or self._descriptor(name, os.O_CREAT), time.monotonic()

@@ -186,7 +186,7 @@ async def _replay(parts: Parts, index: bytes, encoded: bytes, fields: list[Any] 
         spans = tree.subtract([(0, old_chunks)], tree.merge([*written, *holes]))
         nodes = [node for span in spans for node in tree.cover(*span)]
         try:
-            hashes = (await parts.reading(source).read(0, 0, nodes))[1] if source else []
+            hashes = await parts.reading(source).hashes(nodes) if source else []
             delta = msgspec.structs.replace(delta, holes=holes, kept=dict(zip(nodes, hashes, strict=True)))
         except DamagedError:
             delta = None

@@ -8,6 +8,7 @@ import bisect
 import re
 from collections.abc import Iterable, Mapping
 from functools import partial
+from operator import itemgetter
 
 from tenfold.store.arm import Urgency, urgency, working_for
 from tenfold.store.volume import JOB_BYTES, Volume
@@ -27,6 +28,7 @@ _OFFSET_MASK = (1 << OFFSET_BITS) - 1
 
 Range = tuple[int, int]
 """A place and a length."""
+_place = itemgetter(0)
 
 
 def name_of(number: int) -> str:
@@ -35,15 +37,17 @@ def name_of(number: int) -> str:
 
 def joined(ranges: Iterable[Range], gap_bytes: int, most_bytes: int) -> list[Range]:
     """In order, with those that overlap made into one, and also near ones while that stays short enough."""
-    spans: list[list[int]] = []
+    spans: list[Range] = []
+    start = stop = 0
     for place, length in sorted(ranges):
-        last = spans[-1] if spans else None
-        near = last and place <= last[1] + gap_bytes and place + length - last[0] <= most_bytes
-        if last and (place < last[1] or (near and place >> OFFSET_BITS == last[0] >> OFFSET_BITS)):
-            last[1] = max(last[1], place + length)
+        near = place <= stop + gap_bytes and place + length - start <= most_bytes
+        if spans and (place < stop or (near and place >> OFFSET_BITS == start >> OFFSET_BITS)):
+            stop = max(stop, place + length)
+            spans[-1] = start, stop - start
         else:
-            spans.append([place, place + length])
-    return [(start, stop - start) for start, stop in spans]
+            start, stop = place, place + length
+            spans.append((place, length))
+    return spans
 
 
 class Pack:
@@ -174,9 +178,8 @@ class Packs:
             self.buffered_bytes -= pack.size - pack.written
             self.unsynced.pop(pack, None)
 
-    def any_removed(self, numbers: Iterable[int], removals: int) -> bool:
-        """Whether one of these may have been removed since there had been that many removals."""
-        return removals != self.removals and any(number not in self.all for number in numbers if number)
+    def any_removed(self, numbers: Iterable[int]) -> bool:
+        return any(number not in self.all for number in numbers if number)
 
     async def read(self, place: int, length: int) -> bytes:
         """Zeros for whatever is not there."""
@@ -193,13 +196,15 @@ class Packs:
         return data.ljust(length, b"\0")
 
     async def read_all(self, ranges: list[Range]) -> list[memoryview]:
-        """With one read for ranges that lie close together."""
-        spans = joined(ranges, NEARBY_BYTES, JOB_BYTES) if len(ranges) > 1 else ranges
-        starts, views = [place for place, _ in spans], [memoryview(await self.read(*span)) for span in spans]
-        found = []
+        """With one read for ranges that lie close together. Place 0 stands for zeros."""
+        starts, views, found = [0], [memoryview(b"")], []
+        for place, length in joined(filter(_place, ranges), NEARBY_BYTES, JOB_BYTES):
+            starts.append(place)
+            views.append(memoryview(await self.read(place, length)))
         for place, length in ranges:
             at = bisect.bisect(starts, place) - 1
-            found.append(views[at][place - starts[at] : place - starts[at] + length])
+            start = place - starts[at]
+            found.append(views[at][start : start + length] if place else memoryview(bytes(length)))
         return found
 
     async def prefetch(self, pack: Pack) -> None:

@@ -6,7 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from tenfold.format.chunks import RECORD_BYTES
-from tenfold.format.tree import Node
+from tenfold.format.tree import Node, height
 from tenfold.protocol.file.state import FileState
 from tenfold.store.catalog import Catalog
 from tenfold.store.delta import Delta, Extent, Run
@@ -218,4 +218,4 @@ class Parts:
         return file.derive(copy or file.versions[key].copy, delta, blocks)
 
     def reading(self, version: Version) -> Reading:
-        return Reading(self.packs, self.maps, *version.rooted, version.copy.share)
+        return Reading(self.packs, self.maps, version.tree, height(version.copy.header.chunks), version.copy.share)

@@ -2,9 +2,10 @@
 
 import itertools
 
-from tenfold.format import chunks
+from tenfold.format import chunks as coding
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
-from tenfold.format.tree import EMPTY, Node, cover, cover_hashes, span_of
+from tenfold.format.tree import EMPTY, Node, Span, cover, cover_hashes, height, span_of
+from tenfold.store import _trees
 from tenfold.store.errors import DamagedError
 from tenfold.store.maps import Loaded, Maps, beneath
 from tenfold.store.packs import Packs, Range
@@ -20,7 +21,7 @@ class _UnreadError(Exception):
 
 
 def _top(leaves: bytes) -> bytes:
-    return next(iter(cover_hashes(0, leaves).values()))
+    return cover_hashes(0, leaves).popitem()[1]
 
 
 def mended_leaves(sources: list[bytes], top: bytes) -> bytes | None:
@@ -43,40 +44,75 @@ def mended_leaves(sources: list[bytes], top: bytes) -> bytes | None:
 class Reading:
     """One request's walk through a tree."""
 
+    __slots__ = "_found", "_maps", "_packs", "_share", "_top", "_tree", "loaded"
+
     def __init__(self, packs: Packs, maps: Maps, tree: Tree, top: int, share: int) -> None:
         self._packs = packs
         self._maps = maps
+        self._tree = tree
         self._top = top
         self._share = share
-        self._loaded: Loaded = {}
-        self._found: dict[Node, tuple[Tree, int]] = {(top, 0): (tree, top)}
-        """For each node, its own subtree or else the tip that it lies under, with that one's level."""
+        self.loaded: Loaded = {}
+        """The maps that it has come through."""
 
-    @property
-    def is_worn(self) -> bool:
-        """Whether it has come through a map that should be written again."""
-        return not self._maps.worn.isdisjoint(self._loaded)
-
-    async def read(self, first: int, count: int, nodes: list[Node]) -> tuple[bytes, list[bytes]]:
+    async def records(self, first: int, count: int, chunks: int) -> tuple[bytes, bytes]:
+        """And the joined hashes around them, in a file of that many chunks. With 0, no hashes are read."""
+        if not count:
+            return b"", b""
+        stop = first + count
         while True:
             try:
-                pieces: list[Range] = []
-                for level, index in cover(first, count):
-                    self._locate(level, index, pieces)
+                where = self._tree, self._top, first, stop, chunks
+                before, tips, after = _trees.locate(Fork, Mapped, self._beneath, *where)
+                break
+            except _UnreadError as unread:
+                self.loaded[unread.map.place] = await self._maps.load(unread.map)
+        pieces: list[Range] = []
+        leaf_ranges: list[Range] = []
+        edges = []
+        for block, start, end in tips:
+            low, place = max(first, start), block.records if block else 0
+            pieces.append((place and place + (low - start) * RECORD_BYTES, (min(stop, end) - low) * RECORD_BYTES))
+            if chunks and (start < first or stop < min(end, chunks)):
+                if block and not place:
+                    raise DamagedError("those chunks are not here", (start, end - start))
+                edges.append((block, start, end))
+                leaf_ranges.append((block.leaves, (end - start) * HASH_BYTES) if block else (0, 0))
+        views = await self._packs.read_all(pieces + leaf_ranges)
+        for (block, start, end), stored in zip(edges, views[len(pieces) :], strict=True):
+            left, right = cover(start, first - start), cover(stop, end - stop, chunks)
+            if block:
+                leaves = bytes(stored)
+                if _top(leaves) != block.hash:
+                    leaves = await self._mended(block, start, end - start)
+                inside = cover_hashes(start, leaves[: max(0, first - start) * HASH_BYTES])
+                inside |= cover_hashes(stop, leaves[(stop - start) * HASH_BYTES :])
+            else:
+                inside = dict.fromkeys(left + right, EMPTY)
+            before += b"".join(map(inside.__getitem__, left))
+            after = b"".join(map(inside.__getitem__, right)) + after
+        return b"".join(views[: len(pieces)]).ljust(count * RECORD_BYTES, b"\0"), before + after
+
+    async def hashes(self, nodes: list[Node]) -> list[bytes]:
+        self._found: dict[Node, tuple[Tree, int]] = {(self._top, 0): (self._tree, self._top)}
+        """For each node, its own subtree or else the tip that it lies under, with that one's level."""
+        while True:
+            try:
                 found = [self._find(*node) for node in nodes]
                 break
             except _UnreadError as unread:
-                self._loaded[unread.map.place] = await self._maps.load(unread.map)
-        blocks: dict[Block, Node] = {}
+                self.loaded[unread.map.place] = await self._maps.load(unread.map)
+        blocks: dict[Block, Span] = {}
         for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
             if tip_level > level and isinstance(tree, Block):
-                blocks[tree] = tip_level, index >> tip_level - level
+                blocks[tree] = span_of((tip_level, index >> tip_level - level))
                 if not tree.records:
-                    raise DamagedError("those chunks are not here", span_of(blocks[tree]))
-        ranges = [(block.leaves, HASH_BYTES << level) for block, (level, _) in blocks.items()]
-        views = iter(await self._packs.read_all([piece for piece in pieces if piece[0]] + ranges))
-        records = b"".join([next(views) if place else bytes(length) for place, length in pieces])
-        leaves = {block: await self._sound(block, node, bytes(next(views))) for block, node in blocks.items()}
+                    raise DamagedError("those chunks are not here", blocks[tree])
+        views = await self._packs.read_all([(block.leaves, count * HASH_BYTES) for block, (_, count) in blocks.items()])
+        leaves = dict(zip(blocks, map(bytes, views), strict=True))
+        for block, span in blocks.items():
+            if _top(leaves[block]) != block.hash:
+                leaves[block] = await self._mended(block, *span)
         hashes = []
         for (level, index), (tree, tip_level) in zip(nodes, found, strict=True):
             if tip_level > level and isinstance(tree, Block):
@@ -84,7 +120,7 @@ class Reading:
                 hashes.append(_top(leaves[tree][start : start + (HASH_BYTES << level)]))
             else:
                 hashes.append(tree.hash if tree else EMPTY)
-        return records, hashes
+        return hashes
 
     def _find(self, level: int, index: int) -> tuple[Tree, int]:
         found = self._found.get((level, index))
@@ -93,42 +129,28 @@ class Reading:
                 if not index:
                     raise ValueError("that node lies above the file's root")
                 return None, level
-            above, _ = found = self._open(level + 1, index >> 1)
+            parent = level + 1, index >> 1
+            above, _ = found = self._find(*parent)
+            if isinstance(above, Mapped):
+                above, _ = found = self._found[parent] = self._beneath(above, *parent), level + 1
             if isinstance(above, Fork):
                 found = above.right if index & 1 else above.left, level
             self._found[level, index] = found
         return found
 
-    def _open(self, level: int, index: int) -> tuple[Tree, int]:
-        """As `_find`, but going on into a map."""
-        tree, _ = found = self._find(level, index)
-        if isinstance(tree, Mapped):
-            if tree.map.place not in self._loaded:
-                self._loaded[tree.map.place] = self._maps.cached(tree.map) or self._unread(tree.map)
-            if not self._loaded[tree.map.place]:
-                raise DamagedError("a map has rotted", span_of((level, index)))
-            found = self._found[level, index] = beneath(tree, level, index, self._loaded), level
-        return found
+    def _beneath(self, tip: Mapped, level: int, index: int) -> Tree:
+        place = tip.map.place
+        if place not in self.loaded:
+            if not (cached := self._maps.cached(tip.map)):
+                raise _UnreadError(tip.map)
+            self.loaded[place] = cached
+        if not self.loaded[place]:
+            raise DamagedError("a map has rotted", span_of((level, index)))
+        return beneath(tip, level, index, self.loaded)
 
-    def _unread(self, map_: Map) -> list[tuple[Tree, int]]:
-        raise _UnreadError(map_)
-
-    def _locate(self, level: int, index: int, pieces: list[Range]) -> None:
-        """Add the ranges of a node's records. Place 0 stands for zeros."""
-        tree, tip_level = self._open(level, index) if level <= self._top else (Fork(b"", None, None), level)
-        if isinstance(tree, Fork):
-            self._locate(level - 1, 2 * index, pieces)
-            self._locate(level - 1, 2 * index + 1, pieces)
-        elif isinstance(tree, Block) and tree.records:
-            pieces.append((tree.records + (index << level) % (1 << tip_level) * RECORD_BYTES, RECORD_BYTES << level))
-        else:
-            pieces.append((0, RECORD_BYTES << level))
-
-    async def _sound(self, block: Block, node: Node, stored: bytes) -> bytes:
-        """A block's leaves, which lead to its hash."""
-        if _top(stored) == block.hash:
-            return stored
-        records, *mirrors = map(bytes, await self._packs.read_all(block.ranges(node[0])))
-        if leaves := mended_leaves([chunks.leaves(records, self._share), *mirrors], block.hash):
+    async def _mended(self, block: Block, first: int, count: int) -> bytes:
+        """A block's leaves, for when those that are stored do not lead to its hash."""
+        records, *mirrors = map(bytes, await self._packs.read_all(block.ranges(height(count))))
+        if leaves := mended_leaves([coding.leaves(records, self._share), *mirrors], block.hash):
             return leaves
-        raise DamagedError("those chunks have rotted along with their leaves, or are older ones", span_of(node))
+        raise DamagedError("those chunks have rotted along with their leaves, or are older ones", (first, count))

@@ -2,12 +2,12 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
-from typing import Self
+from typing import Self, TypeVar
 
 from tenfold.format.chunks import HASH_BYTES, MAX_CHUNKS
-from tenfold.format.tree import Node, around
+from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.store.arm import Urgency, urgency, working_for
@@ -18,6 +18,7 @@ from tenfold.store.errors import CrampedError, DamagedError, DiskFullError, Stor
 from tenfold.store.files import EMPTY_STATE, SHORT_PIN_S, state_of
 from tenfold.store.heads import Totals
 from tenfold.store.parts import LOST, Parts
+from tenfold.store.reading import Reading
 from tenfold.store.recovery import recover
 from tenfold.store.upkeep import Upkeep
 from tenfold.store.volume import Volume
@@ -36,11 +37,18 @@ __all__ = [
     "Urgency",
 ]
 
+T = TypeVar("T")
+
 MAX_STAGED_BYTES = 64 << 20
 
 
 def _bucket_key(bucket: int) -> bytes:
     return bucket.to_bytes(2) if bucket < 1 << BUCKET_BITS else LAST_INDEX
+
+
+def _check_span(first: int, count: int) -> None:
+    if not 0 <= first <= first + count <= MAX_CHUNKS:
+        raise ValueError(f"there are no chunks {first} to {first + count}")
 
 
 class Store:
@@ -263,42 +271,36 @@ class Store:
         return found.copy if found else None
 
     async def read(self, index: bytes, version: bytes, share: int, first: int, count: int) -> bytes:
-        return (await self.read_with_nodes(index, version, share, first, count, []))[0]
-
-    async def nodes(self, index: bytes, version: bytes, share: int, nodes: list[Node]) -> list[bytes]:
-        return (await self.read_with_nodes(index, version, share, 0, 0, nodes))[1]
+        """Records, not validated. Holes and whatever cannot be read are zeros. Raises KeyError if the copy is gone."""
+        _check_span(first, count)
+        return (await self._read(index, version, share, lambda reading, _: reading.records(first, count, 0)))[0]
 
     async def read_with_proof(
         self, index: bytes, version: bytes, share: int, first: int, count: int
     ) -> tuple[bytes, bytes]:
-        """As `read_with_nodes`, with the joined hashes of the nodes around those chunks."""
-        nodes = around([(first, count)], self._files.get(index).versions[version, share].copy.header.chunks)
-        records, hashes = await self.read_with_nodes(index, version, share, first, count, nodes)
-        return records, b"".join(hashes)
+        """With the joined hashes of the nodes around them. Raises DamagedError if those are lost or were never here."""
+        _check_span(first, count)
+        return await self._read(index, version, share, lambda reading, chunks: reading.records(first, count, chunks))
 
-    async def read_with_nodes(
-        self, index: bytes, version: bytes, share: int, first: int, count: int, nodes: list[Node]
-    ) -> tuple[bytes, list[bytes]]:
-        """Records and hashes, not validated. Holes and whatever cannot be read are zeros.
+    async def nodes(self, index: bytes, version: bytes, share: int, nodes: list[Node]) -> list[bytes]:
+        return await self._read(index, version, share, lambda reading, _: reading.hashes(nodes))
 
-        Raises KeyError if the copy is gone, and DamagedError for hashes that are lost or were never here.
-        """
-        if not 0 <= first <= first + count <= MAX_CHUNKS:
-            raise ValueError(f"there are no chunks {first} to {first + count}")
+    async def _read(self, index: bytes, version: bytes, share: int, read: Callable[[Reading, int], Awaitable[T]]) -> T:
+        """Reads again if the cleaner has removed a pack meanwhile."""
         parts = self._parts
         while True:
             self._volume.check()
             found = self._files.get(index).versions[version, share]
             packs, removals = found.packs, parts.packs.removals
             try:
-                result = await (reading := parts.reading(found)).read(first, count, nodes)
-                if reading.is_worn:
+                result = await read(reading := parts.reading(found), found.copy.header.chunks)
+                if not parts.maps.worn.isdisjoint(reading.loaded):
                     parts.touch(self._files.get(index))
                     parts.wake()
-                if not parts.packs.any_removed(packs, removals):
+                if removals == parts.packs.removals or not parts.packs.any_removed(packs):
                     return result
             except DamagedError:
-                if not parts.packs.any_removed(packs, removals):
+                if removals == parts.packs.removals or not parts.packs.any_removed(packs):
                     raise
 
     def pin(self, index: bytes, version: bytes, for_s: float, holder: bytes = b"") -> bool:

@@ -23,9 +23,7 @@ class Findings(NamedTuple):
 async def read(store: Store, copy: Copy, first: int, count: int) -> tuple[bytes, bytes]:
     """Records and their proof, not yet validated."""
     header = copy.header
-    around = tree.around([(first, count)], header.chunks)
-    records, hashes = await store.read_with_nodes(header.index, header.id, copy.share, first, count, around)
-    return records, b"".join(hashes)
+    return await store.read_with_proof(header.index, header.id, copy.share, first, count)
 
 
 async def examine(host: Host, store: Store, copy: Copy, span: Span) -> Findings:
