@@ -58,6 +58,9 @@ class Nowhere:
     async def stage(self, first, records, leaves):
         pass
 
+    async def sync_staged(self, extents):
+        pass
+
     def release(self, extents):
         pass
 
@@ -76,7 +79,7 @@ class ModelFile:
         fields = {"size": chunks * CHUNK_BYTES, "root": root, "deed": DEED, "session": bytes(8), "saved": saved}
         return Header.sign(self.signer, sequence=self.sequence, deleted=deleted, **fields)
 
-    async def edit(self, store, chunks, *, runs=(), staged=(), holes=(), base=..., saved=True):
+    async def edit(self, store, chunks, *, runs=(), staged=(), holes=(), base=..., saved=True, synced=None):
         """Save a version with random data in these spans. `saved` lets the store drop those before its base."""
         base = self.head if base is ... else base
         content = {at: chunk for at, chunk in (base.chunks if base else {}).items() if at < chunks}
@@ -91,6 +94,8 @@ class ModelFile:
             for span in staged:
                 run = self._fill(content, *span)
                 extents.append(await store.stage(run.first, run.records, run.leaves))
+            if extents and (self.sequence % 4 if synced is None else synced):
+                await store.sync_staged(extents)
             new_runs = [self._fill(content, *span) for span in runs]
             state = await store.load(self.index)
             hashes = hashes_of(content, chunks)

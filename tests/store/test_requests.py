@@ -148,7 +148,7 @@ async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path):
     store, file = Store.open(FolderDisk(tmp_path)), ModelFile(0)
     for path in tmp_path.iterdir():
         path.unlink()
-    await file.edit(store, 40, staged=[(0, 40)])
+    await file.edit(store, 40, staged=[(0, 40)], synced=False)
     with pytest.raises(ForgottenError):
         await store.durable(file.index)
     await store.close()
@@ -294,6 +294,20 @@ def test_a_sync_for_a_small_save_moves_two_blocks_of_the_log(chunks, monkeypatch
             await machine.run(file.edit(store, 2048, runs=[(at, chunks)]))
             await machine.run(store.durable(file.index))
         assert moved[-1] == 2
+
+    simulate(scenario)
+
+
+def test_a_large_save_needs_no_checkpoint_and_outlasts_a_power_cut():
+    async def scenario(machine):
+        store, file = await cold_store(machine, chunks=2048)
+        catalog = {name: size for name, size in machine.sizes.items() if name.startswith("catalog")}
+        await machine.run(file.edit(store, 2048, staged=[(100, 300), (1000, 300)], synced=True))
+        await machine.run(store.durable(file.index))
+        assert machine.drive.counts["sync"] == 2 and catalog.items() <= machine.sizes.items()
+        for _ in range(2):
+            machine.cut_power()
+            await machine.run(file.check(await machine.start(), file.head.header.id))
 
     simulate(scenario)
 

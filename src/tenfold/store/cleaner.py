@@ -42,6 +42,7 @@ def choose(parts: Parts, *, idle: bool = False, busy: bool = False, cramped: boo
         for pack in packs.all.values()
         if pack.dead > max(0 if cramped else MIN_DEAD_BYTES, pack.size * fraction)
         and pack.number not in staging
+        and pack.logged_for <= parts.files.written
         and (pack.live or pack in packs.filling.values())
     ]
     return sorted(chosen, key=lambda pack: pack.live / pack.size)

@@ -35,20 +35,22 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     def lay_out(self, packs: Packs, pack: Pack) -> dict[Node, Block]:
         """Append each segment's records between two mirrors of its leaves. One read gives a chunk and its proof."""
-        blocks = {}
-        first, stop = self.first, self.first + self.count
-        while first < stop:
-            start, count = first - self.first, min(stop - first, SEGMENT_CHUNKS - first % SEGMENT_CHUNKS)
-            own_leaves = self.leaves[start * HASH_BYTES : (start + count) * HASH_BYTES]
-            covering = tree.cover_hashes(first, own_leaves)
-            whole = Block(EMPTY)
-            if any(own_leaves):
-                mirror = packs.append(pack, own_leaves) if len(covering) < count else 0
-                records = packs.append(pack, self.records[start * RECORD_BYTES : (start + count) * RECORD_BYTES])
-                whole = Block(EMPTY, records, mirror and packs.append(pack, own_leaves), mirror)
-            for (level, index), hashed in covering.items():
-                blocks[level, index] = whole.part(hashed, level, (index << level) - first)
-            first += count
+        blocks, start, total = {}, 0, len(self.leaves) // HASH_BYTES
+        source = memoryview(self.records) if total > SEGMENT_CHUNKS else self.records
+        while start < total:
+            first = self.first + start
+            stop = min(total, start + SEGMENT_CHUNKS - first % SEGMENT_CHUNKS)
+            leaves = self.leaves[start * HASH_BYTES : stop * HASH_BYTES]
+            covering = tree.cover_hashes(first, leaves)
+            mirror = records = after = 0
+            if any(leaves):
+                mirror = packs.append(pack, leaves) if len(covering) < stop - start else 0
+                records = packs.append(pack, source[start * RECORD_BYTES : stop * RECORD_BYTES])
+                after = mirror and packs.append(pack, leaves)
+            whole = Block(EMPTY, records, after, mirror)
+            for node, hashed in covering.items():
+                blocks[node] = whole.part(hashed, node[0], (node[1] << node[0]) - first)
+            start = stop
         return blocks
 
 
@@ -59,6 +61,8 @@ class Extent(msgspec.Struct, frozen=True, eq=False, gc=False):
     count: int
     blocks: dict[Node, Block]
     pack: int
+    end: int
+    """Its pack must be synced up to here before the log may point to it."""
     whole: "Extent | None" = None
     """What was staged, if this is only a part of it."""
 
@@ -71,7 +75,7 @@ class Extent(msgspec.Struct, frozen=True, eq=False, gc=False):
                 inner = descend(block, top, level, index - (number << top - level))
                 assert isinstance(inner, Block)
                 blocks = {node: replace(inner, hash=hashed)}
-        return Extent(first, count, blocks, self.pack, self.whole or self)
+        return Extent(first, count, blocks, self.pack, self.end, self.whole or self)
 
 
 class Delta(msgspec.Struct, frozen=True, array_like=True, gc=False):

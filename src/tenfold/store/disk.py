@@ -53,7 +53,7 @@ class Disk(Protocol):
     def read_cached(self, name: str, offset: int, length: int) -> bytes | None:
         """All `length` bytes if that needs no waiting, or else None. Never raises, and leaves the disk alone."""
 
-    def write(self, name: str, offset: int, *pieces: bytes) -> None:
+    def write(self, name: str, offset: int, *pieces: bytes | memoryview) -> None:
         """One after another. Creates the file if need be. ENOSPC may leave a part written."""
 
     def write_cached(self, name: str, offset: int, data: bytes) -> bool:
@@ -166,7 +166,7 @@ class FolderDisk:
         # A read with RWF_NOWAIT would still set the disk going, ahead of the store's queue and the next save's sync.
         return _writeback.read_cached(descriptor.number, window, offset, length)
 
-    def write(self, name: str, offset: int, *pieces: bytes) -> None:
+    def write(self, name: str, offset: int, *pieces: bytes | memoryview) -> None:
         descriptor, started = self._open.get(name) or self._descriptor(name, os.O_CREAT), time.monotonic()
         length, done = sum(map(len, pieces)), 0
         if len(pieces) <= MAX_PIECES and length > len(pieces) * COPIED_PIECE_BYTES:

@@ -127,7 +127,9 @@ class File:
         for block in blocks.values():
             if block.records >> OFFSET_BITS not in packs:
                 packs |= {block.records >> OFFSET_BITS}
-        old = trees.descend(*base.rooted, top, 0) if base else None
+        old = base.tree if base else None
+        if base and base.copy.header.chunks != delta.chunks:
+            old = trees.descend(*base.rooted, top, 0)
         return Version(copy, trees.build(old, top, delta.chunks, tiles), packs)
 
 
@@ -144,7 +146,7 @@ class Files:
         self.next_checkpoint = 1
         self._pinned: dict[File, None] = {}
         self._pin_count = 0
-        self._superseded: deque[tuple[float, File, CopyKey]] = deque()
+        self.superseded: deque[tuple[float, File, CopyKey]] = deque()
 
     def cached(self, index: bytes) -> File | None:
         return self.busy.get(index) or self._idle.get(index)
@@ -206,7 +208,7 @@ class Files:
         for copy in file.state.copies:
             leaving[copy.header.id, copy.share] = None
         if made:
-            key = key_of(made.copy)
+            key = made.copy.header.id, made.copy.share
             versions[key], leaving[key] = made, None
         for copy in state.copies:
             key = copy.header.id, copy.share
@@ -216,7 +218,7 @@ class Files:
             version.copy, version.superseded_at, version.replayable = copy, None, True
         for key in leaving:
             versions[key].superseded_at = now
-            self._superseded.append((now, file, key))
+            self.superseded.append((now, file, key))
         charges = state.charges()
         if charges != file.charges:
             self._heads.charge(charges, 1)
@@ -235,16 +237,12 @@ class Files:
         return True
 
     @property
-    def superseded_count(self) -> int:
-        return len(self._superseded)
-
-    @property
     def expiring(self) -> bool:
-        return bool(self._superseded or self._pinned)
+        return bool(self.superseded or self._pinned)
 
     def expire(self, now: float) -> None:
         """Forget superseded versions that are too old or too many."""
-        queue = self._superseded
+        queue = self.superseded
         while queue and (queue[0][0] + GRACE_S <= now or len(queue) > MAX_SUPERSEDED):
             since, file, key = queue.popleft()
             version = file.versions.get(key)
@@ -268,7 +266,7 @@ class Files:
             freed = {version_id for version_id, _ in before if not file.is_pinned(version_id)}
             for key, version in file.versions.items():
                 if key[0] in freed and version.superseded_at is not None:
-                    self._superseded.append((version.superseded_at, file, key))
+                    self.superseded.append((version.superseded_at, file, key))
             row = self._heads.row(file.index)
             if file.changed_in > self.written or (row and row.pins):
                 self.touch(file)

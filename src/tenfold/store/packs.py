@@ -51,7 +51,7 @@ def joined(ranges: Iterable[Range], gap_bytes: int, most_bytes: int) -> list[Ran
 
 
 class Pack:
-    __slots__ = "counted", "ends", "live", "lock", "name", "number", "size", "synced", "tail", "written"
+    __slots__ = "counted", "ends", "live", "lock", "logged_for", "name", "number", "size", "synced", "tail", "written"
 
     def __init__(self, number: int, size: int) -> None:
         self.number = number
@@ -61,7 +61,9 @@ class Pack:
         """The bytes that rows use. Some are counted twice, or for a while after they have died."""
         self.counted = size
         """Its size when the last checkpoint began. What came later is not in `live` yet."""
-        self.tail: list[bytes] = []
+        self.logged_for = 0
+        """Until this checkpoint is finished, the log points to extents in it that `live` may not count."""
+        self.tail: list[bytes | memoryview] = []
         """Appended, but not yet handed to the disk. One growing buffer would be copied again and again."""
         self.ends: list[int] = []
         """The offset at which each of those ends."""
@@ -105,13 +107,13 @@ class Packs:
 
     def current(self, *, moved: bool = False) -> Pack:
         pack = self.filling.get(moved)
-        if pack is None or pack.size >= self.full_bytes:
+        if pack is None or (pack.size >= self.least_bytes and pack.size >= self.full_bytes):
             self._last_number += 1
             pack = self.filling[moved] = self.all[self._last_number] = Pack(self._last_number, 0)
         return pack
 
-    def append(self, pack: Pack, data: bytes) -> int:
-        place, length = pack.end, len(data)
+    def append(self, pack: Pack, data: bytes | memoryview) -> int:
+        place, length = pack.number << OFFSET_BITS | pack.size, len(data)
         pack.size += length
         pack.tail.append(data)
         pack.ends.append(pack.size)
@@ -122,9 +124,12 @@ class Packs:
 
     def count(self, used: Mapping[int, int], sign: int) -> None:
         for number, size in used.items():
-            if number not in self.all:  # Its file is gone, and all that it held reads as zeros.
-                self.all[number], self._last_number = Pack(number, 0), max(self._last_number, number)
-            self.all[number].live += sign * size
+            self.named(number).live += sign * size
+
+    def named(self, number: int) -> Pack:
+        if number not in self.all:  # Its file is gone, and all that it held reads as zeros.
+            self.all[number], self._last_number = Pack(number, 0), max(self._last_number, number)
+        return self.all[number]
 
     async def flush(self, pack: Pack, *, sync: bool = False, patient: bool = True) -> None:
         """Write out what has been appended so far. Unless `patient`, a full disk raises DiskFullError."""
@@ -152,7 +157,7 @@ class Packs:
             if pack.synced == pack.size:
                 self.unsynced.pop(pack, None)
 
-    def _write(self, pack: Pack, data: list[bytes], sync: bool, write_back: bool) -> None:
+    def _write(self, pack: Pack, data: list[bytes | memoryview], sync: bool, write_back: bool) -> None:
         if data:
             self._volume.disk.write(pack.name, pack.written, *data)
         if sync:

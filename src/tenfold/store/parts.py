@@ -1,6 +1,7 @@
 """The parts of an open store, and the steps that requests, recovery and background jobs have in common."""
 
 from collections.abc import Callable
+from operator import attrgetter
 
 import msgspec
 from msgspec.structs import replace
@@ -43,15 +44,20 @@ class Saved(msgspec.Struct, array_like=True, gc=False):
     state: msgspec.Raw
     """Headers that the file had already are named by their ids."""
     delta: Delta | None
-    """Its runs have no records. Those follow each other in the frame's records, from `records_at`."""
+    """Its runs have no records. Those follow each other in the frame's records, from `records_at`.
+
+    Its extents had been synced.
+    """
     records_at: int
 
 
 _encode = msgspec.msgpack.Encoder().encode
+_records = attrgetter("records")
+_copy_chunks = attrgetter("header.chunks")
 
 
 def _chunks(state: FileState) -> int:
-    return max((copy.header.chunks for copy in state.copies), default=0)
+    return max(map(_copy_chunks, state.copies), default=0)
 
 
 class Parts:
@@ -169,22 +175,26 @@ class Parts:
 
     def save(self, file: File, state: FileState, delta: Delta | None, *, lazy: bool) -> None:
         log, number = self.log, self.log.change + 1
-        loggable = file.can_replay(state, delta) and not (delta and delta.extents)
-        records, runs = [], []
-        for run in delta.runs if delta else ():
-            records.append(run.records)
-            runs.append(Run(run.first, b"", run.leaves))
-        bare = delta and replace(delta, runs=runs, extents=())
+        loggable, records, bare = file.can_replay(state, delta), b"", None
+        if delta:
+            runs, extents = [], []
+            for run in delta.runs:
+                runs.append(Run(run.first, b"", run.leaves))
+            for extent in delta.extents:
+                loggable &= extent.end <= self.packs.all[extent.pack].synced
+                extents.append(replace(extent, whole=None))
+            records = b"".join(map(_records, delta.runs))
+            bare = replace(delta, runs=runs, extents=extents if loggable else ())
         # Recovery reads no grave, so it has the state before this one only if that is in a row.
         change = state.encode(file.state if file.index in self.heads.rows else None)
         item = _encode(Saved(number, file.needs, msgspec.Raw(change), bare, log.record_bytes))
-        size = logged_bytes(len(item), sum(map(len, records)))
-        if delta and (delta.runs or not (delta.extents or file.state.copies)):
+        size = logged_bytes(len(item), len(records))
+        if delta and (records or not (delta.extents or file.state.copies)):
             self.require_room(size)
         logged = self._admit(size, loggable=loggable)
         self.apply(file, number, state, delta, len(item))
         if logged:
-            frame = log.append(file.index, item, b"".join(records), size)
+            frame = log.append(file.index, item, records, size)
             file.frame = file.frame if lazy else frame
         elif not lazy:
             file.needs = self._need_checkpoint()
@@ -195,14 +205,15 @@ class Parts:
     def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
         files, now = self.files, self.volume.now()
         made = self._derive(file, state, delta) if delta else None
-        if made and not self.volume.blocking:
-            made.check_root()
-        self._changed(2 * max(size, file.size - FILE_BYTES) if file.changed_in != files.next_checkpoint else 0)
+        if file.changed_in != files.next_checkpoint:
+            self._changed(2 * max(size, file.size - FILE_BYTES))
+        elif self.dirty_since is None:
+            self.dirty_since = now
         if len(state.copies) < len(file.state.copies):
             self.freed_bytes += max(0, _chunks(file.state) - _chunks(state)) * RECORD_BYTES
         files.change(file, number, state, made, now)
         self.log.change = max(self.log.change, number)
-        if files.superseded_count > MAX_SUPERSEDED and not self.volume.blocking:
+        if len(files.superseded) > MAX_SUPERSEDED and not self.volume.blocking:
             files.expire(now)
 
     def _derive(self, file: File, state: FileState, delta: Delta) -> Version | None:
@@ -213,9 +224,13 @@ class Parts:
         blocks: dict[Node, Block] = {}
         for extent in delta.extents:
             blocks |= extent.blocks
+            self.packs.named(extent.pack).logged_for = self.files.next_checkpoint
         for run in delta.runs:
             blocks |= run.lay_out(self.packs, self.packs.current())
-        return file.derive(copy or file.versions[key].copy, delta, blocks)
+        made = file.derive(copy or file.versions[key].copy, delta, blocks)
+        if not self.volume.blocking:
+            made.check_root()
+        return made
 
     def reading(self, version: Version) -> Reading:
         return Reading(self.packs, self.maps, version.tree, height(version.copy.header.chunks), version.copy.share)

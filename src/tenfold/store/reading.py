@@ -80,17 +80,16 @@ class Reading:
                 leaf_ranges.append((block.leaves, (end - start) * HASH_BYTES) if block else (0, 0))
         views = await self._packs.read_all(pieces + leaf_ranges)
         for (block, start, end), stored in zip(edges, views[len(pieces) :], strict=True):
-            left, right = cover(start, first - start), cover(stop, end - stop, chunks)
-            if block:
-                leaves = bytes(stored)
-                if _top(leaves) != block.hash:
-                    leaves = await self._mended(block, start, end - start)
-                inside = cover_hashes(start, leaves[: max(0, first - start) * HASH_BYTES])
-                inside |= cover_hashes(stop, leaves[(stop - start) * HASH_BYTES :])
-            else:
-                inside = dict.fromkeys(left + right, EMPTY)
-            before += b"".join(map(inside.__getitem__, left))
-            after = b"".join(map(inside.__getitem__, right)) + after
+            leaves = bytes(stored)
+            if block and _top(leaves) != block.hash:
+                leaves = await self._mended(block, start, end - start)
+            inside = cover_hashes(start, leaves[: max(0, first - start) * HASH_BYTES])
+            inside |= cover_hashes(stop, leaves[(stop - start) * HASH_BYTES :])
+            for node in cover(start, first - start):
+                before += inside.get(node, EMPTY)
+            for level, index in reversed(cover(stop, end - stop)):
+                if index << level < chunks:
+                    after = inside.get((level, index), EMPTY) + after
         return b"".join(views[: len(pieces)]).ljust(count * RECORD_BYTES, b"\0"), before + after
 
     async def hashes(self, nodes: list[Node]) -> list[bytes]:

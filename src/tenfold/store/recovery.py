@@ -171,9 +171,8 @@ def _over_gap(held: FileState, logged: FileState, delta: Delta | None) -> FileSt
             names = [*filter(None, [delta.base]), *(name for name, _ in delta.grafts)]
             sources = [held.copy(name, delta.share) for name in names]
             lacking = tree.merge(span for one in sources for span in (one.missing if one else [(0, delta.chunks)]))
-            lacking = tree.subtract(
-                lacking, tree.merge([*delta.holes, *((run.first, run.count) for run in delta.runs)])
-            )
+            written = [(run.first, run.count) for run in delta.runs] + [(one.first, one.count) for one in delta.extents]
+            lacking = tree.subtract(lacking, tree.merge([*delta.holes, *written]))
         missing = tree.clip(tree.merge([*copy.missing, *lacking]), 0, copy.header.chunks)
         copies[key] = replace(copy, missing=tuple(missing))
     return accept.pruned(replace(logged, copies=tuple(sorted(copies.values(), key=lambda copy: copy.header.version))))

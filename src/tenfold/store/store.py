@@ -17,6 +17,7 @@ from tenfold.store.disk import Disk
 from tenfold.store.errors import CrampedError, DamagedError, DiskFullError, StoreError
 from tenfold.store.files import EMPTY_STATE, SHORT_PIN_S, state_of
 from tenfold.store.heads import Totals
+from tenfold.store.packs import Pack
 from tenfold.store.parts import LOST, Parts
 from tenfold.store.reading import Reading
 from tenfold.store.recovery import recover
@@ -235,25 +236,37 @@ class Store:
             except CrampedError as error:
                 await self.make_room(error)
         pack = parts.packs.current()
-        extent = Extent(first, run.count, run.lay_out(parts.packs, pack), pack.number)
+        blocks = run.lay_out(parts.packs, pack)
+        extent = Extent(first, run.count, blocks, pack.number, pack.size)
         parts.staged[extent] = None
-        refusals = []
-
-        async def flush() -> None:
-            try:
-                await parts.packs.flush(pack, patient=False)
-            except DiskFullError as error:
-                refusals.append(error)
-
         try:
-            # In a task of its own, so that cancelling the caller cannot hide a failed sync.
-            await asyncio.shield(self._volume.spawn(flush()))
-            if refusals:
-                raise refusals.pop()
+            await self._flush(pack, sync=False)
         except BaseException:
             self.release([extent])
             raise
         return extent
+
+    async def sync_staged(self, extents: Iterable[Extent]) -> None:
+        """A save that uses these can then go in the log. Otherwise it has to wait for a checkpoint."""
+        for extent in extents:
+            pack = self._parts.packs.all.get(extent.pack)
+            if pack and pack.synced < extent.end:
+                with suppress(DiskFullError):
+                    await self._flush(pack, sync=True)
+
+    async def _flush(self, pack: Pack, *, sync: bool) -> None:
+        refusals = []
+
+        async def flush() -> None:
+            try:
+                await self._parts.packs.flush(pack, sync=sync, patient=False)
+            except DiskFullError as error:
+                refusals.append(error)
+
+        # In a task of its own, so that cancelling the caller cannot hide a failed sync.
+        await asyncio.shield(self._volume.spawn(flush()))
+        if refusals:
+            raise refusals.pop()
 
     def release(self, extents: Iterable[Extent]) -> None:
         """Give up staged chunks, except as saves have used them."""

@@ -151,7 +151,7 @@ class Upkeep:
     def _is_needed(self, pack: Pack) -> bool:
         parts = self._parts
         in_use = pack.number in parts.regions.filled or any(pack.number == extent.pack for extent in parts.staged)
-        return in_use or parts.files.uses(pack.number)
+        return in_use or pack.logged_for > parts.files.written or parts.files.uses(pack.number)
 
     async def _tick(self, elapsed_s: float) -> None:
         parts, now = self._parts, self._parts.volume.now()
@@ -172,7 +172,7 @@ class Upkeep:
             parts.volume.arm.hurry(Urgency.CLEANING, parts.free_bytes < cleaner.dead_bytes(parts), parts.volume.loop)
         due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
-            self._tidy, self._cleaned_at = idle and not parts.files.superseded_count, parts.files.written
+            self._tidy, self._cleaned_at = idle and not parts.files.superseded, parts.files.written
             if idle and self._should_renew():
                 parts.wanted_checkpoint = parts.files.next_checkpoint
             chosen = cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s)

@@ -74,6 +74,7 @@ class Staging:
             change.check(header, b"".join([kept[node] for node in change.kept]), written)
         except Refusal:
             raise Refusal(Reason.INCOMPLETE, "the parts received do not make up the version") from None
+        await self._shares.store.sync_staged(extents)
         base_id = base.header.id if base else None
         return Delta(header.id, self.share, header.chunks, base_id, (), extents, change.holes, kept)
 
