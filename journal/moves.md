@@ -68,3 +68,9 @@ Looking for a remover's mark is one round trip of each move. Reading the trashes
 an alias, into one in its own trash.
 
 The random histories passed with 640 seeds in memory and 34 on the real client in the simulator; the suite runs 40 and 4.
+
+## A folder finishes its own move
+
+Random histories on three running folders with kills (20 seeds) left one stuck for good: a directory's move was killed with both names, and the folder
+tried to finish it by removing the old one, which was "not empty". Removing it recursively would lose the tree if another device's same move were undone at
+that moment. So the folder stamps the new name and repeats the move.

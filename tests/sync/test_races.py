@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import tenfold
+from tenfold.client.directory.upkeep import Upkeep
 from tenfold.frontends.sync.content import BLOCK_BYTES, ChangedError, Checked, digest_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, plan
@@ -279,3 +280,29 @@ def test_an_edit_that_keeps_the_size_and_the_time_is_seen(a, contents):
     a.write({"f": b"new"})
     os.utime(a / "f", ns=(before.st_atime_ns, before.st_mtime_ns))
     assert contents() == [b"new"]
+
+
+@pytest.mark.parametrize("called_off", [False, True])
+@pytest.mark.parametrize("moved", ["d", "d/f", "d/s"])
+async def test_a_move_that_was_killed_with_both_names_is_finished(a, root, on_grid, monkeypatch, moved, called_off):
+    edit = Upkeep.edit
+
+    async def dying(self, function, **options):
+        if getattr(function, "__name__", "") == "leave":
+            raise Killed
+        return await edit(self, function, **options)
+
+    change(a, "mkdir d e && echo 1 > d/f && echo 2 > d/g && ln -s g d/s")
+    a.once()
+    change(a, f"mv {moved} e/new")
+    async with planned(a, Do.MOVE_REMOTE):
+        monkeypatch.setattr(Upkeep, "edit", dying)
+    monkeypatch.undo()
+    if called_off:  # Any rename takes the stamp off.
+        (root / "e/new").rename(root / "e/other"), (root / "e/other").rename(root / "e/new")
+    assert (root / moved).entry().names_same((root / "e/new").entry())
+    a.once()
+    assert not (root / moved).find() and on_grid() == a.files() and not root.trash()
+    change(a, "rm -r e/new")
+    a.once()
+    assert on_grid() == a.files()

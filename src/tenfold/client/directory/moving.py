@@ -111,6 +111,17 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
     return entry
 
 
+async def mark_unfinished(destination: Upkeep, seen: Entry) -> None:
+    """For the second name that a move has left. Repeating the move then takes its place, and nobody can undo it."""
+
+    async def mark(rows: Rows) -> None:
+        entry = await rows.found(seen.name, seen)
+        await rows.set(entry.name, entry.but(mover=new_token(destination.session)))
+
+    with preparing():
+        await destination.edit(mark)
+
+
 class Move:
     def __init__(self, source: Upkeep, name: str, destination: Upkeep, new_name: str) -> None:
         self._source, self._name = source, name

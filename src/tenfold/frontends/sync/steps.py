@@ -22,6 +22,7 @@ from tenfold.base.waiting import together
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import PathError
+from tenfold.client.directory.moving import mark_unfinished
 from tenfold.client.directory.trash import remove_unless_changed
 from tenfold.client.local.source import Data
 from tenfold.client.read.reuse import stream_like
@@ -160,10 +161,12 @@ class Steps:
             if not (old and old.names_same(entry)):
                 raise ChangedError
             self._record.begin(step.path, Attempt(to=step.to))
-            if new and new.names_same(entry) and await source.has_other_names(old):
-                # An earlier move was cut off before its last step.
-                await source.remove(entry.name, seen=old, final=True)
+            has_both = new and new.names_same(entry)  # As after a move that was cut off before its last step.
+            if has_both and source.cap == target.cap:
+                await source.remove(entry.name, seen=old, recursive=True)
             else:
+                if new and has_both:
+                    await mark_unfinished(target, new)
                 await source.rename(entry.name, target, name, replace=False, trail=trail)
         self._remote.note_move(step.path, step.to, step.remote.identity)
         self._record.move(step.path, step.to)
