@@ -57,3 +57,4 @@ In the simulator, `remove()` returns after one round trip, where it took two. Th
   names are known to exist, and any doubt means the trash. That costs `ln` one more save. The test cuts both commands off at every step: four of its six cases failed before.
 - **A clock that was 90 days ahead emptied the trash, and one that was behind made its removals expire at once.** Servers now tell their time in `Usage`.
   The label could not be corrected instead, since every session that files a row must come to the same name, and asking first would add a round to `remove()`.
+- **A save was still refused with room in the trash, in about 1 run of 50.** A smaller edit followed the version that settles a refused one, fitted, and so barred its repeat. Nothing follows such a version now.

@@ -293,3 +293,26 @@ async def test_an_edit_that_is_refused_does_not_cost_the_holders_their_notice_of
     assert isinstance((await outcome(file.append(bytes([2]) * FILE_BYTES))).__cause__, RefusedError)
     hand = Hand(world, file)
     assert [(await hand.look(server)).floor().id.hex() for server in hand.holders] == [stat.version] * 10
+
+
+@pytest.mark.parametrize("gap_s", [0.02, 0.06, 0.15])
+@simulated(converges=False)
+async def test_a_small_edit_does_not_slip_past_one_that_needs_room_from_the_trash(world, gap_s):
+    await set_quota(world, 6 * CHARGED_BYTES)
+    device = world.device()
+    device.latency_s = 0.05
+
+    async def work(grid):
+        root = grid.path((await grid.create(directory=True)).cap)
+        log = await (root / "log").create(b"")
+        await (root / "old").create(world.random.randbytes(5 * FILE_BYTES), mtime_ns=1)
+        await (root / "old").remove()
+        await grid.chores.finished()
+        parts, appends = [world.random.randbytes(70_000), *(bytes([number]) for number in range(60))], []
+        for part in parts:
+            appends.append(asyncio.ensure_future(log.append(part)))
+            await asyncio.sleep(gap_s)
+        await asyncio.gather(*appends)
+        assert await log.read() == b"".join(parts) and not await root.trash()
+
+    await device.run(work(device.grid))

@@ -325,7 +325,8 @@ class Saver:
         delivery = self._send(save, upload, more=more)
         sent = self._batcher.tip = upload.successor(delivery)
         session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us())
-        if attempt.base and isinstance(upload, SmallUpload) and not self._claims.contended:
+        # No edit follows one that is being refused: its caller may yet make room for it, and repeat it in its turn.
+        if attempt.base and isinstance(upload, SmallUpload) and not (self._claims.contended or save.refusal):
             self._batcher.lead(batch)
         if not await self._is_saved(save, delivery):
             return self._setback(save, delivery)
