@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Collection
 
 from tenfold.base.waiting import wait
+from tenfold.peers.polls import Answers
 from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite
@@ -41,7 +42,7 @@ class Duty:
         self.seat = seat
         self._local = seat.local
         self._replacer = Replacer(seat, heartbeat)
-        self._renewal = Renewal(seat)
+        self._renewal = Renewal(seat, self._replacer.is_lively, self._look)
         self._changed = changed
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
@@ -95,7 +96,7 @@ class Duty:
             await self._hold_back()
 
     async def _hold_back(self) -> None:
-        """Every slot that moves wakes all ten holders, and each would poll the whole council for it."""
+        """Every slot that moves wakes all ten holders, and any with a reason to poll would do so each time."""
         seat, now = self.seat, self._local.host.now
         while self._onlooker and seat.witness and seat.hurried_until <= now() and (left_s := self._look_at - now()) > 0:
             seat.wake.clear()
@@ -118,28 +119,34 @@ class Duty:
             await self._accept(seat.invitation)
         if seat.slot != NO_SLOT and not seat.witness:
             await self._rejoin()
-            if seat.witness and self._replacer.is_calm() and not has_loose_ends(seat):
-                return REPLACER_S
-        answers = await joining.look(seat, STRAGGLERS_S if seat.term else 0.0, self._replacer.worth_waiting_for())
-        if seat.slot == NO_SLOT:
-            return None
-        if not seat.witness:
-            return 0.0
-        if seat.vouched_since(answers) < seat.since:  # Lost disks have been put back.
-            await self._join(seat.slot)
-            return 0.0
-        if seat.has_lost_states:
-            await joining.regain(seat, answers)
-        examine_s = await self._examine()
-        seat.awaited = self._unheard
-        rest_s, awaiting = await self._replacer.supervise(answers)
-        turn_s, renewing = await self._renewal.attend(answers)
-        rest_s = min(rest_s, turn_s, examine_s)
-        self._onlooker = not (renewing or awaiting)
-        if renewing or awaiting or doubts.has_cases(seat) or seat.has_lost_states or seat.awaits_disks:
+        needs_answers = not seat.witness or has_loose_ends(seat) or seat.awaits_disks or seat.loss.is_wanted
+        rest_s = 0.0 if needs_answers else await self._replacer.leisure_s()
+        if polls := rest_s <= 0:
+            answers = await self._look()
+            if seat.slot == NO_SLOT:
+                return None
+            if not seat.witness:
+                return 0.0
+            if seat.vouched_since(answers) < seat.since:  # Lost disks have been put back.
+                await self._join(seat.slot)
+                return 0.0
+            if seat.has_lost_states:
+                await joining.regain(seat, answers)
+            examine_s = await self._examine()
+            seat.awaited = self._unheard
+            rest_s = min(await self._replacer.supervise(answers), examine_s)
+        turn_s, renewing = await self._renewal.attend()
+        rest_s = min(rest_s, turn_s)
+        awaiting = renewing or self._replacer.is_watching
+        self._onlooker = polls and not awaiting
+        if awaiting or doubts.has_cases(seat) or seat.has_lost_states or seat.awaits_disks:
             return min(rest_s, self._backoff_s(REPLACER_S))
         self._stuck = None
         return rest_s
+
+    async def _look(self) -> Answers:
+        patience_s = STRAGGLERS_S if self.seat.term else 0.0
+        return await joining.look(self.seat, patience_s, self._replacer.worth_waiting_for())
 
     async def _examine(self) -> float:
         """How soon to come back, if it is too early to ask about the doubts again."""

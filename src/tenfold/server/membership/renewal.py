@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Awaitable, Callable
 
 from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.peers.polls import Answers
@@ -14,8 +15,8 @@ from tenfold.server.membership.seat import Seat
 TURN_S = 3.0
 """How long a holder waits for each one that is ahead of it, and may be a liar that never takes its turn."""
 PACE_S = 1.0
-"""Each slot begins this long after the one before. A turn costs 30 polls."""
-GROUP_S = 10.0
+"""Each slot begins this long after the one before."""
+GROUP_S = 4.0
 """A revocation renews nearly every group. They begin in turn, so that a server has about this long for each."""
 
 
@@ -26,16 +27,19 @@ def delay_s(group: Group, servers: int) -> float:
 
 
 class Renewal:
-    def __init__(self, seat: Seat) -> None:
+    def __init__(self, seat: Seat, is_lively: Callable[[bytes], bool], look: Callable[[], Awaitable[Answers]]) -> None:
         self._seat = seat
+        self._is_lively = is_lively
+        self._look = look
         self._due_since = math.inf
         self._generation = 0
         self._begins_at = -math.inf
 
-    async def attend(self, answers: Answers) -> tuple[float, bool]:
-        """Act on a poll. Returns the longest rest before the next, and whether something may happen sooner.
+    async def attend(self) -> tuple[float, bool]:
+        """Returns the longest rest, and whether something may happen sooner.
 
         A holder's word does not count while it renews its tenure. So they take turns, and only in a sound group.
+        The view shows whose turn it is.
         """
         seat, now = self._seat, self._seat.local.host.now()
         view, generation = seat.view, seat.generation
@@ -45,12 +49,11 @@ class Renewal:
             asyncio.get_running_loop().call_later(wait_s, seat.wake.set)
         if now < self._begins_at:
             return math.inf, False
-        witnesses = sorted(seen.kept for seen in quorum.holders_among(view, answers).values() if seen.witness)
-        due = [slot for slot in witnesses if view.holders[slot].generation < generation]
+        present = [slot for slot, key in enumerate(view.servers) if self._is_lively(key)]
+        due = [slot for slot in present if view.holders[slot].generation < generation]
         # The council is the first witness's to renew, but that may be a liar too.
-        queue = due if seat.slot in due or view.councils[0].serial >= generation else witnesses
-        sound = len(witnesses) >= WRITE_QUORUM and quorum.is_recorded(view, answers, seat.local.book.roster.barred)
-        if not (sound and seat.witness and seat.slot in queue):
+        queue = due if seat.slot in due or view.councils[0].serial >= generation else present
+        if not (len(present) >= WRITE_QUORUM and seat.witness and seat.slot in queue):
             self._due_since = math.inf
             return math.inf, seat.slot in queue
         self._due_since = min(now, self._due_since)
@@ -60,6 +63,17 @@ class Renewal:
             return -waited_s, False
         if waited_s < TURN_S * queue.index(seat.slot):
             return PACE_S, False
+        # A turn that has just ended well shows the group sound, unless another is still under way.
+        settled = sum(view.bids[slot].tenure.rank == view.holders[slot].rank for slot in present)
+        follows = len(due) < len(present) == settled and now < seat.moved_at + TURN_S
+        if not (follows or await self._is_sound()):
+            return math.inf, True
         self._due_since = math.inf
         await (joining.join(seat, seat.slot) if queue is due else joining.hand_over(seat))
-        return math.inf, True
+        return 0.0, False
+
+    async def _is_sound(self) -> bool:
+        seat, answers = self._seat, await self._look()
+        witnesses = sum(seen.witness for seen in quorum.holders_among(seat.view, answers).values())
+        recorded = quorum.is_recorded(seat.view, answers, seat.local.book.roster.barred)
+        return seat.witness and witnesses >= WRITE_QUORUM and recorded
