@@ -1,9 +1,11 @@
 """A server takes a new address only on the word, and the proof, of more peers than could be lying."""
 
 import asyncio
+import itertools
 
 import pytest
 
+from tenfold.net import names
 from tenfold.protocol.wire.status_messages import Reached
 from tenfold.server.membership.whereabouts import Whereabouts
 from tests.net.wire import wired
@@ -48,3 +50,43 @@ async def test_a_server_moves_only_to_where_honest_peers_reach_it_and_returns(wi
     await asyncio.sleep(310)
     assert moves == ([] if expected == HOME else [expected, HOME])
     running.cancel()
+
+
+class BusyPeers:
+    """They always reach the new address. For the first, each try takes the next of the `outcomes`."""
+
+    def __init__(self, outcomes):
+        self.outcomes, self.asked = itertools.cycle(outcomes), 0
+
+    async def ask_all(self, keys, request, kind, timeout_s):
+        self.asked += 1
+        works = request.address == NEW or next(self.outcomes)
+        return {} if works is None else dict.fromkeys(keys, Reached(request.address, works, works))
+
+
+async def moves_in_an_hour(peers, configured):
+    moves = []
+    whereabouts = Whereabouts(peers, configured, lambda: moves.append(whereabouts.address))
+    running = asyncio.create_task(whereabouts.run())
+    for number in range(9):
+        whereabouts.hear(bytes([number]), "192.0.2.2")
+    await asyncio.sleep(3600)
+    running.cancel()
+    return moves
+
+
+@pytest.mark.parametrize("outcomes", [[None], [False, True], [False, False, True], [False, None]])
+@wired()
+async def test_tries_that_time_out_or_fail_now_and_then_move_nobody(wire, outcomes):
+    assert await moves_in_an_hour(BusyPeers(outcomes), HOME) == []
+
+
+@pytest.mark.parametrize(("named", "expected"), [("192.0.2.2", []), ("192.0.2.1", [NEW])])
+@wired()
+async def test_a_name_for_the_address_that_peers_see_is_kept_untried(wire, monkeypatch, named, expected):
+    async def resolve(address):
+        return [names.numeric(f"{named}:7")]
+
+    monkeypatch.setattr(names, "resolve", resolve)
+    assert await moves_in_an_hour(peers := BusyPeers([False]), "home.example:7") == expected
+    assert bool(peers.asked) == bool(expected)

@@ -4,6 +4,9 @@ Each answer to a heartbeat says where the heartbeat came from. That is only a hi
 send from an address at which it cannot be called. So the server has its peers try each address that enough of them
 name, and takes one only if more of them get through than could be lying. The address in its settings is preferred
 whenever that works.
+
+A try can also fail because a machine or a name server is busy, and every false move has to be told to the whole grid.
+So the server leaves an address only if the same peers that reach the new one fail to reach it, several times running.
 """
 
 import asyncio
@@ -13,6 +16,7 @@ from collections import Counter
 from collections.abc import Callable
 
 from tenfold.format.chunks import TOTAL_SHARES
+from tenfold.net import names
 from tenfold.net.knock import KNOCK_S
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.wire.status_messages import Reach, Reached
@@ -20,6 +24,7 @@ from tenfold.server.membership.local import Local
 
 RETRY_S = (2.0, 300.0)
 """The first and the longest gap between tries, while peers see another address than the one in the settings."""
+FAILURES = 3
 
 
 class Whereabouts:
@@ -30,6 +35,7 @@ class Whereabouts:
         self._told: dict[bytes, str] = {}
         """What the peers that answered last have seen, as addresses with this server's port."""
         self._seen: list[str] = []
+        self._failures = 0
         self._news = asyncio.Event()
 
     def hear(self, key: bytes, origin: str) -> None:
@@ -53,18 +59,37 @@ class Whereabouts:
             self._news.clear()
             choices = list(dict.fromkeys([self._configured, self.address, *self._seen]))
             if len(choices) == 1:
-                gap_s = None
+                gap_s, self._failures = None, 0
                 continue
-            gap_s = min(2 * gap_s, RETRY_S[1]) if gap_s else RETRY_S[0]
-            works = await asyncio.gather(*map(self._works, choices))
-            if any(works) and (best := choices[works.index(True)]) != self.address:
-                self.address = best
-                self._on_move()
+            if self.address == self._configured and await self._is_named(self._seen):
+                self._failures = 0
+            else:
+                await self._try(choices)
+            gap_s = min(2 * gap_s, RETRY_S[1]) if gap_s and not self._failures else RETRY_S[0]
             await asyncio.sleep(RETRY_S[0])
 
-    async def _works(self, address: str) -> bool:
+    async def _is_named(self, addresses: list[str]) -> bool:
+        """Whether the settings have only a name for these addresses."""
+        try:
+            endpoints = await names.resolve(self._configured)
+        except OSError:
+            return False
+        named = {_host(endpoint.address[0]) for endpoint in endpoints}
+        return all(address.rpartition(":")[0] in named for address in addresses)
+
+    async def _try(self, choices: list[str]) -> None:
+        tries = dict(zip(choices, await asyncio.gather(*map(self._reach, choices)), strict=True))
+        best = next((address for address in choices if sum(tries[address].values()) > LIARS), self.address)
+        failed = sum(works and tries[self.address].get(key) is False for key, works in tries[best].items()) > LIARS
+        self._failures = self._failures + 1 if failed else 0
+        if best != self.address and (best == self._configured or self._failures >= FAILURES):
+            self.address, self._failures = best, 0
+            self._on_move()
+
+    async def _reach(self, address: str) -> dict[bytes, bool]:
+        """Whether each peer gets through, unless it does not say."""
         replies = await self._local.ask_all(list(self._told), Reach(address), Reached, 2 * KNOCK_S)
-        return sum(reply.by_udp or reply.by_tcp for reply in replies.values()) > LIARS
+        return {key: reply.by_udp or reply.by_tcp for key, reply in replies.items()}
 
 
 def _host(origin: str) -> str:
