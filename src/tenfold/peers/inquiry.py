@@ -89,7 +89,13 @@ class Inquiry(Survey):
         return accept.with_notice(state, proofs[max(proofs)])
 
     def fetcher(self, header: Header) -> Fetcher:
-        return Fetcher(self.peers, header, self.sources(header))
+        """A writer that kept trying may have left hundreds of versions on a few servers. If the newest cannot be had,
+        repair tries each of the others, and must not ask everyone again about every one."""
+        fetcher, heard = Fetcher(self.peers, header, self.sources(header)), self.heard
+        is_newest = all(header.version >= version for answer in heard for version in answer.known)
+        if not (is_newest or recovery.is_sound(heard, header)):
+            fetcher.listed = fetcher.sources.copy()
+        return fetcher
 
 
 def _ended_by(end: Header, answer: Answer) -> Answer:

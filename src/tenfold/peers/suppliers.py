@@ -29,6 +29,8 @@ class Suppliers:
         """Never ask more servers at once than are needed, and be slow to ask another."""
         self.presumed = False
         """This device saved the version and has not asked since. If it has gone, searching is a waste of time."""
+        self.listed: list[Source] = []
+        """If there are any, a search would find no others, and is not made."""
         self._pinned_at = -PIN_EVERY_S
         self._searching: asyncio.Lock | None = None
         self._vain_searches = 0
@@ -66,6 +68,8 @@ class Suppliers:
         def enough() -> bool:
             return distinct_shares(source for source in self.sources if source not in beyond) >= NEEDED_SHARES
 
+        if self.listed:
+            return self.add_sources(self.listed)
         if self.thrifty and beyond and self.peers.host.now() < self._vain_at + LATE_S:
             return  # Repair goes on past each chunk that it cannot get, and must not search again for every one.
         # Many fetches fail together when a version goes, and one search answers them all.
