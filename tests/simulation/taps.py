@@ -11,8 +11,9 @@ from tests.history.recorder import version_of
 
 
 def kind_of(body):
-    """A message's name, which is the first item of its array."""
-    return body[2 : 2 + (body[1] & 31)].decode()
+    """A message's name, which is the first item of its array. One of over 15 items has a longer header."""
+    at = 3 if body[0] == 0xDC else 1
+    return body[at + 1 : at + 1 + (body[at] & 31)].decode()
 
 
 def decode(end, body):

@@ -7,7 +7,7 @@ import pytest
 from tenfold.errors import DeletedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.protocol.wire.messages import Announce, Fetch, Look, Refused, Write
-from tenfold.protocol.wire.repair_messages import Supply
+from tenfold.protocol.wire.repair_messages import Mend, Supply
 from tests.simulation.by_hand import Hand
 from tests.simulation.commuting import NOTICED_S
 from tests.simulation.endings import black_out
@@ -175,6 +175,7 @@ async def test_a_stand_in_keeps_its_copy_until_the_holder_has_a_saved_version(wo
     unsaved = hand.sign(base, world.random.randbytes(2 * CHUNK_BYTES), saved=base.version)
     for server in holders if saved else [holder]:
         await hand.send(unsaved, server)
+    world.hold(Mend, targets=[stand_in])  # Or it would swap its copy for a spare one of the saved version.
     missed.lift()
     starved.lift()
     await asyncio.sleep(120)

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -23,6 +25,11 @@ NEWS_TIMEOUT_S = 5.0
 NEWS_GAP_S = 1.0
 """The least time between two swaps of news with one server."""
 MAX_SWAPS = 4
+FETCH_S = 2.0
+"""How long one server has to deliver a newer roster, before another is asked for it too."""
+SPREADING_S = 30.0
+"""A roster is large, so while it is spreading, those who lack it ask for it. Later it is sent to them unasked: they may
+be unable to call the one who has it, which may be a device or a new server."""
 OUTDATED = (
     "the cooperative's new roster needs a newer release of Tenfold; upgrade this machine, "
     "which until then learns of no new or revoked server or member, and may find files unavailable"
@@ -38,6 +45,8 @@ class Contacts:
         self._on_news = on_news
         self._swaps: dict[bytes, asyncio.Task[None]] = {}
         self._swapped_at: dict[bytes, float] = {}
+        self._fetching = asyncio.Lock()
+        self._offers_at = -math.inf
         self._tasks: dict[asyncio.Task[Any], None] = {}
         self._closed = self._outdated = False
 
@@ -76,14 +85,12 @@ class Contacts:
 
     def compare(self, key: bytes, serial: int, addresses: int) -> None:
         """Swap news in the background with a server whose roster or addresses differ."""
-        book = self.book
-        behind = serial < book.roster.serial and book.roster_raw
-        if serial > book.roster.serial or behind or addresses != book.digest:
+        if self._differs(serial, addresses):
             now = self.host.now()
             rested = now - self._swapped_at.get(key, -NEWS_GAP_S) >= NEWS_GAP_S
             if rested and key not in self._swaps and len(self._swaps) < MAX_SWAPS:
                 self._swapped_at[key] = now
-                self._swaps[key] = self.spawn(self._swap(key, serial))
+                self._swaps[key] = self.spawn(self._swap(key, serial, addresses))
 
     async def settle_news(self, timeout_s: float) -> None:
         """Wait for one of the swaps under way, if there are any."""
@@ -103,6 +110,8 @@ class Contacts:
                 self._outdated = True
                 log.error(OUTDATED)
             raise
+        if newer:
+            self._offers_at = self.host.now() + SPREADING_S
         if self.book.take_moves(news.moves) or newer:
             self._on_news()
 
@@ -122,11 +131,34 @@ class Contacts:
             task.cancel()
         return list(self._tasks)
 
-    async def _swap(self, key: bytes, serial: int) -> None:
+    def _differs(self, serial: int, addresses: int) -> bool:
+        return serial > self.book.roster.serial or addresses != self.book.digest or self._offers_to(serial)
+
+    def _offers_to(self, serial: int) -> bool:
+        return serial < self.book.roster.serial and bool(self.book.roster_raw) and self.host.now() >= self._offers_at
+
+    async def _swap(self, key: bytes, serial: int, addresses: int) -> None:
+        done = asyncio.Event()
+
+        def on_reply(reply: Message | None) -> None:
+            done.set()
+            if isinstance(reply, News) and not self._closed:  # However late, it need not be fetched again.
+                with suppress(Refusal):
+                    self.take(reply)
+
+        async def ask(timeout_s: float) -> None:
+            if self._differs(serial, addresses):
+                self.send(key, self.news_for(serial if self._offers_to(serial) else self.book.roster.serial), on_reply)
+                await asyncio.wait_for(done.wait(), timeout_s)
+
         try:
-            if news := await self.ask(key, self.news_for(serial), News, NEWS_TIMEOUT_S):
-                self.take(news)
-        except Refusal:
+            if serial <= self.book.roster.serial:
+                return await ask(NEWS_TIMEOUT_S)
+            with suppress(TimeoutError):
+                async with self._fetching:
+                    return await ask(FETCH_S)
+            await asyncio.wait_for(done.wait(), NEWS_TIMEOUT_S - FETCH_S)
+        except TimeoutError:
             pass
         finally:
             del self._swaps[key]

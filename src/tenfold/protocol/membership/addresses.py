@@ -51,6 +51,8 @@ class AddressBook:
 
     def take_roster(self, raw: bytes) -> bool:
         """Whether it was newer."""
+        if raw and raw == self.roster_raw:
+            return False
         roster = Roster.verify(raw, self.roster.cooperative)
         if roster.serial <= self.roster.serial:
             return False

@@ -145,10 +145,12 @@ class Placement:
         return self.council(group)[:TOTAL_SHARES]
 
     def groups_of(self, key: bytes) -> Iterator[Group]:
-        """The groups that prefer a server."""
-        if key not in self._groups:
-            self._groups[key] = list(self._find_groups(key))
-        return iter(self._groups[key])
+        """The groups that prefer a server. Each takes some milliseconds to find, on a large grid and the first time."""
+        found = []
+        for group in self._groups.get(key) or self._find_groups(key):
+            found.append(group)
+            yield group
+        self._groups[key] = found
 
     def _find_groups(self, key: bytes) -> Iterator[Group]:
         server = next((server for server in self.servers if server.key == key), None)
