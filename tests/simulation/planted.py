@@ -90,7 +90,9 @@ BUGS = {
     "count-non-witnesses": edit("protocol.file.witnesses.Witnesses.add", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
     "never-rest": edit(
-        "server.membership.duty:Duty._run", "await wait(seat.wake, rest_s *", "self._onlooker = False; (rest_s *"
+        "server.membership.duty:Duty._run",
+        "await wait(seat.wake, rest_s *",
+        "self._onlooker = self._replacer._poll_at = 0; (rest_s *",
     ),
     "wait-for-the-notice": swap("server.repair.overdue.Overdue.tick", nothing),
     "revive-deleted": swap("protocol.file.deletion.upheld", lambda before, after: after),
