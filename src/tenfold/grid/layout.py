@@ -8,9 +8,11 @@ data/N/         all that it stores
 """
 
 import contextlib
+import math
+import multiprocessing
 import os
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -33,7 +35,9 @@ MEMBER = "member"
 QUOTA_BYTES = 10**15
 MANY_SERVERS = 100
 """A larger grid has one ring. With four, each server has four times the neighbours, and one machine pays for all."""
-WRITERS = 16
+WRITERS = 64
+"""Processes that make the servers' folders. They spend most of their time waiting for the disk."""
+_BATCH = 4
 
 
 class ListedServer(msgspec.Struct):
@@ -128,14 +132,13 @@ class Layout:
         return [Offer(_name(index), _address(port), disk_bytes, f"zone-{index}") for index, port in chosen]
 
     def _create_servers(self, cooperative: Cooperative, indexes: range, offers: list[Offer]) -> None:
-        def create(index: int, offer: Offer) -> str:
-            invitation = cooperative.server_invitation(offer.name)
-            # A relative path, so that the grid's folder can be moved or copied.
-            create_server(self.server(index), invitation, {"data": f"../../data/{index}", "listen": offer.address})
-            return invitation.keys.identity().signer.key.hex()
-
-        with ThreadPoolExecutor(WRITERS) as writers:
-            self.write_listing(list(writers.map(create, indexes, offers)))
+        invitations = [cooperative.server_invitation(offer.name) for offer in offers]
+        # A relative path, so that the grid's folder can be moved or copied.
+        values = [{"data": f"../../data/{at}", "listen": one.address} for at, one in zip(indexes, offers, strict=True)]
+        count = min(WRITERS, math.ceil(len(offers) / _BATCH))
+        with ProcessPoolExecutor(count, multiprocessing.get_context("fork")) as writers:
+            list(writers.map(create_server, map(self.server, indexes), invitations, values, chunksize=_BATCH))
+        self.write_listing([invitation.keys.identity().signer.key.hex() for invitation in invitations])
 
 
 def _name(index: int) -> str:
