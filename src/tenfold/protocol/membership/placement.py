@@ -32,6 +32,8 @@ _STEPS = 0x9E3779B97F4A7C15, 0x6A09E667F3BCC909, 0xBB67AE8584CAA73B, 0x4D82B4461
 Their multiples spread evenly round a ring, however many of them are taken.
 """
 RINGS = len(_STEPS)
+_Place = tuple[int, int]
+"""A server's point on one ring, and its capacity."""
 _SMALL_DISK = 0.75
 """As a part of the mean."""
 
@@ -122,6 +124,7 @@ class Placement:
         self.bits = bits
         self.rings = rings
         self.servers = servers
+        self._places = [_places(servers, ring) for ring in range(rings)]
         self._councils: dict[Group, tuple[ServerEntry, ...]] = {}
         self._groups: dict[bytes, list[Group]] = {}
 
@@ -130,7 +133,8 @@ class Placement:
         council = self._councils.get(group)
         if not council:
             ring, point = self._point(group)
-            ranked = sorted(self.servers, key=lambda server: _remoteness(server, ring, point))
+            remoteness = _remoteness(self._places[ring], point)
+            ranked = [self.servers[at] for at in sorted(range(len(remoteness)), key=remoteness.__getitem__)]
             nearest = _preferred_first(ranked)
             members = spread(nearest, COUNCIL_SIZE, ZONE_COUNCILLORS)
             members.sort(key=lambda server: _covers(server.sheds, group) - _covers(server.gains, group))
@@ -156,20 +160,24 @@ class Placement:
         server = next((server for server in self.servers if server.key == key), None)
         if not server:
             return
-        rivals: Sequence[ServerEntry] = ()
+        places: dict[int, list[_Place]] = {}
         for group in Group(0, 0).at(self.bits):
             # A whole council of others that are all nearer rules it out, which saves ranking the whole grid.
             ring, point = self._point(group)
-            own = _remoteness(server, ring, point)
-            if rivals and all(_remoteness(rival, ring, point) < own for rival in rivals):
-                continue
+            if ring in places:
+                own, *others = _remoteness(places[ring], point)
+                if max(others) < own:
+                    continue
             rivals = self.council(group)
+            places[ring] = _places((server, *rivals), ring)
             if server in rivals[:TOTAL_SHARES]:
                 yield group
 
     def buckets_away(self, server: "ServerEntry", group: Group) -> int:
         """How far round the group's ring it is from a server to the start of the group."""
-        return _distance(server, *self._point(group)) // (self.rings * (_RING >> BUCKET_BITS))
+        ring, point = self._point(group)
+        distance = (server.spot * _STEPS[ring] - point) % _RING
+        return min(distance, _RING - distance) // (self.rings * (_RING >> BUCKET_BITS))
 
     def _point(self, group: Group) -> tuple[int, int]:
         """The group's ring, and where on that it starts."""
@@ -186,10 +194,11 @@ def _covers(groups: Iterable[Group], group: Group) -> bool:
     return any(group.bits >= one.bits and group.prefix >> group.bits - one.bits == one.prefix for one in groups)
 
 
-def _distance(server: "ServerEntry", ring: int, point: int) -> int:
-    distance = (server.spot * _STEPS[ring] - point) % _RING
-    return min(distance, _RING - distance)
+def _places(servers: Iterable["ServerEntry"], ring: int) -> list[_Place]:
+    return [(server.spot * _STEPS[ring] % _RING, max(server.capacity_bytes, 1)) for server in servers]
 
 
-def _remoteness(server: "ServerEntry", ring: int, point: int) -> float:
-    return _distance(server, ring, point) / max(server.capacity_bytes, 1)
+def _remoteness(places: Iterable[_Place], point: int) -> list[float]:
+    """Distance round the ring, divided by capacity. A large grid works out millions, so it calls nothing for each."""
+    half = _RING // 2
+    return [(gap if (gap := abs(at - point)) < half else _RING - gap) / capacity for at, capacity in places]

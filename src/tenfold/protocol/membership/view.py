@@ -147,8 +147,10 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     def merged(self, other: "View") -> "View":
         """What both know. This very object, if the other adds nothing."""
-        bids = tuple(b if b.rank > a.rank else a for a, b in zip(self.bids, other.bids, strict=True))
-        holders = tuple(b if b.rank > a.rank else a for a, b in zip(self.holders, other.holders, strict=True))
+        bids = tuple(b if b != a and b.rank > a.rank else a for a, b in zip(self.bids, other.bids, strict=True))
+        holders = tuple(
+            b if b != a and b.rank > a.rank else a for a, b in zip(self.holders, other.holders, strict=True)
+        )
         by_serial = {council.serial: council for council in (*other.councils, *self.councils)}
         oldest = max(self.councils[0].serial, other.councils[0].serial)
         councils = tuple(by_serial[serial] for serial in sorted(by_serial) if serial >= oldest)

@@ -52,7 +52,7 @@ async def cells_of(store: Store, where: Range) -> tuple[int, list[bytes]]:
     if lost := {index: LOST for index in store.lost if edges[0] <= index < edges[-1]}:
         heads = sorted((dict(heads) | lost).items())
     cuts = (bisect_left(heads, (edge,)) for edge in edges)
-    return len(heads), [pack(heads[start:stop]) for start, stop in pairwise(cuts)]
+    return len(heads), [pack(heads[start:stop]) if start < stop else b"" for start, stop in pairwise(cuts)]
 
 
 async def scan(store: Store, group: Group, after: bytes = b"") -> AsyncIterator[Head]:
