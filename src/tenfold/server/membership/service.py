@@ -215,9 +215,20 @@ class Membership:
             for group in known.at(self._bits):
                 self._seat(group)
         for group in roster.placement.groups_of(key):
-            seat = self._seat(group)
-            self._staff(seat, always=True)
-            seat.wake.set()
+            self._attend(group)
+
+    async def _take_new_seats(self, roster: Roster) -> None:
+        """One at a time, since finding them all would stop a large grid's server for a tenth of a second."""
+        for group in roster.placement.groups_of(self._local.key):
+            await asyncio.sleep(0)
+            if roster is not self.roster:
+                return
+            self._attend(group)
+
+    def _attend(self, group: Group) -> None:
+        seat = self._seat(group)
+        self._staff(seat, always=True)
+        seat.wake.set()
 
     def _open_gate(self) -> None:
         if not self.gate.opened.is_set() and self.ready:
@@ -269,7 +280,10 @@ class Membership:
         self._newsroom.keep()
         if self.roster.placement.bits != self._bits:
             self._split()
-        self._take_seats()
+        if self._seats:
+            self._local.spawn(self._take_new_seats(self.roster))
+        else:
+            self._take_seats()
         for seat in self.held():
             seat.wake.set()
         for callback in self._on_roster:
