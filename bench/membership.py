@@ -36,6 +36,7 @@ class Tally:
     def __call__(self, end, number, body):
         kind = kind_of(body)
         self.counts[kind] += end.dialed
+        self.counts["bytes of polls"] += len(body) * (kind in ("Poll", "Seen"))
         self.counts["rosters sent"] += kind == News.__name__ and bool(decode(end, body).roster)
         return body
 

@@ -45,7 +45,7 @@ class Known:
         self,
         enough: Callable[[Answers], bool],
         *,
-        push: bool = False,
+        push: View | None = None,
         mend: bool = False,
         patience_s: float = 0.0,
         awaited: Iterable[bytes] | None = None,
@@ -55,14 +55,16 @@ class Known:
         """Ask everyone whom the view names, as it rises. Each answer's `view` is filled in.
 
         `Canvass` says how long it waits.
-        With `push` they get this view first. With `mend`, those that turn out to be behind get it afterwards.
+        They get the view to `push` first. With `mend`, those that turn out to be behind get this one afterwards.
         """
         canvass = Canvass(enough, patience_s, awaited, passable)
         return await _Polling(self, canvass, receipt_for, push=push, mend=mend).run()
 
 
 class _Polling:
-    def __init__(self, known: Known, canvass: Canvass[Seen], receipt_for: int, *, push: bool, mend: bool) -> None:
+    def __init__(
+        self, known: Known, canvass: Canvass[Seen], receipt_for: int, *, push: View | None, mend: bool
+    ) -> None:
         self._known = known
         self._contacts = known.contacts
         self._canvass = canvass
@@ -77,9 +79,9 @@ class _Polling:
         self._ask(self._contacts.book.roster.placement.councillors(self._known.group))
         return await self._canvass.result(POLL_TIMEOUT_S)
 
-    def _request(self, push: bool) -> Poll:
+    def _request(self, push: View | None) -> Poll:
         view, serial = self._known.view, self._contacts.book.roster.serial
-        return Poll(self._known.group, serial, view.mark, view if push else None, self._receipt_for)
+        return Poll(self._known.group, serial, view.mark, push, self._receipt_for)
 
     def _ask(self, keys: Iterable[bytes]) -> None:
         request = self._request(self._push)
@@ -105,5 +107,5 @@ class _Polling:
         except (Refusal, TenfoldError):  # a server's disk may fail to keep it
             return False
         if self._mend and seen.bits == self._known.group.bits and not seen.view.includes(sent):
-            self._contacts.send(key, self._request(push=True), lambda _: None)
+            self._contacts.send(key, self._request(self._known.view), lambda _: None)
         return True

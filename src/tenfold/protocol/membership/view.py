@@ -166,6 +166,12 @@ class View(msgspec.Struct, frozen=True, array_like=True, dict=True):
     def with_holder(self, slot: int, tenure: Tenure) -> "View":
         return self.merged(replace(self, holders=(*self.holders[:slot], tenure, *self.holders[slot + 1 :])))
 
+    def only(self, slot: int) -> "View":
+        """With the lowest possible value for every other part, which needs no certificate and changes no view."""
+        nobody = Tenure(0, bytes(32))
+        least = View((Term(nobody),) * TOTAL_SHARES, (nobody,) * TOTAL_SHARES, (Council(0, (nobody.server,)),))
+        return least.with_bid(slot, self.bids[slot]).with_holder(slot, self.holders[slot])
+
     def with_council(self, council: Council) -> "View":
         return self.merged(replace(self, councils=(*self.councils, council)))
 

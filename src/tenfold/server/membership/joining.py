@@ -46,16 +46,19 @@ async def publish(
     view: View,
     wanted: Callable[[Answers], bool] | None = None,
     also_awaited: Sequence[bytes] = (),
-    receipt_for: int = NO_SLOT,
+    slot: int = NO_SLOT,
 ) -> Answers:
     """Get the council to hold a view, and poll it afterwards. Returns the last answers of those that hold it.
 
     A server may record the view and then restart on an older disk. So unless three more than a majority answer, one
     counts only if it answers two rounds without a restart between them: then all of those held it at one moment.
+    If the change is to one `slot` and a bid for a new tenure, the answers have receipts.
     """
     # A view has kilobytes of certificates, so one that most may have already is sent only if they turn out to lack it.
-    push = not seat.view.includes(view)
+    # A holder that renews expects them to have all but its own slot.
+    push = None if seat.view.includes(view) else view.only(slot) if seat.term and slot != NO_SLOT else view
     seat.rise(seat.view.merged(view))
+    is_bid = slot != NO_SLOT and view.bids[slot].tenure.rank != view.holders[slot].rank
     barred = seat.local.book.roster.barred
     boots: dict[bytes, int] = {}
 
@@ -82,21 +85,22 @@ async def publish(
         answers = await seat.poll(
             is_enough,
             push=push,
+            mend=push not in (None, view),
             patience_s=OTHER_HOLDERS_S if wanted else 0.0,
             # A holder whose slot another has bid for is most likely away.
             awaited=set(seat.view.servers).intersection(seat.view.bidders).union(also_awaited),
             passable=is_passable,
-            receipt_for=receipt_for,
+            receipt_for=slot if is_bid else NO_SLOT,
         )
         if is_published(answers) if boots else is_enough(answers):
             seat.inform()
             return holding(answers)
         if quorum.is_recorded(seat.view, holding(answers), barred):
-            push, boots = bool(boots), {key: seen.boot for key, seen in holding(answers).items()}
-        elif push or boots:
+            push, boots = view if boots else None, {key: seen.boot for key, seen in holding(answers).items()}
+        elif push is view or boots:
             break
         else:
-            push = True
+            push = view
     seat.missed = [key for key in seat.view.everyone if key not in answers]
     seat.awaited = seat.missed.copy()
     raise Setback("too few of the council recorded the view")
@@ -117,7 +121,7 @@ async def join(seat: Seat, slot: int, era: int = 0, answered: Collection[bytes] 
 
     # Unless it is being replaced for its absence, the slot's last holder has votes on twins to hand over.
     former = [] if seat.invitation and seat.invitation.urgent else [seat.view.servers[slot]]
-    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from, former, NO_SLOT if held else slot)
+    told = await publish(seat, seat.view.with_bid(slot, term), seat.may_adopt_from, former, slot)
     check_highest()
     if _is_outdated(seat, slot, term.tenure):
         raise Setback("the generation has changed")
@@ -188,7 +192,7 @@ async def _hold(seat: Seat, slot: int, tenure: Tenure, told: Answers) -> None:
     holder = replace(
         tenure, certificate=await _certificate(seat, request, certificates.about_holder(slot, tenure), told)
     )
-    await publish(seat, seat.view.with_holder(slot, holder))
+    await publish(seat, seat.view.with_holder(slot, holder), slot=slot)
 
 
 async def _next_term(seat: Seat, slot: int, era: int, answered: Collection[bytes]) -> Term:
