@@ -17,8 +17,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import uvloop
 from figures import summary
@@ -176,6 +178,56 @@ async def latency(store: Store, args: argparse.Namespace) -> Figures:
         saves.append(time.monotonic() - started)
     await file.check(store)
     return {"read": summary(reads), "save": summary(saves)}
+
+
+async def paced(store: Store, args: argparse.Namespace) -> Figures:
+    """Processor time in µs at 33 operations a second, when the caches are cold, less that of an empty turn."""
+    files = await uploaded(store, [4096] * 4)
+    await asyncio.sleep(args.pause)
+
+    async def cpu_us(operation: Any, prepare: Any) -> float:
+        inputs = [prepare(files[turn % 4]) for turn in range(300)]
+        started = time.process_time()
+        for one in inputs:
+            await asyncio.sleep(1 / 33)
+            await operation(*one)
+        return (time.process_time() - started) / len(inputs) * 1e6
+
+    def place(file: File) -> Any:
+        header = file.state.copies[-1].header
+        return header.index, header.id, 0, RANDOM.randrange(file.chunks), 1
+
+    async def nothing() -> None:
+        pass
+
+    empty = await cpu_us(nothing, lambda file: ())
+    figures = {"read": await cpu_us(store.read_with_proof, place)}
+    figures["save"] = await cpu_us(partial(save, store), lambda file: file.edit(1))
+    with mock.patch.object(FolderDisk, "is_quick", lambda _: False):
+        figures["save in a thread"] = await cpu_us(partial(save, store), lambda file: file.edit(1))
+    for file in files:
+        await file.check(store)
+    return {name: round(us - empty) for name, us in figures.items()}
+
+
+async def checkpoints(store: Store, args: argparse.Namespace) -> Figures:
+    """Processor time in µs for each of 30,000 scattered edits to 100 files of 2 GB, which share their records."""
+    extents = []
+    for first in range(0, LARGE, PART_CHUNKS):
+        run = pooled(first, min(PART_CHUNKS, LARGE - first))
+        extents.append(await store.stage(first, run.records, run.leaves))
+    files = [File(number, LARGE) for number in range(100)]
+    for file in files:
+        await save(store, *file.next_version([], extents))
+    store.release(extents)
+    await asyncio.sleep(args.pause)
+    saves = [RANDOM.choice(files).edit(1) for _ in range(30_000)]
+    started = time.process_time()
+    await closed_loop(store, iter(saves), 32)
+    used_s = time.process_time() - started
+    for file in files:
+        await file.check(store)
+    return {"cpu_us": round(used_s / len(saves) * 1e6)}
 
 
 async def beside(store: Store, args: argparse.Namespace) -> Figures:
@@ -347,7 +399,7 @@ async def start(args: argparse.Namespace) -> Figures:
     return figures
 
 
-SCENARIOS = {scenario.__name__: scenario for scenario in (rate, latency, beside, steady, day, scattered, full)}
+SCENARIOS = {one.__name__: one for one in (rate, paced, checkpoints, latency, beside, steady, day, scattered, full)}
 ON_REQUEST = {"compacting": compacting}
 
 
