@@ -1,10 +1,10 @@
-/* The walks behind trees.py that visit every fork of a path or a tree. What a tip is stays in Python. */
+/* The walks behind trees.py that visit every fork of a path or a tree. What a block holds stays in Python. */
 
 #include "../format/_hash.h"
 
 enum { MAX_LEVEL = 40 };
 
-static PyObject *hash_name, *left_name, *right_name;
+static PyObject *hash_name, *left_name, *right_name, *map_name, *tree_name;
 
 static int is_fork(PyObject *tree, PyObject *fork) { return (PyObject *)Py_TYPE(tree) == fork; }
 
@@ -29,9 +29,18 @@ static int hash_of(u8 *out, PyObject *tree) {
 /* ---- build ---- */
 
 typedef struct {
-    PyObject *fork, *part, *tiles;
+    PyObject *fork, *mapped, *part, *tiles;
     long long chunks;
 } Building;
+
+/* Any node under a mapped tip points into the same map. */
+static PyObject *mapped_part(PyObject *mapped, PyObject *tip, PyObject *hashed) {
+    PyObject *map = PyObject_GetAttr(tip, map_name), *tree = map ? PyObject_GetAttr(tip, tree_name) : NULL;
+    PyObject *part = tree ? PyObject_CallFunctionObjArgs(mapped, hashed, map, tree, NULL) : NULL;
+    Py_XDECREF(map);
+    Py_XDECREF(tree);
+    return part;
+}
 
 /* `old` is the base's subtree for this node, or else its tip of level `old_level` that the node lies under. */
 static PyObject *built(const Building *b, u8 *out, PyObject *old, int old_level, int level, long long index) {
@@ -50,6 +59,7 @@ static PyObject *built(const Building *b, u8 *out, PyObject *old, int old_level,
             Py_XDECREF(hashed);
             if (same) return same < 0 ? NULL : Py_NewRef(old);
         }
+        if ((PyObject *)Py_TYPE(old) == b->mapped) return mapped_part(b->mapped, old, tile);
         return PyObject_CallFunction(b->part, "OOiL", old, tile, level, (index << level) % (1LL << old_level));
     }
     if (PyErr_Occurred()) return NULL;
@@ -81,7 +91,7 @@ static PyObject *build(PyObject *module, PyObject *args) {
     PyObject *base;
     int top;
     u8 root[HASH];
-    if (!PyArg_ParseTuple(args, "OOOiLO!", &b.fork, &b.part, &base, &top, &b.chunks, &PyDict_Type, &b.tiles))
+    if (!PyArg_ParseTuple(args, "OOOOiLO!", &b.fork, &b.mapped, &b.part, &base, &top, &b.chunks, &PyDict_Type, &b.tiles))
         return NULL;
     return check_level(top) ? built(&b, root, base, top, top, 0) : NULL;
 }
@@ -123,6 +133,137 @@ static PyObject *fold(PyObject *module, PyObject *args) {
     if (!PyArg_ParseTuple(args, "OO!OOOi", &f.fork, &PyDict_Type, &f.done, &f.at_tip, &f.at_fork, &tree, &top))
         return NULL;
     return folded(&f, tree, top, 0);
+}
+
+/* ---- flatten and unflatten, which a checkpoint and a cold file run for every node of a row ---- */
+
+typedef struct {
+    PyObject *fork, *mapped, *at_block, *numbers, *nodes, *maps;
+} Flattening;
+
+/* A borrowed number that counts this map among those seen. */
+static PyObject *number_of_map(PyObject *maps, PyObject *map) {
+    PyObject *number = PyDict_GetItemWithError(maps, map);
+    if (number || PyErr_Occurred() || !(number = PyLong_FromSsize_t(PyDict_Size(maps)))) return number;
+    int failed = PyDict_SetItem(maps, map, number);
+    Py_DECREF(number);
+    return failed ? NULL : number;
+}
+
+/* A borrowed number. */
+static PyObject *flattened(const Flattening *f, PyObject *tree, int level) {
+    PyObject *number = PyDict_GetItemWithError(f->numbers, tree), *node = NULL;
+    if (number || PyErr_Occurred() || !check_level(level)) return number;
+    int split = is_fork(tree, f->fork);
+    if (split || (PyObject *)Py_TYPE(tree) == f->mapped) {
+        PyObject *hashed = PyObject_GetAttr(tree, hash_name);
+        PyObject *one = hashed ? PyObject_GetAttr(tree, split ? left_name : map_name) : NULL;
+        PyObject *other = one ? PyObject_GetAttr(tree, split ? right_name : tree_name) : NULL;
+        PyObject *first = !other ? NULL : split ? flattened(f, one, level - 1) : number_of_map(f->maps, one);
+        PyObject *second = !first ? NULL : split ? Py_XNewRef(flattened(f, other, level - 1)) : PyNumber_Invert(other);
+        if (second) node = split ? PyTuple_Pack(3, first, second, hashed) : PyTuple_Pack(3, hashed, first, second);
+        Py_XDECREF(hashed);
+        Py_XDECREF(one);
+        Py_XDECREF(other);
+        Py_XDECREF(second);
+    } else {
+        node = PyObject_CallFunction(f->at_block, "Oi", tree, level);
+    }
+    if (node && PyList_Append(f->nodes, node) == 0) number = PyLong_FromSsize_t(PyList_Size(f->nodes));
+    Py_XDECREF(node);
+    int failed = !number || PyDict_SetItem(f->numbers, tree, number);
+    Py_XDECREF(number);
+    return failed ? NULL : number;
+}
+
+static PyObject *flatten(PyObject *module, PyObject *args) {
+    Flattening f;
+    PyObject *tree;
+    int top;
+    if (!PyArg_ParseTuple(args, "OOOO!O!O!Oi", &f.fork, &f.mapped, &f.at_block, &PyDict_Type, &f.numbers, &PyList_Type,
+                          &f.nodes, &PyDict_Type, &f.maps, &tree, &top))
+        return NULL;
+    return Py_XNewRef(flattened(&f, tree, top));
+}
+
+/* Borrowed, like an item of a list, where `number` is a Python int. */
+static PyObject *numbered(PyObject *list, PyObject *number) {
+    Py_ssize_t at = PyLong_AsSsize_t(number);
+    return at == -1 && PyErr_Occurred() ? NULL : PyList_GetItem(list, at);
+}
+
+static PyObject *unflattened(PyObject *const *types, PyObject *trees, PyObject *maps, PyObject *node) {
+    PyObject *first = PyList_GetItem(node, 0), *second = first ? PyList_GetItem(node, 1) : NULL;
+    PyObject *third = second ? PyList_GetItem(node, 2) : NULL, *made = NULL, *tree = NULL;
+    if (!third) return NULL;
+    if (PyLong_Check(first)) {
+        PyObject *left = numbered(trees, first), *right = left ? numbered(trees, second) : NULL;
+        return right ? PyObject_CallFunctionObjArgs(types[0], third, left, right, NULL) : NULL;
+    }
+    long long last = PyLong_AsLongLong(third);
+    if (last >= 0) {
+        if ((made = PyList_AsTuple(node))) tree = PyObject_CallObject(types[2], made);
+    } else if (!PyErr_Occurred() && (second = numbered(maps, second)) && (made = PyNumber_Invert(third))) {
+        tree = PyObject_CallFunctionObjArgs(types[1], first, second, made, NULL);
+    }
+    Py_XDECREF(made);
+    return tree;
+}
+
+static PyObject *unflatten(PyObject *module, PyObject *args) {
+    PyObject *types[3], *nodes, *maps;
+    if (!PyArg_ParseTuple(args, "OOOO!O!", types, types + 1, types + 2, &PyList_Type, &nodes, &PyList_Type, &maps))
+        return NULL;
+    PyObject *trees = Py_BuildValue("[O]", Py_None);
+    for (Py_ssize_t at = 0; trees && at < PyList_Size(nodes); at++) {
+        PyObject *tree = unflattened(types, trees, maps, PyList_GetItem(nodes, at));
+        if (!tree || PyList_Append(trees, tree) < 0) Py_CLEAR(trees);
+        Py_XDECREF(tree);
+    }
+    return trees;
+}
+
+/* ---- survey ---- */
+
+typedef struct {
+    PyObject *fork, *mapped, *seen, *maps;
+    long long chunks;
+} Surveying;
+
+/* How many tips there are that have not been seen, or -1. */
+static long long surveyed(const Surveying *s, PyObject *tree, int level, long long start) {
+    if (tree == Py_None) return 0;
+    int seen = PySet_Contains(s->seen, tree);
+    if (seen) return seen < 0 ? -1 : 0;
+    if (!check_level(level) || PySet_Add(s->seen, tree) < 0) return -1;
+    long long tips = 0;
+    for (int side = 0; is_fork(tree, s->fork) && side < 2; side++) {
+        PyObject *half = check_level(level - 1) ? PyObject_GetAttr(tree, side ? right_name : left_name) : NULL;
+        long long more = half ? surveyed(s, half, level - 1, start + ((long long)side << (level - 1))) : -1;
+        Py_XDECREF(half);
+        if (more < 0) return -1;
+        tips += more;
+    }
+    if (is_fork(tree, s->fork)) return tips;
+    if ((PyObject *)Py_TYPE(tree) != s->mapped) return 1;
+    long long left = start < s->chunks ? s->chunks - start : 0, count = left < 1LL << level ? left : 1LL << level;
+    PyObject *map = PyObject_GetAttr(tree, map_name), *before = map ? PyDict_GetItemWithError(s->maps, map) : NULL;
+    PyObject *sum = PyErr_Occurred() ? NULL : PyLong_FromLongLong(count + (before ? PyLong_AsLongLong(before) : 0));
+    int failed = !sum || PyDict_SetItem(s->maps, map, sum);
+    Py_XDECREF(map);
+    Py_XDECREF(sum);
+    return failed ? -1 : 1;
+}
+
+static PyObject *survey(PyObject *module, PyObject *args) {
+    Surveying s;
+    PyObject *tree;
+    int top;
+    if (!PyArg_ParseTuple(args, "OOO!O!LOi", &s.fork, &s.mapped, &PySet_Type, &s.seen, &PyDict_Type, &s.maps, &s.chunks,
+                          &tree, &top))
+        return NULL;
+    long long tips = surveyed(&s, tree, top, 0);
+    return tips < 0 ? NULL : PyLong_FromLongLong(tips);
 }
 
 /* ---- locate ---- */
@@ -178,6 +319,9 @@ static PyObject *locate(PyObject *module, PyObject *args) {
 static PyMethodDef methods[] = {
     {"build", build, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
+    {"flatten", flatten, METH_VARARGS, NULL},
+    {"unflatten", unflatten, METH_VARARGS, NULL},
+    {"survey", survey, METH_VARARGS, NULL},
     {"locate", locate, METH_VARARGS, NULL},
     {NULL},
 };
@@ -187,5 +331,7 @@ PyMODINIT_FUNC PyInit__trees(void) {
     hash_name = PyUnicode_InternFromString("hash");
     left_name = PyUnicode_InternFromString("left");
     right_name = PyUnicode_InternFromString("right");
-    return hash_name && left_name && right_name ? PyModule_Create(&definition) : NULL;
+    map_name = PyUnicode_InternFromString("map");
+    tree_name = PyUnicode_InternFromString("tree");
+    return hash_name && left_name && right_name && map_name && tree_name ? PyModule_Create(&definition) : NULL;
 }

@@ -1,13 +1,14 @@
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from tenfold.format.tree import Node
-from tenfold.store.trees import Block, Fork, Mapped, Tree
+from tenfold.store.trees import Block, Fork, Map, Mapped, Tree
 
 T = TypeVar("T")
 
 def build(
     fork: type[Fork],
+    mapped: type[Mapped],
     part: Callable[[Tree, bytes, int, int], Tree],
     base: Tree,
     top: int,
@@ -27,6 +28,29 @@ def fold(
     /,
 ) -> T:
     """Gives each node a value, children first, unless it has one in `done`. A tip comes with its level and index."""
+
+def flatten(
+    fork: type[Fork],
+    mapped: type[Mapped],
+    at_block: Callable[[Block, int], tuple[Any, ...]],
+    numbers: dict[Tree, int],
+    nodes: list[Any],
+    maps: dict[Map, int],
+    tree: Tree,
+    top: int,
+    /,
+) -> int:
+    """Adds the nodes that have no number yet, children first, and numbers their maps. Returns the tree's number."""
+
+def unflatten(
+    fork: type[Fork], mapped: type[Mapped], block: type[Block], nodes: list[Any], maps: list[Map], /
+) -> list[Tree]:
+    """Each node's tree, after the hole that has number 0."""
+
+def survey(
+    fork: type[Fork], mapped: type[Mapped], seen: set[Tree], maps: dict[Map, int], chunks: int, tree: Tree, top: int, /
+) -> int:
+    """Counts the tips that are not yet `seen`. Adds to `maps` how many of the first `chunks` each stands for."""
 
 def locate(
     fork: type[Fork],

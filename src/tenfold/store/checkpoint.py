@@ -35,10 +35,10 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
         catalog.begin_generation()
         meta |= parts.meta
     parts.writing_bytes, parts.dirty_bytes, parts.dirty_since = parts.dirty_bytes, 0, None
-    sizes = {pack: pack.size for pack in packs.all.values() if pack.size != pack.counted}
+    sizes = packs.sizes_to_count()
     for index, file in dirty.items():
         loose_nodes = 0
-        for region in regions_of(file):
+        for region in regions_of(file, parts.regions.is_settled):
             loose_nodes += await parts.regions.fold(index, region, only_if_due=True)
             await packs.pace()
         rows[index] = write_row(parts, file, loose_nodes)
@@ -51,8 +51,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     await log.reach(log.finish_checkpoint(number))
     if not parts.volume.blocking:
         await parts.volume.write(partial(_check_names, parts))
-    for pack, size in sizes.items():
-        pack.counted = size
+    packs.note_counted(sizes)
     files.written, parts.writing_bytes = number, 0
     parts.checkpoints.advance(number)
     for file in dirty.values():
@@ -78,7 +77,7 @@ def write_row(parts: Parts, file: File, loose_nodes: int) -> bytes:
     encoded, _, used = trees.encode([version.rooted for version in lasting])
     if lasting or file.state != EMPTY_STATE:
         now, pinned = parts.volume.now(), tuple(version.copy for version in lasting[len(file.state.copies) :])
-        row = Row(msgspec.Raw(file.state.encode()), msgspec.Raw(encoded), file.charges, dict(used), loose_nodes)
+        row = Row(msgspec.Raw(file.state.encode()), msgspec.Raw(encoded), file.charges, used, loose_nodes)
         row.pins = {pin: until - now for pin, until in file.pins.items()}
         row.pinned = FileState(pinned).encode() if pinned else b""
     raw = parts.heads.put_row(file.index, row)

@@ -64,8 +64,8 @@ class Maps:
         place = pack.end + padding
         encoded = bytes(padding) + cells.encode(place, data, spares=SPARES)
         packs.append(pack, encoded)
-        used[pack.number] += len(encoded)
-        map_ = Map(place, len(data), nodes, chunks, dict(used), SPARES)
+        used[pack.number] = used.get(pack.number, 0) + len(encoded)
+        map_ = Map(place, len(data), nodes, chunks, used, SPARES)
         self._remember(map_, found)
         return map_
 

@@ -91,6 +91,8 @@ class Packs:
         self._cached = volume.disk.read_cached
         numbers = [int(match[1], 16) for name in names if (match := PACK_NAME.fullmatch(name))]
         self.all = {number: Pack(number, volume.size(name_of(number))) for number in numbers}
+        self.unused = dict.fromkeys(self.all.values())
+        """Those with nothing live. A full disk has too many packs to look at each for that."""
         self.filling: dict[bool, Pack] = {}
         """The packs that are being appended to. What the cleaner moves has its own, since uploads hold on to theirs."""
         self._last_number = max(self.all, default=0)
@@ -99,6 +101,8 @@ class Packs:
         self.removals = 0
         self.buffered_bytes = 0
         self.unsynced: dict[Pack, None] = {}
+        self.uncounted: dict[Pack, None] = {}
+        """Those that have grown beyond what is `counted`."""
 
     @property
     def full_bytes(self) -> int:
@@ -110,6 +114,7 @@ class Packs:
         if pack is None or (pack.size >= self.least_bytes and pack.size >= self.full_bytes):
             self._last_number += 1
             pack = self.filling[moved] = self.all[self._last_number] = Pack(self._last_number, 0)
+            self.unused[pack] = None
         return pack
 
     def append(self, pack: Pack, data: bytes | memoryview) -> int:
@@ -119,16 +124,29 @@ class Packs:
         pack.ends.append(pack.size)
         self.size += length
         self.buffered_bytes += length
-        self.unsynced[pack] = None
+        self.unsynced[pack] = self.uncounted[pack] = None
         return place
 
     def count(self, used: Mapping[int, int], sign: int) -> None:
         for number, size in used.items():
-            self.named(number).live += sign * size
+            pack = self.all.get(number) or self.named(number)
+            pack.live += sign * size
+            self.unused.pop(pack, None) if pack.live else self.unused.setdefault(pack)
+
+    def sizes_to_count(self) -> dict[Pack, int]:
+        return {pack: pack.size for pack in self.uncounted}
+
+    def note_counted(self, sizes: Mapping[Pack, int]) -> None:
+        """Whatever was live in that much of each pack is now in its `live`."""
+        for pack, size in sizes.items():
+            pack.counted = size
+            if size == pack.size:
+                self.uncounted.pop(pack, None)
 
     def named(self, number: int) -> Pack:
         if number not in self.all:  # Its file is gone, and all that it held reads as zeros.
             self.all[number], self._last_number = Pack(number, 0), max(self._last_number, number)
+            self.unused[self.all[number]] = None
         return self.all[number]
 
     async def flush(self, pack: Pack, *, sync: bool = False, patient: bool = True) -> None:
@@ -175,7 +193,7 @@ class Packs:
         await self._volume.breathe()
 
     async def remove(self, pack: Pack) -> None:
-        del self.all[pack.number]
+        del self.all[pack.number], self.unused[pack]
         self.removals += 1
         async with pack.lock or asyncio.Lock():
             await self._volume.write(partial(self._volume.remove, pack.name))

@@ -46,7 +46,7 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
         await write_manifests(volume)
     for name in old_names:
         await volume.write(partial(volume.remove, name))
-    for pack in [pack for pack in parts.packs.all.values() if not (pack.live or pack in parts.packs.unsynced)]:
+    for pack in [pack for pack in parts.packs.unused if pack not in parts.packs.unsynced]:
         if pack not in parts.packs.filling.values() and not parts.files.uses(pack.number):
             await parts.packs.remove(pack)
     if not formats:

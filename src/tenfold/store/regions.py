@@ -22,16 +22,19 @@ MAX_LOOSE_NODES = 2048
 WASTED_CHUNKS = 8
 
 
-def regions_of(file: File) -> list[int]:
-    """Those that have more than holes."""
+def regions_of(file: File, is_settled: Callable[[Map, int], bool] | None = None) -> list[int]:
+    """Those that have more than holes. It can pass over one that is all in a map, given how many chunks it has."""
     found = set()
-    stack = [(*version.rooted, 0) for version in file.lasting()]
-    while stack:
-        tree, level, number = stack.pop()
-        if level <= REGION_LEVEL and tree:
-            found.add(number)
-        elif isinstance(tree, Fork):
-            stack += (tree.left, level - 1, 2 * number), (tree.right, level - 1, 2 * number + 1)
+    for version in file.lasting():
+        stack, chunks = [(*version.rooted, 0)], version.copy.header.chunks
+        while stack:
+            tree, level, number = stack.pop()
+            if level <= REGION_LEVEL and tree:
+                own = min(1 << level, chunks - (number << level))
+                if not (is_settled and isinstance(tree, Mapped) and is_settled(tree.map, own)):
+                    found.add(number)
+            elif isinstance(tree, Fork):
+                stack += (tree.left, level - 1, 2 * number), (tree.right, level - 1, 2 * number + 1)
     return sorted(found)
 
 
@@ -60,12 +63,8 @@ class Region:
 
     def survey(self) -> tuple[int, dict[Map, int]]:
         """About how many nodes there are, and how many chunks of each map they point to."""
-        nodes, maps, chunks = -len(self.trees), dict[Map, int](), max(self._chunks, default=0)
-        for tip, level, index in trees.tips(self.trees):
-            nodes += 2
-            if isinstance(tip, Mapped):
-                maps[tip.map] = maps.get(tip.map, 0) + max(0, min(1 << level, chunks - (index << level)))
-        return nodes, maps
+        tips, maps = trees.survey(self.trees, max(self._chunks, default=0))
+        return 2 * tips - len(self.trees), maps
 
     def put(self, found: list[Rooted], packs: set[int]) -> None:
         """Swap the trees for equal ones that may use these packs too."""
@@ -114,6 +113,10 @@ class Regions:
             if not (maps := [map_ for map_ in region.unfold(loaded) if wanted(map_)]):
                 return region
 
+    def is_settled(self, map_: Map, chunks: int) -> bool:
+        """Whether a region of this many chunks, all in this map, has nothing to gain from being folded."""
+        return map_.chunks <= chunks and map_.place not in self._maps.worn
+
     def _is_due(self, nodes: int, maps: dict[Map, int]) -> bool:
         if any(map_.place in self._maps.worn for map_ in maps):
             return True
@@ -131,7 +134,7 @@ class Regions:
             return nodes + 1 if is_loose else 0
         region = await self._unfolded(index, number, lambda map_: True, list(maps))
         self._maps.worn -= {map_.place for map_ in maps}
-        if len(trees.tips(region.trees)) > ROW_NODES // 2:
+        if trees.survey(region.trees, 0)[0] > ROW_NODES // 2:
             region.fold(self._maps)
         return 0
 

@@ -10,7 +10,7 @@ point into the same block or map as before.
 A node's hash is always the proved one. In an incomplete copy, what lies beneath it may be older, or nothing.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
@@ -117,7 +117,7 @@ def descend(tree: Tree, top: int, level: int, index: int) -> Tree:
 
 def build(base: Tree, top: int, chunks: int, tiles: dict[Node, Tree | bytes]) -> Tree:
     """A tree that ends in these tiles. One that is only a hash keeps what `base`, of the same height, has there."""
-    return _trees.build(Fork, part, base, top, chunks, tiles)
+    return _trees.build(Fork, Mapped, part, base, top, chunks, tiles)
 
 
 def with_subtree(tree: Tree, top: int, level: int, index: int, subtree: Tree) -> Tree:
@@ -161,49 +161,41 @@ _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(_Flat).decode
 
 
-def encode(trees: list[Rooted]) -> tuple[bytes, int, Counter[int]]:
+def survey(trees: list[Rooted], chunks: int) -> tuple[int, dict[Map, int]]:
+    """How many tips there are, and how many of the first `chunks` they leave to each map."""
+    seen, maps, count = set[Tree](), dict[Map, int](), 0
+    for tree, top in trees:
+        count += _trees.survey(Fork, Mapped, seen, maps, chunks, tree, top)
+    return count, maps
+
+
+def encode(trees: list[Rooted]) -> tuple[bytes, int, dict[int, int]]:
     """The bytes, the number of nodes, and by pack the bytes that the trees use."""
     numbers: dict[Tree, int] = {None: 0}
     nodes: list[Any] = []
     maps: dict[Map, int] = {}
     records: list[Range] = []
-    used: Counter[int] = Counter()
+    used: dict[int, int] = defaultdict(int)
 
-    def add_fork(fork: Fork, left: int, right: int) -> int:
-        nodes.append((left, right, fork.hash))
-        return len(nodes)
-
-    def add_tip(found: Tip) -> int:
-        tip, level, _ = found
-        if isinstance(tip, Mapped):
-            nodes.append((tip.hash, maps.setdefault(tip.map, len(maps)), ~tip.tree))
-            return len(nodes)
-        nodes.append(
-            (tip.hash, tip.records, tip.leaves, tip.mirror) if tip.mirror else (tip.hash, tip.records, tip.leaves)
-        )
+    def at_block(tip: Block, level: int) -> tuple[Any, ...]:
         records.append((tip.records, RECORD_BYTES << level))
         if tip.leaves:
             used[tip.leaves >> OFFSET_BITS] += HASH_BYTES << level
             used[tip.mirror >> OFFSET_BITS] += HASH_BYTES << level
-        return len(nodes)
+        return (tip.hash, tip.records, tip.leaves, tip.mirror) if tip.mirror else (tip.hash, tip.records, tip.leaves)
 
-    tops = [(_trees.fold(Fork, numbers, add_tip, add_fork, tree, top), top) for tree, top in trees]
+    tops = [(_trees.flatten(Fork, Mapped, at_block, numbers, nodes, maps, tree, top), top) for tree, top in trees]
     # One version may have a block whole, and another a part of it.
     for place, length in joined(records, 0, 0) if len(trees) > 1 else records:
         used[place >> OFFSET_BITS] += length
     for map_ in maps:
-        used.update(map_.used)
-    del used[0]
-    return _encode(_Flat(tops, nodes, list(maps))), len(nodes), used
+        for pack, size in map_.used.items():
+            used[pack] += size
+    used.pop(0, None)
+    return _encode(_Flat(tops, nodes, list(maps))), len(nodes), dict(used)
 
 
 def decode(data: bytes | memoryview | msgspec.Raw) -> list[Rooted]:
     flat = _decode(data)
-    trees: list[Tree] = [None]
-    for node in flat.nodes:
-        first, second, third = node[:3]
-        if isinstance(first, int):
-            trees.append(Fork(third, trees[first], trees[second]))
-        else:
-            trees.append(Block(*node) if third >= 0 else Mapped(first, flat.maps[second], ~third))
+    trees = _trees.unflatten(Fork, Mapped, Block, flat.nodes, flat.maps)
     return [(trees[number], top) for number, top in flat.tops]

@@ -142,7 +142,7 @@ class Upkeep:
     async def _remove_dead_packs(self) -> None:
         """Only between checkpoints, when the live counts are those of the catalog on disk."""
         packs = self._parts.packs
-        for pack in [pack for pack in packs.all.values() if not pack.live and pack not in packs.filling.values()]:
+        for pack in [pack for pack in packs.unused if pack not in packs.filling.values()]:
             if not self._is_needed(pack):
                 await packs.remove(pack)
                 if self._cramped:
@@ -162,8 +162,7 @@ class Upkeep:
             self._tidy = False
         parts.files.expire(now)
         if not parts.files.dirty:
-            for pack in parts.packs.all.values():
-                pack.counted = pack.size
+            parts.packs.note_counted(parts.packs.sizes_to_count())
         saves, self._saves = parts.saves - self._saves, parts.saves
         if saves:
             self._last_save, self._tidy = now, False
