@@ -145,3 +145,17 @@ def test_a_root_needs_every_chunk_covered_and_every_node_used(nodes):
     """A node that the fold passed over would be data that nothing had checked."""
     with pytest.raises(Refusal, match="exactly once"):
         tree.root_of(nodes, b"x" * 32 * len(nodes), 4)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_noted_children_lead_from_the_root_to_every_proved_node_and_to_no_other(seed):
+    rng = random.Random(seed)
+    leaves = random_leaves(rng) or [EMPTY]
+    whole, top = {(0, at): leaf for at, leaf in enumerate(leaves)}, (tree.height(len(leaves)), 0)
+    root, chunk, children = tree.fold(whole, len(leaves)), rng.randrange(len(leaves)), {}
+    proved = {node: whole.get(node, EMPTY) for node in [(0, chunk), *tree.around([(chunk, 1)], len(leaves))]}
+    tree.fold(proved, len(leaves))
+    tree.note_children(children, proved)
+    found = tree.find(children, {top: root}, [*whole, (top[0] + 1, 0), (0, 1 << 70), (0, -1)])
+    assert proved.items() <= found.items() <= whole.items()
+    assert all(found[node] == EMPTY for node in found.keys() - proved.keys())

@@ -4,7 +4,7 @@ import asyncio
 
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.statements import Header
-from tenfold.protocol.wire.messages import Fetch, GetHashes, Propose, Report, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Done, Fetch, GetHashes, Propose, Report, Stored, Write
 from tests.simulation.world import simulated
 
 CHUNKS = 400
@@ -127,6 +127,40 @@ async def test_a_write_that_was_overtaken_brings_the_next_claim_back_with_it(wor
     await asyncio.sleep(100)
     assert await waited_for(world, file, lambda: file.write(50_010, b"again")) == [Write]
     assert await created.read(49_999, 17) == content[49_999:50_000] + b"firstrivalagain" + content[50_015:50_016]
+
+
+@simulated()
+async def test_frequent_saves_carry_a_claim_only_once_a_rival_has_been_met(world):
+    created, _, file = await elsewhere(world)
+
+    async def carries_claim(pause_s):
+        await asyncio.sleep(pause_s)
+        claims = []
+        listening = world.hold(Write, sources=[file.device], where=lambda write: claims.append(write.fallback))
+        await file.write(50_000, b"own")
+        listening.lift()
+        return any(claims)
+
+    await file.write(50_000, b"first")
+    assert [await carries_claim(pause_s) for pause_s in (0.5, 2, 0.5)] == [False, True, False]
+    await created.write(50_005, b"rival")
+    await file.write(50_000, b"meets")
+    assert [await carries_claim(pause_s) for pause_s in (0.5, 0)] == [True, False]
+
+
+@simulated()
+async def test_a_notice_reaches_all_ten_and_gets_replies_only_for_a_deletion(world):
+    _, _, file = await elsewhere(world)
+    await file.write(0, b"first")
+    await asyncio.sleep(1)
+    kinds = []
+    for way in "sources", "targets":
+        world.hold(Announce, Done, **{way: [file.device]}, where=lambda message: kinds.append(type(message)))
+    for call, replies in (lambda: file.write(0, b"second"), 0), (file.delete, 10):
+        kinds.clear()
+        await call()
+        await asyncio.sleep(1)
+        assert (kinds.count(Announce), kinds.count(Done)) == (10, replies)
 
 
 @simulated()

@@ -166,7 +166,8 @@ class Calls:
                 self._waking.pop(member, None)
                 member.tick(now)
         finally:
-            self._set_timer(min((member.wake_at for member in self._waking), default=math.inf))
+            next_at = min((member.wake_at for member in self._waking), default=math.inf)
+            self._set_timer(max(next_at, self._now() + _TIMER_SLACK_S))  # Or each of a round's ten would wake it.
 
     # ---- Streams ----
 
