@@ -1,5 +1,6 @@
 """The two ends of a session, as the rest of Tenfold sees them: numbered requests and their replies, in any order."""
 
+import asyncio
 import enum
 import math
 from collections.abc import Callable
@@ -64,6 +65,19 @@ class Request(Outgoing, eq=False, kw_only=True):
     def is_delayed(self) -> bool:
         """Whether a datagram that left now might overtake it."""
         return bool(self.unsent) or not self.weight
+
+    def answered(self) -> asyncio.Future[None]:
+        """Done once `on_reply` has been called."""
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        on_reply = self.on_reply
+
+        def take(reply: Message | None) -> None:
+            on_reply(reply)
+            if not future.done():
+                future.set_result(None)
+
+        self.on_reply = take
+        return future
 
     def start_again(self) -> None:
         """For a new session."""

@@ -30,6 +30,8 @@ class Outgoing(Struct, eq=False):
     unsent: int = 0
     """The units that wait for the uplink."""
     left_at: float = 0.0
+    yields_until: float = 0.0
+    """Until then a large message gets only what others leave of the line. Set it before the event loop's next turn."""
 
     @property
     def whole(self) -> int:

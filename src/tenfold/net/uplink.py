@@ -1,7 +1,7 @@
 """The one owner of a machine's uplink. Every message waits here, and not in the kernel or the router.
 
 So a small message can go ahead of large ones, and a sender can tell a slow server from its own backlog. Datagrams go
-first, in order. Streams then take turns with a few milliseconds each.
+first, in order. Streams then take turns with a few milliseconds each, except those whose next message gives way.
 """
 
 import asyncio
@@ -97,7 +97,7 @@ class Uplink:
         self._timer: asyncio.TimerHandle | None = None
         self._inward, self._outward = Cap(), Cap()
         self._capped_until = math.inf
-        """When the first stream that waits only for a cap may go on."""
+        """When the first stream may go on that waits for a cap, or for its turn, and that no echo will wake."""
         self._cap_timer: asyncio.TimerHandle | None = None
 
     def limit(self, bytes_s: float) -> None:
@@ -265,23 +265,27 @@ class Uplink:
 
     def _next_stream(self) -> Path | None:
         """A stream with nothing on its way comes first, and needs no room, so silent peers cannot hold it up."""
-        self._capped_until, found, flight_s = math.inf, None, _FLIGHT_S + self.pace.slack_s(self.now())
+        self._capped_until, now = math.inf, self.now()
+        found, found_until, flight_s = None, math.inf, _FLIGHT_S + self.pace.slack_s(now)
         for path in list(self._streams):
             if not (path.small or path.large):
                 del self._streams[path]
                 continue
-            if not path.small and (free_at := max(self._outward.free_at, path.cap.free_at)) > self.now():
+            if not path.small and (free_at := max(self._outward.free_at, path.cap.free_at)) > now:
                 self._capped_until = min(self._capped_until, free_at)
                 continue
+            yields_until = now if path.small else max(now, next(iter(path.large)).yields_until)
+            if not path.flights and yields_until == now:
+                return path
             least_s = path.owner.least_s if path.owner.least_s < math.inf else _FLIGHT_S
             window = min(self.pace.bytes_s * (least_s + flight_s), self.pace.proved_bytes)
             has_room = path.flying_bytes < min(window, _MOST_FLIGHT_BYTES)
-            if not path.flights:
-                return path
-            if has_room and (least_s < NEAR_S or self._total - self._passed < window):
-                found = found or path
-            else:
-                self._held_back_at = self.now()
+            if not (has_room and (least_s < NEAR_S or self._total - self._passed < window)):
+                self._held_back_at = now
+                if not path.flights:
+                    self._capped_until = min(self._capped_until, yields_until)
+            elif yields_until < found_until:
+                found, found_until = path, yields_until
         return found
 
     def _send_piece(self, path: Path, message: Outgoing, most_units: int, now: float, *, last: bool) -> None:

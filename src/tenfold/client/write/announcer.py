@@ -109,7 +109,10 @@ class Announcer:
     async def close(self) -> None:
         """Wait a little for what is under way. A holder that still misses a version fetches it from the others."""
         if self._stragglers:
-            await asyncio.wait(list(self._stragglers), timeout=CLOSING_S / 4 + max(self._stragglers.values()) / 4)
+            took_s = max(self._stragglers.values())
+            await asyncio.wait(
+                list(self._stragglers), timeout=CLOSING_S / 4 + max(took_s / 4, min(took_s / 2, CLOSING_S))
+            )
             abandon(list(self._stragglers))
         for timer in self._timers.values():
             timer.cancel()

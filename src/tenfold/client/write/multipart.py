@@ -3,7 +3,6 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from functools import partial
 
 from tenfold.base.waiting import abandon
 from tenfold.client.cache.contents import Contents
@@ -15,14 +14,23 @@ from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, TOTAL_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.tree import Node
+from tenfold.peers import timing
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, Done, Message, Part, Refused, Resumed
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, Done, Look, Message, Part, Refused, Report, Resumed
 
 _PARTS_IN_FLIGHT = 4
 _LEAST_PART_CHUNKS = 32
 """What a smaller part counts as."""
 _PART_WAIT_S = 0.25
+_TIMEOUTS = 6
+"""How long a part or a commit may take."""
+_MOST_RESTARTS = 2
+_RESTART_S = 8.0
+"""A holder that is away for longer is being replaced."""
+
+_Report = Callable[[int, int], None]
+"""Hears how many chunks of a share have arrived."""
 
 
 def upload_of(peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> Upload:
@@ -58,28 +66,57 @@ class MultipartUpload(Upload):
             base, base_header = self._base_for(key)
             delivery.expect(key)
             commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes, base_header)
-            delivery.tasks.append(asyncio.create_task(self._send_parts(delivery, key, commit, report)))
+            delivery.tasks.append(asyncio.create_task(self._send_share(delivery, key, commit, report)))
         delivery.silence_s = 3 * self._peers.timeout_s
 
-    def _reporter(self, progress: Progress | None) -> Callable[[int, int], None]:
+    def _reporter(self, progress: Progress | None) -> _Report:
         """Progress is that of the seventh fastest server."""
         total = sum(count for _, _, count in self._parts) * CHUNK_BYTES
         done = [0] * TOTAL_SHARES
 
         def report(share: int, count: int) -> None:
-            done[share] += count * CHUNK_BYTES
+            done[share] = max(done[share], count * CHUNK_BYTES)
             if progress and sorted(done)[-WRITE_QUORUM] == done[share]:
                 progress(done[share], total)
 
         return report
 
-    async def _send_parts(
-        self, delivery: Delivery, key: bytes, commit: Commit, report: Callable[[int, int], None]
-    ) -> None:
+    async def _send_share(self, delivery: Delivery, key: bytes, commit: Commit, report: _Report) -> None:
+        """A holder that restarts loses its parts. It gets them again, or the others would need all theirs again too."""
+        reply: Message | None = None
+        try:
+            for _ in range(_MOST_RESTARTS + 1):
+                reply = await self._send_parts(delivery, key, commit, report)
+                if isinstance(reply, Done):
+                    check, reply = None if delivery.complete else self.draft.after_upload, None
+                    if check and not await check():
+                        return
+                    reply = await self._peers.link(key).ask(
+                        commit, _TIMEOUTS * self._peers.timeout_s, about=delivery.index
+                    )
+                elif not isinstance(reply, Refused):
+                    reply = None
+                if not await self._has_restarted(delivery, key, reply):
+                    return
+        finally:
+            delivery.receive(key, reply)
+
+    async def _has_restarted(self, delivery: Delivery, key: bytes, reply: Message | None) -> bool:
+        if reply:
+            return not delivery.complete and isinstance(reply, Refused) and reply.reason == Reason.INCOMPLETE
+        now, look = self._peers.host.now, Look(delivery.holders.stamp, delivery.index)
+        deadline = now() + min(_RESTART_S, timing.outage_s(delivery.elapsed_s()))
+        while now() < deadline and not delivery.complete and any(other == key for other, _ in self._delivered):
+            await asyncio.sleep(_RESTART_S / 16)
+            if isinstance(await self._peers.ask(key, look, deadline - now()), Report):
+                return not delivery.complete
+        return False
+
+    async def _send_parts(self, delivery: Delivery, key: bytes, commit: Commit, report: _Report) -> Message | None:
         now = self._peers.host.now
         in_flight: deque[tuple[int, asyncio.Task[Message | None]]] = deque()
         parts = deque(self._parts)
-        window = 1
+        window, done_chunks = 1, 0
         reply: Message | None = Done()
         try:
             while isinstance(reply, Done) and (parts or in_flight):
@@ -98,26 +135,17 @@ class MultipartUpload(Upload):
                     self._delivered.update((key, slot) for first, slot, _ in parts if first in staged)
                 if isinstance(reply, Done):
                     delivery.progressed_at = now()
-                    report(commit.share, count)
-            check = None if delivery.complete else self.draft.after_upload
-            if isinstance(reply, Done) and check and not await check():
-                reply = None
-        except BaseException:
-            delivery.receive(key, None)
-            raise
+                    report(commit.share, done_chunks := done_chunks + count)
         finally:
             abandon(task for _, task in in_flight)
-        if isinstance(reply, Done):
-            self._peers.link(key).send(commit, partial(delivery.receive, key), about=delivery.index)
-        else:
-            delivery.receive(key, reply if isinstance(reply, Refused) else None)
+        return reply
 
     async def _send_part(
         self, index: bytes, key: bytes, commit: Commit, first: int, slot: int, count: int
     ) -> Message | None:
         link, spool = self._peers.link(key), self.draft.spool
         proof = b"".join([self._tiling[node] for node in tree.around([(first, count)], self._chunks)])
-        timeout_s = 6 * self._peers.timeout_s
+        timeout_s = _TIMEOUTS * self._peers.timeout_s
         if (key, slot) in self._delivered:
             reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s, about=index)
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:

@@ -16,6 +16,7 @@ from tenfold.format.refusal import Refusal
 from tenfold.format.statements import Claim, Header
 from tenfold.format.tree import Node, Span
 from tenfold.format.validate import Change
+from tenfold.net.pieces import MAX_DATAGRAM_MESSAGE_BYTES
 from tenfold.peers import timing
 from tenfold.peers.fetch import Fetcher, compute
 from tenfold.peers.peers import Peers
@@ -28,6 +29,8 @@ from tenfold.protocol.wire.messages import Message, Propose, Refused, Stored, Wr
 
 _AWAITED = WRITE_QUORUM + 1
 """In the slowest saves one of the nearest seven has lost a packet, so the eighth decides."""
+_MOST_YIELDING_S = 2.0
+"""A longer upload goes to all ten together, or a command that ends would leave three holders to fetch much of it."""
 
 
 class Delivery(Round):
@@ -43,7 +46,8 @@ class Delivery(Round):
         self.fallback: Round | None = None
         """A claim that goes along, for the servers at which a rival has come first."""
         self.proposal: Propose | None = None
-        self.tasks: list[asyncio.Task[None]] = []
+        self.tasks: list[asyncio.Future[None]] = []
+        """What may still be sending when the version is saved."""
         self.progressed_at = self.started_at
         self.silence_s = LATE_S
         """How long it may go without progress."""
@@ -116,6 +120,13 @@ class Delivery(Round):
         shares = sorted(range(len(servers)), key=distances_s.__getitem__)
         nearest = list(zip(shares, map(servers.__getitem__, shares), strict=True))
         return nearest[:_AWAITED][::-1] + nearest[_AWAITED:]
+
+    def yields_until(self, order: list[tuple[int, bytes]], share_bytes: int) -> dict[int, float]:
+        """For a large change, the three slowest holders' shares, and until when each leaves the line to the others."""
+        share_s, now = 1.25 * share_bytes / self.peers.host.uplink.pace.bytes_s, self.peers.host.now()
+        share_s = min(share_s, _MOST_YIELDING_S / TOTAL_SHARES)
+        spares = order[0], *order[_AWAITED:]
+        return {share: now + LATE_S / 20 + ahead * share_s for ahead, (share, _) in enumerate(spares, WRITE_QUORUM)}
 
 
 def wire_bytes(chunks: int) -> int:
@@ -211,10 +222,15 @@ class SmallUpload(Upload):
         runs = [zip(repeat(first), chunks.all_records(coded)) for first, coded in self._coded]
         shares = list(map(list, zip(*runs, strict=True))) or [[]] * TOTAL_SHARES
         receive, links = delivery.receive_with_report if proposal else delivery.receive, delivery.expect_all()
-        for share, key in delivery.order():
+        sent, order = {}, delivery.order()
+        for share, key in order:
             base, lacked = self._base_for(key)
             write = Write(stamp, header, base, share, shares[share], self._holes, self._hashes, more, lacked, proposal)
-            links[share].send(messages.encode(write), partial(receive, key), about=index)
+            sent[share] = links[share].send(messages.encode(write), partial(receive, key), about=index)
+        if (share_bytes := len(sent[0].body)) > MAX_DATAGRAM_MESSAGE_BYTES:
+            for share, until in delivery.yields_until(order, share_bytes).items():
+                sent[share].yields_until = until
+                delivery.tasks.append(sent[share].answered())
 
     async def _base_hashes(self, nodes: list[Node], spans: list[Span]) -> dict[Node, bytes]:
         """Fetch what the edit needs of its base, chunks and hashes, in one round trip."""
