@@ -183,7 +183,13 @@ class Link:
             self.send(body, ignore, about=about)
 
     async def ask(
-        self, request: Message | bytes, timeout_s: float, *, patient: bool = False, about: bytes = b""
+        self,
+        request: Message | bytes,
+        timeout_s: float,
+        *,
+        patient: bool = False,
+        about: bytes = b"",
+        yields_until: float = 0.0,
     ) -> Message | None:
         """The reply, or None if the session fails or the time runs out. That runs from when the request has left."""
         loop = asyncio.get_running_loop()
@@ -200,7 +206,7 @@ class Link:
                 settle(None)
 
         asked = self.send(request, settle, patient=patient, about=about)
-        timers = [loop.call_later(timeout_s, expire)]
+        asked.yields_until, timers = yields_until, [loop.call_later(timeout_s, expire)]
         try:
             return await future
         finally:

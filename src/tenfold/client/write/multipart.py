@@ -45,6 +45,7 @@ class MultipartUpload(Upload):
     def __init__(self, peers: Peers, draft: Draft, contents: Contents, delivered: set[tuple[bytes, int]]) -> None:
         super().__init__(peers, draft, contents)
         self._delivered = delivered
+        self._yields_until: dict[int, float] = {}
         self._parts: list[tuple[int, int, int]] = []
 
     async def seal(self) -> None:
@@ -62,7 +63,9 @@ class MultipartUpload(Upload):
 
     def send(self, delivery: Delivery, progress: Progress | None, *, more: bool) -> None:
         holders, report = delivery.holders, self._reporter(progress)
-        for share, key in delivery.order():
+        order = delivery.order()
+        self._yields_until = delivery.yields_until(order, self.wire_bytes // TOTAL_SHARES)
+        for share, key in order:
             base, base_header = self._base_for(key)
             delivery.expect(key)
             commit = Commit(holders.stamp, delivery.header.raw, base, share, self._holes, base_header)
@@ -151,7 +154,11 @@ class MultipartUpload(Upload):
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
                 return reply
         records = await spool.records(slot, count, commit.share)
-        reply = await link.ask(Part(commit.header, commit.share, first, records, proof), timeout_s, about=index)
+        part, yields_until = (
+            Part(commit.header, commit.share, first, records, proof),
+            self._yields_until.get(commit.share, 0.0),
+        )
+        reply = await link.ask(part, timeout_s, about=index, yields_until=yields_until)
         if isinstance(reply, Done):
             self._delivered.add((key, slot))
         return reply
