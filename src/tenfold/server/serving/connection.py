@@ -231,7 +231,11 @@ class Connection:
                 await everyone.gate.opened.wait()
             reply = await handler(self, request)
             if kind in _FILE_REPORTED and (type(reply) is not Refused or reply.report):
-                await everyone.store.durable(_FILE_REPORTED[kind](request))
+                index = _FILE_REPORTED[kind](request)
+                if kind is not messages.Look:  # That has changed nothing, and seldom waits.
+                    self._count(1, held_bytes)
+                    return everyone.store.when_durable(index, partial(self._on_durable, number, reply, held_bytes))
+                await everyone.store.durable(index)
         except Refusal as refusal:
             reply = Refused(refusal.reason, refusal.detail, missing=refusal.missing)
         except NoDescriptorsError as error:
@@ -246,6 +250,10 @@ class Connection:
             log.exception("a request failed")
             reply = Refused(Reason.FAILED)
         self._reply(number, reply)
+
+    def _on_durable(self, number: int, reply: Message, held_bytes: int, error: StoreError | None) -> None:
+        self._count(-1, held_bytes)
+        self._reply(number, Refused(Reason.FAILED) if error else reply)
 
     def _reply(self, number: int, reply: Message) -> None:
         if not number:

@@ -55,9 +55,10 @@ class Turns:
             raise Refusal(Reason.BUSY, "too many devices are waiting to edit this file")
         self._remove(line, claim.session)
         line.waiting[claim.session] = ticket
-        ticket.timer = loop.call_later(WAIT_S, self.end, claim.index, claim.session)
         peer.when_closed[claim.index, claim.session] = lambda: self.end(claim.index, claim.session)
         self._call_next(claim.index, line)
+        if line.current is not ticket:
+            ticket.timer = loop.call_later(WAIT_S, self.end, claim.index, claim.session)
         return await ticket.called
 
     def is_contended(self, index: bytes, session: bytes) -> bool:
