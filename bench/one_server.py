@@ -14,6 +14,7 @@ import random
 import signal
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import localgrid
 from figures import summary
@@ -36,9 +37,11 @@ async def record(home: str, caps: list[str], key: bytes, options: argparse.Names
     writes = []
 
     def keep(request, on_reply, **_):
-        if isinstance(request, messages.Write):
-            writes.append(messages.encode(request))
+        body = request if isinstance(request, bytes) else messages.encode(request)
+        if isinstance(messages.decode_request(body), messages.Write):
+            writes.append(body)
         asyncio.get_running_loop().call_soon(on_reply, None)
+        return SimpleNamespace(number=1)
 
     async with tenfold.connect(home) as grid:
         grid.peers.link(key).send = keep
