@@ -2,6 +2,8 @@
 
 The servers of one grid are restarted from the given source folders, in turn, and so all builds get the same requests
 at the same moments. Each folder needs its native modules built. Name the oldest first: it makes the grid.
+
+There is no saturated load: on a shared core the slower build gets larger batches, which hides its slowness.
 """
 
 import argparse
@@ -25,7 +27,7 @@ from tenfold.grid import processes
 from tenfold.grid.layout import Layout
 from tenfold.protocol.wire.messages import Look, Report
 
-CHUNKS, FILES = 4096, 16
+CHUNKS, FILES, RATE = 4096, 16, 33
 SERVE = (
     "import sys, pathlib, tenfold.server.run as r; r.run_server(pathlib.Path(sys.argv[1]), lambda: print(flush=True))"
 )
@@ -40,7 +42,7 @@ def used_us(pids):
 
 
 async def measure(layout, pids, options):
-    cores, places = sorted(os.sched_getaffinity(0)), random.sample(range(CHUNKS), bare.PLACES)
+    places = random.sample(range(CHUNKS), bare.PLACES)
     async with tenfold.connect(layout["home"]) as grid:
         files = [await grid.create(os.urandom(CHUNK * CHUNKS)) for _ in range(FILES)]
         links = [grid.peers.link(bytes.fromhex(server["id"])) for server in layout["servers"]]
@@ -56,14 +58,13 @@ async def measure(layout, pids, options):
 
         await load(save, FILES, 4 * FILES * bare.PLACES, 0)
         await asyncio.sleep(options.settle)
-        for row, operate, rate in ("paced save", save, 33), ("paced read", read, 33), ("saturated save", save, 0):
-            bare.pin(pids, cores, crowded=not rate)
-            await load(operate, FILES, 66, rate)
-            before, count = used_us(pids), round(options.seconds * (rate or 200))
-            await load(operate, FILES, count, rate)
+        for row, operate in ("save", save), ("read", read):
+            await load(operate, FILES, 2 * RATE, RATE)
+            before, count = used_us(pids), round(options.seconds * RATE)
+            await load(operate, FILES, count, RATE)
             each = [(now - then) / count for now, then in zip(used_us(pids), before, strict=True)]
             builds = len(options.sources)
-            print(f"{row:16}", *(f"{statistics.mean(each[at::builds]):7.0f}" for at in range(builds)), "µs", flush=True)
+            print(f"{row:6}", *(f"{statistics.mean(each[at::builds]):7.0f}" for at in range(builds)), "µs", flush=True)
 
 
 def main():

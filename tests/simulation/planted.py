@@ -66,7 +66,9 @@ BUGS = {
     "read-from-three": together(swap("protocol.file.reading.READ_QUORUM", 3), _NO_POLL),
     "read-from-first-four": swap("peers.survey.Survey.expects_more", _expects_only_four),
     "no-record-of-grants": swap("protocol.file.grants.noted", nothing),
-    "acknowledge-before-fsync": swap("store.store.Store.durable", agree),
+    "acknowledge-before-fsync": together(
+        swap("store.store.Store.durable", agree), swap("store.store.Store.when_durable", lambda _, __, then: then(None))
+    ),
     "prune-early": edit(
         "protocol.file.accept.pruned",
         "c.header.version >= floor or not _replaces(saved.get(c.share), c)",
