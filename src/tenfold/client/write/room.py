@@ -35,12 +35,12 @@ class Room:
         """A refused first version may yet take effect, but is safe to repeat."""
 
         def in_order(draft: Draft) -> Awaitable[object]:
-            if self._making and not edit.itself:
+            if self._making and not itself:
                 raise _Behind
             return apply(draft)
 
         turn = self._turn = self._turn + 1
-        apply, edit.apply = edit.apply, in_order
+        apply, itself, edit.apply = edit.apply, edit.itself, in_order
         while True:
             self._sent.add(edit)
             try:
