@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Sequence
-from functools import cached_property, partial
+from functools import cached_property
 
 import msgspec
 
@@ -15,7 +15,6 @@ from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header, Notice
 from tenfold.format.tree import Node, Span
 from tenfold.peers.diff import Side
-from tenfold.peers.fetch import compute
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file import accept, deletion
 from tenfold.protocol.file.state import Copy, FileState
@@ -176,8 +175,7 @@ class Shares:
         self.check_present(copy, first, count)
         try:
             records, proof = await rot.read(self.store, copy, first, count)
-            check = partial(validate.check_records, header, copy.share, first, records, proof)
-            await compute(self.peers.host, count, check)
+            validate.check_records(header, copy.share, first, records, proof)
         except KeyError:
             raise _dropped() from None
         except (Refusal, DamagedError):

@@ -1,7 +1,6 @@
 """A share that is too large for one message, while its parts arrive. Nothing unproved reaches the disk."""
 
 from collections.abc import Sequence
-from functools import partial
 from typing import NamedTuple
 
 from tenfold.format import tree, validate
@@ -9,7 +8,7 @@ from tenfold.format.chunks import RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Header
 from tenfold.format.tree import Node, Span
-from tenfold.peers.fetch import Fetcher, compute
+from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError
 from tenfold.protocol.file.state import Copy
 from tenfold.server.serving.shares import Shares
@@ -42,9 +41,8 @@ class Staging:
 
     async def add(self, first: int, records: bytes, proof: bytes) -> None:
         header = self.header
-        check = partial(validate.check_records, header, self.share, first, records, proof)
         count = len(records) // RECORD_BYTES
-        leaves, nodes = await compute(self._shares.peers.host, count, check)
+        leaves, nodes = validate.check_records(header, self.share, first, records, proof)
         part = StagedPart(nodes, await self._shares.store.stage(first, records, leaves))
         self._drop(first)
         self.parts[first] = part
