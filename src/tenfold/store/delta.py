@@ -55,7 +55,7 @@ class Run(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Extent(msgspec.Struct, frozen=True, eq=False, gc=False):
-    """Consecutive chunks that `Store.stage` has put on disk."""
+    """Consecutive chunks that `Store.stage` has put in a pack."""
 
     first: int
     count: int

@@ -149,6 +149,11 @@ class Packs:
             self.unused[self.all[number]] = None
         return self.all[number]
 
+    def is_behind(self, pack: Pack) -> bool:
+        """Whether an upload should wait for its parts to be written. Several share each turn at the disk."""
+        is_flushing = pack.lock and pack.lock.locked()
+        return self.buffered_bytes > BUFFER_BYTES // 2 or (pack.size - pack.written >= JOB_BYTES and not is_flushing)
+
     async def flush(self, pack: Pack, *, sync: bool = False, patient: bool = True) -> None:
         """Write out what has been appended so far. Unless `patient`, a full disk raises DiskFullError."""
         volume, end = self._volume, pack.size

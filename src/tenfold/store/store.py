@@ -223,7 +223,7 @@ class Store:
             await self._parts.checkpoints.reach(checkpoint)
 
     async def stage(self, first: int, records: bytes, leaves: bytes) -> Extent:
-        """Put chunks on disk ahead of the saves that use them. They can be used until `release`."""
+        """Put chunks in a pack ahead of the saves that use them. They can be used until `release`."""
         self._volume.check()
         parts, run = self._parts, Run(first, records, leaves)
         run.check(MAX_CHUNKS)
@@ -240,7 +240,8 @@ class Store:
         extent = Extent(first, run.count, blocks, pack.number, pack.size)
         parts.staged[extent] = None
         try:
-            await self._flush(pack, sync=False)
+            if parts.packs.is_behind(pack):
+                await self._flush(pack, sync=False)
         except BaseException:
             self.release([extent])
             raise
