@@ -263,6 +263,8 @@ async def steady(store: Store, args: argparse.Namespace) -> Figures:
     """An open loop over 500 files with skewed popularity. --pause leaves time to slow the disk after the upload."""
     files = popular(await uploaded(store, mixed_sizes(500)))
     await asyncio.sleep(args.pause)
+    if args.grown:
+        await closed_loop(store, (files.items[0].edit(4) for _ in range(20_000)), 32)
     if args.cold:
         drop_cache(args.dir)
     waits, lags = [], []
@@ -425,6 +427,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=400, help="steady: saves a second")
     parser.add_argument("--seconds", type=float, default=60, help="steady: for how long")
     parser.add_argument("--pause", type=float, default=5, help="steady: seconds between the upload and the saves")
+    parser.add_argument("--grown", action="store_true", help="steady: first bring the log to its full size")
     parser.add_argument("--cold", action="store_true", help="steady: empty the page cache first")
     parser.add_argument("--chunks", type=int, help="steady, day: the size of every edit; default mixed")
     parser.add_argument("--edits", type=int, default=300_000, help="day: how many")

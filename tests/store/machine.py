@@ -185,6 +185,9 @@ async def check_live_bytes(store):
         for tip, level, _ in trees.tips(rooted):
             found.update(tip.ranges(level) if isinstance(tip, trees.Block) else ())
     assert counted == {pack.number: pack.live for pack in parts.packs.all.values() if pack.live}
+    packs = parts.packs.all.values()
+    assert (parts.packs.live_bytes, parts.packs.dead_bytes) == (counted.total(), sum(max(0, p.dead) for p in packs))
+    assert parts.packs.unused.keys() == {pack for pack in packs if not pack.live}
     needed = Counter()
     for place, length in joined(found, 0, 0):
         needed[place >> OFFSET_BITS] += length

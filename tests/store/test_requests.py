@@ -312,6 +312,23 @@ def test_a_large_save_needs_no_checkpoint_and_outlasts_a_power_cut():
     simulate(scenario)
 
 
+def test_a_meta_value_reaches_the_disk_and_leaves_nothing_running():
+    async def put(store):
+        store.put_meta(b"key", b"value")
+
+    async def scenario(machine):
+        store, _ = await cold_store(machine, chunks=20)
+        await asyncio.sleep(30)
+        machine.drive.counts.clear()
+        await machine.run(put(store))
+        await asyncio.sleep(4)
+        assert machine.drive.counts["sync"] == 1 and not store._volume.tasks
+        machine.cut_power()
+        assert (await machine.start()).get_meta(b"key") == b"value"
+
+    simulate(scenario)
+
+
 def test_a_lazy_change_causes_no_sync_and_is_not_waited_for_but_does_reach_the_disk():
     async def work(store, file, drive):
         state = await store.load(file.index)

@@ -316,6 +316,43 @@ static PyObject *locate(PyObject *module, PyObject *args) {
     return found;
 }
 
+/* Hashes the leaves of a node, and notes each largest node outside the span. `leaves` is NULL for a hole. */
+static void hashed_beside(Locating *l, u8 *out, const u8 *leaves, int level, long long start, int is_noted) {
+    int is_after = start >= l->stop, is_outside = is_after || start + (1LL << level) <= l->first;
+    int is_inside = start >= l->first && start + (1LL << level) <= l->stop;
+    u8 pair[2 * HASH];
+    if (!leaves && (is_outside || is_inside)) {
+        memset(out, 0, HASH);
+    } else if (!level) {
+        memcpy(out, leaves, HASH);
+    } else {
+        const u8 *right = leaves ? leaves + ((size_t)HASH << (level - 1)) : NULL;
+        hashed_beside(l, pair, leaves, level - 1, start, is_outside);
+        hashed_beside(l, pair + HASH, right, level - 1, start + (1LL << (level - 1)), is_outside);
+        parent(out, pair);
+    }
+    if (is_outside && !is_noted && start < l->chunks) {
+        memcpy(l->beside[is_after] + l->lengths[is_after], out, HASH);
+        l->lengths[is_after] += HASH;
+    }
+}
+
+static PyObject *beside(PyObject *module, PyObject *args) {
+    Locating l;
+    const u8 *leaves;
+    Py_ssize_t length;
+    long long start, end;
+    u8 top[HASH];
+    if (!PyArg_ParseTuple(args, "y#LLLLL", &leaves, &length, &start, &end, &l.first, &l.stop, &l.chunks)) return NULL;
+    int level = start >= 0 && end > start ? __builtin_ctzll(end - start) : -1;
+    if (!check_level(level)) return NULL;
+    if (l.first >= l.stop || end - start != 1LL << level || (length && length != (long long)HASH << level))
+        return PyErr_Format(PyExc_ValueError, "those are not the leaves of a node");
+    l.lengths[0] = l.lengths[1] = 0;
+    hashed_beside(&l, top, length ? leaves : NULL, level, start, 0);
+    return Py_BuildValue("y#y#y#", top, (Py_ssize_t)HASH, l.beside[0], l.lengths[0], l.beside[1], l.lengths[1]);
+}
+
 static PyMethodDef methods[] = {
     {"build", build, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
@@ -323,6 +360,7 @@ static PyMethodDef methods[] = {
     {"unflatten", unflatten, METH_VARARGS, NULL},
     {"survey", survey, METH_VARARGS, NULL},
     {"locate", locate, METH_VARARGS, NULL},
+    {"beside", beside, METH_VARARGS, NULL},
     {NULL},
 };
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_trees", NULL, -1, methods};

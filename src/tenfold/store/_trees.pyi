@@ -67,3 +67,6 @@ def locate(
 
     Nodes from `chunks` on are left out of those hashes.
     """
+
+def beside(leaves: bytes, start: int, end: int, first: int, stop: int, chunks: int, /) -> tuple[bytes, bytes, bytes]:
+    """The same inside a tip, from its leaves, of which a hole has none: its hash, and those on either side."""

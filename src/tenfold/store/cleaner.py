@@ -6,7 +6,7 @@ from functools import partial
 
 from tenfold.store.checkpoint import LAST_INDEX
 from tenfold.store.graves import Burial
-from tenfold.store.packs import MIN_PACK_BYTES, Pack
+from tenfold.store.packs import LEAST_WASTE, MIN_PACK_BYTES, Pack
 from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
 
@@ -24,28 +24,24 @@ BURIED_AT_ONCE = 8192
 PLOTS_AT_ONCE = 32
 
 
-def dead_bytes(parts: Parts) -> int:
-    return sum(max(0, pack.dead) for pack in parts.packs.all.values())
-
-
 def choose(parts: Parts, *, idle: bool = False, busy: bool = False, cramped: bool = False) -> list[Pack]:
     """Packs worth emptying, deadest first. Waiting makes that cheaper, so a busy store is the least eager."""
     packs = parts.packs
-    dead = dead_bytes(parts)
+    dead = packs.dead_bytes
     tight = parts.free_bytes < dead
     if busy and not tight and dead < BUSY_SLACK_BYTES + packs.size // 4:
         return []
-    fraction = 1 / 32 if cramped else 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
+    fraction = LEAST_WASTE if cramped else 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
     staging = {extent.pack for extent in parts.staged}
     chosen = [
         pack
-        for pack in packs.all.values()
+        for pack in packs.wasteful
         if pack.dead > max(0 if cramped else MIN_DEAD_BYTES, pack.size * fraction)
         and pack.number not in staging
         and pack.logged_for <= parts.files.written
         and (pack.live or pack in packs.filling.values())
     ]
-    return sorted(chosen, key=lambda pack: pack.live / pack.size)
+    return sorted(chosen, key=lambda pack: (pack.live / pack.size, pack.number))
 
 
 async def clean(parts: Parts, chosen: list[Pack], *, idle: bool) -> bool:

@@ -18,6 +18,8 @@ MIN_PACK_BYTES = 2 << 20
 MAX_PACK_BYTES = 128 << 20
 PACKS = 32
 """Between those limits, a pack takes this part of the store."""
+LEAST_WASTE = 1 / 32
+"""A pack of which less is dead is never emptied."""
 BUFFER_BYTES = 8 << 20
 SYNC_BYTES = 16 << 20
 NEARBY_BYTES = 64 << 10
@@ -91,8 +93,12 @@ class Packs:
         self._cached = volume.disk.read_cached
         numbers = [int(match[1], 16) for name in names if (match := PACK_NAME.fullmatch(name))]
         self.all = {number: Pack(number, volume.size(name_of(number))) for number in numbers}
+        # A full disk has too many packs to look at each for these.
         self.unused = dict.fromkeys(self.all.values())
-        """Those with nothing live. A full disk has too many packs to look at each for that."""
+        """Those with nothing live."""
+        self.wasteful = dict(self.unused)
+        """Those that may be worth emptying."""
+        self.live_bytes, self.dead_bytes = 0, sum(pack.dead for pack in self.unused)
         self.filling: dict[bool, Pack] = {}
         """The packs that are being appended to. What the cleaner moves has its own, since uploads hold on to theirs."""
         self._last_number = max(self.all, default=0)
@@ -130,8 +136,7 @@ class Packs:
     def count(self, used: Mapping[int, int], sign: int) -> None:
         for number, size in used.items():
             pack = self.all.get(number) or self.named(number)
-            pack.live += sign * size
-            self.unused.pop(pack, None) if pack.live else self.unused.setdefault(pack)
+            self._recount(pack, pack.live + sign * size, pack.counted)
 
     def sizes_to_count(self) -> dict[Pack, int]:
         return {pack: pack.size for pack in self.uncounted}
@@ -139,9 +144,17 @@ class Packs:
     def note_counted(self, sizes: Mapping[Pack, int]) -> None:
         """Whatever was live in that much of each pack is now in its `live`."""
         for pack, size in sizes.items():
-            pack.counted = size
             if size == pack.size:
                 self.uncounted.pop(pack, None)
+            if pack.number in self.all:
+                self._recount(pack, pack.live, size)
+
+    def _recount(self, pack: Pack, live: int, counted: int) -> None:
+        self.live_bytes += live - pack.live
+        self.dead_bytes += max(0, counted - live) - max(0, pack.dead)
+        pack.live, pack.counted = live, counted
+        self.unused.pop(pack, None) if live else self.unused.setdefault(pack)
+        self.wasteful.setdefault(pack) if counted - live > counted * LEAST_WASTE else self.wasteful.pop(pack, None)
 
     def named(self, number: int) -> Pack:
         if number not in self.all:  # Its file is gone, and all that it held reads as zeros.
@@ -198,6 +211,7 @@ class Packs:
         await self._volume.breathe()
 
     async def remove(self, pack: Pack) -> None:
+        self._recount(pack, 0, 0)
         del self.all[pack.number], self.unused[pack]
         self.removals += 1
         async with pack.lock or asyncio.Lock():

@@ -205,10 +205,10 @@ class Parts:
     def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
         files, now = self.files, self.volume.now()
         made = self._derive(file, state, delta) if delta else None
+        if not files.dirty:
+            self.dirty_since = now  # After a quiet time, a file's holders must not all find a checkpoint overdue.
         if file.changed_in != files.next_checkpoint:
-            self._changed(2 * max(size, file.size - FILE_BYTES))
-        elif self.dirty_since is None:
-            self.dirty_since = now
+            self.dirty_bytes += 2 * max(size, file.size - FILE_BYTES)
         if len(state.copies) < len(file.state.copies):
             self.freed_bytes += max(0, _chunks(file.state) - _chunks(state)) * RECORD_BYTES
         files.change(file, number, state, made, now)

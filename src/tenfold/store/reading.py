@@ -4,7 +4,7 @@ import itertools
 
 from tenfold.format import chunks as coding
 from tenfold.format.chunks import HASH_BYTES, RECORD_BYTES
-from tenfold.format.tree import EMPTY, Node, Span, cover, cover_hashes, height, span_of
+from tenfold.format.tree import EMPTY, Node, Span, cover_hashes, height, span_of
 from tenfold.store import _trees
 from tenfold.store.errors import DamagedError
 from tenfold.store.maps import Loaded, Maps, beneath
@@ -80,16 +80,11 @@ class Reading:
                 leaf_ranges.append((block.leaves, (end - start) * HASH_BYTES) if block else (0, 0))
         views = await self._packs.read_all(pieces + leaf_ranges)
         for (block, start, end), stored in zip(edges, views[len(pieces) :], strict=True):
-            leaves = bytes(stored)
-            if block and _top(leaves) != block.hash:
+            top, left, right = _trees.beside(bytes(stored), start, end, first, stop, chunks)
+            if block and top != block.hash:
                 leaves = await self._mended(block, start, end - start)
-            inside = cover_hashes(start, leaves[: max(0, first - start) * HASH_BYTES])
-            inside |= cover_hashes(stop, leaves[(stop - start) * HASH_BYTES :])
-            for node in cover(start, first - start):
-                before += inside.get(node, EMPTY)
-            for level, index in reversed(cover(stop, end - stop)):
-                if index << level < chunks:
-                    after = inside.get((level, index), EMPTY) + after
+                _, left, right = _trees.beside(leaves, start, end, first, stop, chunks)
+            before, after = before + left, right + after
         return b"".join(views[: len(pieces)]).ljust(count * RECORD_BYTES, b"\0"), before + after
 
     async def hashes(self, nodes: list[Node]) -> list[bytes]:

@@ -116,8 +116,9 @@ class Upkeep:
         return now - parts.dirty_since >= (IDLE_S if short_of_room else self._checkpoint_s)
 
     def _waiting(self) -> bool:
+        """Meta values that are in the log can wait for whatever wakes it next."""
         parts = self._parts
-        changed = parts.dirty_since is not None or parts.files.dirty or parts.catalog.copied is not None
+        changed = parts.files.dirty or parts.catalog.copied is not None or parts.log.newest > parts.log.synced.value
         return bool(changed or self._pressing() or parts.files.expiring or self._cleaner)
 
     def _should_renew(self) -> bool:
@@ -168,7 +169,7 @@ class Upkeep:
             self._last_save, self._tidy = now, False
         idle = self._is_idle() and not parts.files.dirty
         if self._cleaner:
-            parts.volume.arm.hurry(Urgency.CLEANING, parts.free_bytes < cleaner.dead_bytes(parts), parts.volume.loop)
+            parts.volume.arm.hurry(Urgency.CLEANING, parts.free_bytes < parts.packs.dead_bytes, parts.volume.loop)
         due = idle or self._cleaned_at != parts.files.written
         if due and not (self._cleaner or self._tidy or parts.volume.closing):
             self._tidy, self._cleaned_at = idle and not parts.files.superseded, parts.files.written
@@ -177,7 +178,7 @@ class Upkeep:
             chosen = cleaner.choose(parts, idle=idle, busy=saves > BUSY_SAVES_PER_S * elapsed_s)
             if chosen or cleaner.has_too_many_nodes(parts) or cleaner.has_rows_to_bury(parts):
                 self._cleaner = parts.volume.spawn(self._clean(chosen, idle))
-            await parts.volume.fill_ballast(sum(pack.live for pack in parts.packs.all.values()))
+            await parts.volume.fill_ballast(parts.packs.live_bytes)
         await self._remove_dead_packs()
         log_bytes = max(MIN_LOG_BYTES, parts.packs.size // 64 // BLOCK_BYTES * BLOCK_BYTES)
         if idle and max(parts.log.sizes) > log_bytes:
