@@ -11,6 +11,7 @@ from tenfold.protocol.membership.placement import COUNCIL_SIZE, Group
 from tenfold.protocol.membership.view import NO_SLOT
 from tenfold.protocol.wire.group_messages import Invite
 from tenfold.server.membership import doubts, joining
+from tenfold.server.membership.credit import wait_for_credit
 from tenfold.server.membership.heartbeat import Heartbeat
 from tenfold.server.membership.local import Setback
 from tenfold.server.membership.renewal import Renewal
@@ -44,6 +45,7 @@ class Duty:
         self._replacer = Replacer(seat, heartbeat)
         self._renewal = Renewal(seat, self._replacer.is_lively, self._look)
         self._changed = changed
+        self._is_absent = heartbeat.is_absent
         self._stuck: tuple[int, float] | None = None
         self._contested_at: float | None = None
         self._examine_at = self._look_at = -math.inf
@@ -74,6 +76,7 @@ class Duty:
         if seat.slot == NO_SLOT and len(seat.view.councils[0].members) == COUNCIL_SIZE:
             await wait(seat.wake, self._local.host.random.uniform(*COUNCILLOR_S))
         while True:
+            await wait_for_credit(seat, self._is_absent, is_stuck=self._stuck is not None)
             seat.wake.clear()
             awaited_disks, self._onlooker = seat.awaits_disks, False
             try:
