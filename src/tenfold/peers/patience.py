@@ -9,7 +9,10 @@ _FIRST_PAUSE_S = 0.01
 _LONGEST_PAUSE_S = 0.5
 _UNFUNDED_PAUSE_S = 1.2
 """With the budget for repeats spent. To wait for the budget instead would fail operations after an outage has ended."""
-OVERLOADED_PAUSE_S = 0.8
+_OVERLOADED_S = (0.1, 3.2)
+"""The first and longest pause after a refusal. Most overloads are brief, and asking one holder again costs little."""
+_OVERLOADED_REQUEST_S = 0.03
+"""The pause is at least this long for each request that will follow it."""
 
 
 class Patience:
@@ -24,7 +27,7 @@ class Patience:
     def renew(self) -> None:
         self._deadline = self._host.now() + self._timeout_s
         self._pause_s = _FIRST_PAUSE_S
-        self._overloaded_s = OVERLOADED_PAUSE_S
+        self._overloaded_s = _OVERLOADED_S[0]
         self._failures = 0
 
     def excuse(self, waited_s: float) -> None:
@@ -48,7 +51,8 @@ class Patience:
     async def wait_out_overload(self, cost: float) -> None:
         """Servers have refused for overload. Wait ever longer, and until the budget has this much or time is up."""
         while True:
-            pause_s, self._overloaded_s = self._overloaded_s, min(2 * self._overloaded_s, 4 * OVERLOADED_PAUSE_S)
+            pause_s = max(self._overloaded_s, cost * _OVERLOADED_REQUEST_S)
+            self._overloaded_s = min(2.5 * pause_s, _OVERLOADED_S[1])
             await asyncio.sleep(pause_s * self._host.random.uniform(0.5, 1.5))
             if self._host.budget.take(cost) or self._host.now() >= self._deadline + self._extra_s:
                 return
