@@ -51,7 +51,7 @@ async def is_renewed(grid: Grid, cap: Cap) -> bool:
     if any(holder.generation < generation for holder in groups.view(cap.index).holders):
         return False
     if groups.view(cap.index).councils[0].serial < generation:
-        await groups.refresh(cap.index)
+        await groups.refresh(cap.index, is_repeat=False)
     return groups.view(cap.index).councils[0].serial >= generation
 
 

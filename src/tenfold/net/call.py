@@ -450,18 +450,18 @@ class Call:
 
     def _probe_all(self, due: list[Request], now: float) -> None:
         """A server that did not answer the last probe gets only one, after twice as long."""
-        carriers = self._carriers
+        carriers, in_vain = self._carriers, self._silent_gap_s >= _SILENT_GAP_S / 2
         if stuck := [request.sent_at for request in due if self._is_stuck(request, now)]:
             self._calls.doubt_socket(min(stuck))
         if stuck or self._is_unopened(now):
-            self._try_stream()
+            self._try_stream(in_vain=in_vain)
             self._caller.on_silent()
-        if not self._epoch and carriers.datagrams.carrier and self._budget.take(budget.PROBE):
+        if not self._epoch and carriers.datagrams.carrier and self._budget.take(budget.PROBE, in_vain=in_vain):
             carriers.datagrams.carrier.send(self._opening)
         for request in due[:1] if self._silent_gap_s else due:
             # What left during an outage that has ended was almost surely lost, so sending it is no extra work.
             carrier = request.path and request.path.carrier
-            if carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE)):
+            if carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE, in_vain=in_vain)):
                 self._probe(request, carrier, now)
         self._probed_at = now
         # Sessions that fell silent together must not probe together, so that one of them soon finds an outage's end.
@@ -480,12 +480,12 @@ class Call:
         request.left_at = now
         self._expect(request, held=carrier.reliable and request.probes == 1)
 
-    def _try_stream(self) -> None:
+    def _try_stream(self, *, in_vain: bool = False) -> None:
         """If it answers while datagrams still fail, requests go over to it."""
         stream = self._carriers.stream
         if stream.carrier and not stream.flights:
             stream.carrier.send(self._seal(PADDING, mark=self._uplink.ask_echo(stream)))
-        elif not self._carriers.has_stream and self._budget.take(budget.DIAL):
+        elif not self._carriers.has_stream and self._budget.take(budget.DIAL, in_vain=in_vain):
             self._carriers.dial()
 
     def _do_datagrams_fail(self, now: float) -> bool:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from tenfold.errors import TenfoldError, UnavailableError
 from tenfold.format.refusal import Refusal
+from tenfold.net import budget
 from tenfold.net.host import Host
 from tenfold.net.link import Link, Links
 from tenfold.peers.contacts import Contacts
@@ -92,10 +93,10 @@ class Groups:
                 known.pushed_at = now
                 self._refreshing(index)
 
-    async def refresh(self, index: bytes) -> bool:
-        """Ask the council who the holders are, and where. Whether that is news."""
+    async def refresh(self, index: bytes, *, is_repeat: bool = True) -> bool:
+        """Ask the council who the holders are, and where. Whether that is news. A repeat needs the budget."""
         before = self.holders(index), self.book.digest, self.roster.serial
-        await asyncio.shield(self._refreshing(index))
+        await asyncio.shield(self._refreshing(index, is_repeat=is_repeat))
         return (self.holders(index), self.book.digest, self.roster.serial) != before
 
     async def confirm(self, index: bytes, standings: Mapping[bytes, Standing]) -> bool:
@@ -131,9 +132,10 @@ class Groups:
                     known.believe(recalled)
         return known
 
-    def _refreshing(self, index: bytes) -> asyncio.Task[None]:
+    def _refreshing(self, index: bytes, *, is_repeat: bool = True) -> asyncio.Task[None]:
         async def refresh() -> None:
-            await self._poll(index, thorough=True)
+            if not is_repeat or self._contacts.host.budget.take(budget.POLL):
+                await self._poll(index, thorough=True)
 
         known = self._of(index)
         if not known.refreshing or known.refreshing.done():

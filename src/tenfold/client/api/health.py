@@ -90,7 +90,7 @@ class _Inspection:
     async def run(self) -> Health:
         inquiry, groups = self.inquiry, self.peers.groups
         first_asked = [*inquiry.holders.servers, *groups.stand_ins(inquiry.index)]
-        await asyncio.gather(inquiry.take(first_asked), groups.refresh(inquiry.index))
+        await asyncio.gather(inquiry.take(first_asked), groups.refresh(inquiry.index, is_repeat=False))
         await inquiry.take([*groups.holders(inquiry.index).servers, *groups.stand_ins(inquiry.index)])
         if not inquiry.answers and (refusal := inquiry.lasting_refusal()):
             raise refusal

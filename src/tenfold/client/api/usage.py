@@ -32,7 +32,8 @@ class Usage(NamedTuple):
 async def own_usage(peers: Peers) -> Usage:
     """What the member of this device stores, and may store."""
     admission = peers.identity.admission
-    await peers.groups.refresh(admission.key)  # Any group's servers have the newest roster, and so the newest quota.
+    # Any group's servers have the newest roster, and so the newest quota.
+    await peers.groups.refresh(admission.key, is_repeat=False)
     used = await usage_of(peers, [admission.key])
     return Usage(used[admission.key], peers.groups.roster.quotas.get(admission.key, admission.quota_bytes))
 
