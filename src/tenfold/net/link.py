@@ -27,6 +27,8 @@ RELAY_S = (0.5, 60.0)
 """Most servers that cannot be reached are simply away, so each try through a relay quadruples the wait."""
 _RELAY_CHOICES = 3
 _MOST_REPEATS = 2
+_SMALL_BYTES = 12 << 10
+"""A larger request or reply may be late only because a line is thin."""
 _MOST_REQUESTS = 1 << 24
 """In one session, roughly, which keeps its keys far from the limit for random nonces."""
 
@@ -128,6 +130,13 @@ class Link:
         if self.backlog > self._owed and self._session:
             return max(silent_s, self._session.channel.stalled_s())
         return silent_s
+
+    def late_s(self, time_s: float) -> float:
+        """How long the oldest small request had then stood in a queue. Silence after prompt replies shows no queue."""
+        for asked in self._waiting.values():
+            if asked.owed_at and not asked.patient and len(asked.body) + asked.reply_bytes <= _SMALL_BYTES:
+                return min(time_s - asked.owed_at, self._round_trip.probe_s) - self.least_s
+        return 0.0
 
     def asked_at(self, about: bytes) -> float:
         """When the last unanswered request about a file left, or 0. While it waits for the line, that is now."""

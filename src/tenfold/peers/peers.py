@@ -8,6 +8,7 @@ from tenfold.peers.admission import Admission
 from tenfold.peers.crowding import Crowding
 from tenfold.peers.delays import Delays
 from tenfold.peers.groups import Groups
+from tenfold.peers.window import Window
 from tenfold.protocol.membership.roster import Identity, Roster
 from tenfold.protocol.wire.messages import Message
 
@@ -27,6 +28,7 @@ class Peers:
         self.key = identity.signer.key
         self.timeout_s = timeout_s
         self.crowding = Crowding(host.now)
+        self.window = Window(host.now)
         self.delays = Delays(host.now)
         self.links = Links(host, identity)
         self.groups = Groups(host, self.links, roster, roster_raw)

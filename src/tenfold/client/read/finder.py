@@ -14,7 +14,7 @@ from tenfold.net import budget
 from tenfold.net.link import Link
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.gathering import FetchError, RottenError
-from tenfold.peers.patience import OVERLOADED_PAUSE_S, Patience
+from tenfold.peers.patience import Patience
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round, wait_for_room
 from tenfold.peers.survey import NO_HINT, Hint, Survey
@@ -23,6 +23,7 @@ from tenfold.protocol.file.reading import READ_QUORUM, Verdict
 from tenfold.protocol.wire.messages import WATCH_S, Report, Watch
 
 _WATCH_PATIENCE_S = WATCH_S + 5.0
+_OUTAGE_PAUSE_S = 0.8
 _DOUBT_S = 0.5
 TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered hold what may be its current version"
 
@@ -126,6 +127,15 @@ class Finder:
     async def find(self, hint: Hint = NO_HINT, patience: Patience | None = None) -> tuple[Snapshot, Survey]:
         """The saved version or a newer one, even if it marks the file deleted."""
         patience = patience or Patience(self.peers.host, self.peers.timeout_s)
+        window, operation = self.peers.window, object()
+        try:
+            if not window.enter(operation, self.links):
+                patience.excuse(await window.wait(operation, self.links, self.index))
+            return await self._find(hint, patience)
+        finally:
+            window.leave(operation)
+
+    async def _find(self, hint: Hint, patience: Patience) -> tuple[Snapshot, Survey]:
         while True:
             if not (window := self.peers.host.downlink.small).is_clear:
                 patience.excuse(await window.turn())
@@ -172,7 +182,7 @@ class Finder:
             except UnavailableError:
                 if last == NO_VERSION:
                     raise
-                await asyncio.sleep(OVERLOADED_PAUSE_S * self.peers.host.random.uniform(0.5, 1.5))
+                await asyncio.sleep(_OUTAGE_PAUSE_S * self.peers.host.random.uniform(0.5, 1.5))
                 continue
             header = self._newest_settled(survey, snapshot.header)
             wary = True

@@ -24,6 +24,7 @@ class Batcher:
         """The last version that was sent from the line."""
         self._finder = finder
         self._save_batch = save_batch
+        self._window = finder.peers.window
         self._now = finder.peers.host.now
         self._tasks: dict[Batch, asyncio.Task[object] | None] = {}
         self._starting: asyncio.Task[None] | None = None
@@ -40,8 +41,12 @@ class Batcher:
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._now()
         line.queue.append(edit)
-        if len(line.queue) == 1 and not (self._starting or line.batches):
-            await self._run_next()  # With nothing to wait for, the edit runs in the caller's own task.
+        if (
+            len(line.queue) == 1
+            and not (self._starting or line.batches)
+            and self._window.enter(edit, self._finder.links)
+        ):
+            await self._run_next(edit)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         if len(line.queue) <= _MAX_FETCHING:
             self._fetch_for(edit, self.tip or self._finder.latest)
@@ -117,11 +122,19 @@ class Batcher:
             self._starting = asyncio.create_task(self._start())
 
     async def _start(self) -> None:
-        self._starting = None
-        await self._run_next()
+        finder, operation = self._finder, object()
+        try:
+            if not self._window.enter(operation, finder.links):
+                await self._window.wait(operation, finder.links, finder.index)
+            self._starting = None
+            await self._run_next(operation)
+        finally:
+            self._window.leave(operation)
 
-    async def _run_next(self) -> None:
+    async def _run_next(self, operation: object) -> None:
+        """It has a place in the device's window."""
         if not (batch := self.line.begin()):
+            self._window.leave(operation)
             return self.advance()
         self._tasks[batch] = asyncio.current_task()
         try:
@@ -130,6 +143,7 @@ class Batcher:
             if batch.is_wanted:
                 self._fail(batch, error)
         finally:
+            self._window.leave(operation)
             for edit in batch.edits:
                 edit.done.cancel()
             del self._tasks[batch]

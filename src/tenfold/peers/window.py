@@ -1,0 +1,85 @@
+"""How many operations a device has under way. There is no limit until its requests queue at servers.
+
+An operation that waits here costs nobody anything, and edits to one file meanwhile become one save. One that waited at
+the servers would be probed for, time out and begin again. So the window shrinks while more of some operation's holders
+are late than could be lying, and otherwise grows, also past operations that wait for something else.
+
+A process that is itself behind has replies lying unread, so that time is not counted against servers.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+
+from tenfold.net.link import Link
+from tenfold.peers.timing import LATE_S
+from tenfold.protocol.file.reading import LIARS
+
+QUEUED_S = 0.2
+"""A reply that takes this much longer than the quickest has stood in a queue."""
+LEAST = 2
+_REVIEW_S = 0.1
+_CUT = 0.7
+_GROWTH = 1.25
+
+Holders = Callable[[], Sequence[Link]]
+
+
+class Window:
+    def __init__(self, now: Callable[[], float]) -> None:
+        self.size = math.inf
+        self._now = now
+        self._inside: dict[object, Holders] = {}
+        self._waiting: dict[bytes, deque[tuple[object, Holders, asyncio.Future[None]]]] = {}
+        """By file. The files take turns."""
+        self._cut_at = -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+
+    def enter(self, operation: object, holders: Holders) -> bool:
+        """Whether it may start at once. If not, it must `wait`. Either way it must `leave`."""
+        if len(self._inside) >= LEAST:
+            if not self._timer:
+                self._review_later()
+            if self._waiting or len(self._inside) + 1 > self.size:
+                return False
+        self._inside[operation] = holders
+        return True
+
+    async def wait(self, operation: object, holders: Holders, index: bytes) -> float:
+        """Returns how long that took."""
+        asked_at, turn = self._now(), asyncio.get_running_loop().create_future()
+        self._waiting.setdefault(index, deque()).append((operation, holders, turn))
+        self._admit()
+        await turn
+        return self._now() - asked_at
+
+    def leave(self, operation: object) -> None:
+        if self._inside.pop(operation, None) and self._waiting:
+            self._admit()
+
+    def _admit(self) -> None:
+        while self._waiting and len(self._inside) + 1 <= self.size:
+            queue = self._waiting.pop(index := next(iter(self._waiting)))
+            operation, holders, turn = queue.popleft()
+            if queue:
+                self._waiting[index] = queue
+            if not turn.cancelled():
+                self._inside[operation] = holders
+                turn.set_result(None)
+
+    def _review_later(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_REVIEW_S, self._review, self._now() + _REVIEW_S)
+
+    def _review(self, due_at: float) -> None:
+        self._timer, now = None, self._now()
+        groups = {tuple(holders()) for holders in self._inside.values()}
+        links = {link for group in groups for link in group}
+        late = {link for link in links if link.late_s(due_at) > QUEUED_S and link.silent_s() < LATE_S}
+        if not any(len(late.intersection(group)) > LIARS for group in groups):
+            self.size = max(self.size + 1, self.size * _GROWTH) if self._waiting else math.inf
+            self._admit()
+        elif now > self._cut_at + QUEUED_S:
+            self.size, self._cut_at = max(LEAST, _CUT * min(self.size, len(self._inside))), now
+        if self.size < math.inf or len(self._inside) > LEAST:
+            self._review_later()
