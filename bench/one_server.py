@@ -14,7 +14,6 @@ import random
 import signal
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import localgrid
 from figures import summary
@@ -22,6 +21,7 @@ from pacing import arrivals, open_loop
 from saves import size, upload
 
 import tenfold
+from tenfold.net.channel import Request
 from tenfold.net.link import Link
 from tenfold.protocol.wire import messages
 
@@ -41,7 +41,7 @@ async def record(home: str, caps: list[str], key: bytes, options: argparse.Names
         if isinstance(messages.decode_request(body), messages.Write):
             writes.append(body)
         asyncio.get_running_loop().call_soon(on_reply, None)
-        return SimpleNamespace(number=1)
+        return Request(body, 1, on_reply=on_reply)
 
     async with tenfold.connect(home) as grid:
         grid.peers.link(key).send = keep
@@ -52,7 +52,7 @@ async def record(home: str, caps: list[str], key: bytes, options: argparse.Names
 
 
 async def acknowledged(link: Link, write: bytes) -> None:
-    reply = await link.ask(write, 60)
+    reply = await link.ask(write, 60, about=b"in order")
     if not (isinstance(reply, messages.Stored) and reply.acknowledged):
         raise SystemExit(f"a write was not acknowledged: {reply}")
 
