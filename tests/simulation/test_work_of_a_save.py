@@ -4,7 +4,8 @@ import asyncio
 
 from tenfold.format.statements import Notice
 from tenfold.protocol.membership.rollback import Memory
-from tenfold.protocol.wire.messages import Announce, Look
+from tenfold.protocol.wire.messages import Announce, Look, Write
+from tenfold.server.serving import notices
 from tests.simulation.by_hand import Hand
 from tests.simulation.world import simulated
 
@@ -28,6 +29,40 @@ async def test_a_run_of_saves_takes_one_sync_and_one_change_of_state_each(world)
     assert store.change_number - changes == 3 and holder.drive.counts["sync"] - syncs <= 4
     await asyncio.sleep(6)
     assert len((await holder.state(file.cap.index)).copies) == 1, "the last notice is checked in the end"
+
+
+@simulated()
+async def test_notices_that_share_a_timer_are_each_checked_in_their_own_time(world):
+    device, holder = world.device(), world.servers[0]
+    files = [await device.create(bytes(40_000)) for _ in range(3)]
+    await asyncio.sleep(20)
+    for file in files:
+        await file.write(0, b"x")
+        await asyncio.sleep(1)
+    await asyncio.sleep(notices.WAIT_S - 3.5)
+    for checked in range(4):
+        copies = [len(holder.server.store.head(file.cap.index).copies) for file in files]
+        assert copies == [1] * checked + [2] * (3 - checked)
+        await asyncio.sleep(1)
+
+
+@simulated()
+async def test_a_save_makes_no_task_on_its_holder_and_leaves_nothing_counted(world):
+    file, holder = await settled_file(world)
+    connections, waited = holder.server.connections, []
+    write = connections.handlers[Write]
+
+    async def noting(peer, request):
+        reply = await write(peer, request)
+        waited.append(asyncio.current_task())
+        return reply
+
+    holder.server.handle(Write, noting)
+    for step in range(3):
+        await file.write(step, b"x")
+    await asyncio.sleep(0.5)
+    assert waited == [None] * 3
+    assert not connections.request_bytes._held.get(file.device.identity.signer.key)
 
 
 @simulated()
