@@ -28,6 +28,8 @@ LOG_FILE = "server.log"
 START_TIMEOUT_S = 120
 TOGETHER_S = 20
 """How long a server that listens waits for those started with it. Polling them in vain would only slow them."""
+SIBLINGS = 40
+"""Servers to a parent. One alone would still be forking when the first had waited `TOGETHER_S`."""
 STOP_TIMEOUT_S = 10
 POLL_S = 0.01
 
@@ -76,7 +78,7 @@ def wait_until_stopped(folders: Sequence[Path], timeout_s: float) -> Sequence[Pa
 
 
 def _detach(folders: Sequence[Path], serve: Serve, reporter: int) -> None:
-    """Lets go of the caller's terminal, pipes and locks, and forks the servers' parent."""
+    """Lets go of the caller's terminal, pipes and locks, and forks the servers' parents."""
     os.setsid()
     os.chdir("/")
     nothing = os.open(os.devnull, os.O_RDWR)
@@ -84,17 +86,22 @@ def _detach(folders: Sequence[Path], serve: Serve, reporter: int) -> None:
         os.dup2(nothing, standard)
     os.closerange(3, reporter)
     os.closerange(reporter + 1, os.sysconf("SC_OPEN_MAX"))
-    if os.fork():
-        return
     gc.freeze()
     # These servers share the machine with their devices. One that woke would otherwise stop a device in mid-send.
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     barrier = os.pipe()
-    for number, folder in enumerate(folders):
+    servers = [partial(_serve, serve, folder, number, reporter, barrier) for number, folder in enumerate(folders)]
+    for first in range(0, len(servers), SIBLINGS):
         if os.fork() == 0:
-            _exit_after(partial(_serve, serve, folder, number, reporter, barrier))
-    for descriptor in (reporter, *barrier):
+            _exit_after(partial(_be_parent, servers[first : first + SIBLINGS], (reporter, *barrier)))
+
+
+def _be_parent(servers: Sequence[Callable[[], None]], pipes: Sequence[int]) -> None:
+    for server in servers:
+        if os.fork() == 0:
+            _exit_after(server)
+    for descriptor in pipes:
         os.close(descriptor)
     with contextlib.suppress(ChildProcessError):
         while True:
