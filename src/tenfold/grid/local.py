@@ -88,12 +88,14 @@ def _start(layout: Layout, folders: Sequence[Path]) -> None:
 
 
 async def _until_ready(layout: Layout) -> list[Status]:
+    """Asking all of them again and again would slow them. So it waits for one, and only then asks the rest."""
     deadline = time.monotonic() + READY_TIMEOUT_S
     waiting = dict(enumerate(_entries(layout)))
     ready: dict[int, Status] = {}
+    asked = [min(waiting)]
     with closing(census := _census(layout)):
         while True:
-            answers = zip(waiting, await census.statuses(list(waiting.values())), strict=True)
+            answers = zip(asked, await census.statuses([waiting[index] for index in asked]), strict=True)
             ready |= {index: status for index, status in answers if status and status.ready}
             waiting = {index: entry for index, entry in waiting.items() if index not in ready}
             if not waiting:
@@ -101,6 +103,7 @@ async def _until_ready(layout: Layout) -> list[Status]:
             first = layout.server(min(waiting))
             if time.monotonic() > deadline or not running_pid(first):
                 raise UnavailableError(f"server {first.name} did not get ready; see {first / processes.LOG_FILE}")
+            asked = list(waiting) if len(asked) == 1 and asked[0] in ready else [min(waiting)]
             await asyncio.sleep(POLL_S)
 
 
