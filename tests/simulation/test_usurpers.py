@@ -91,3 +91,28 @@ async def test_a_second_bid_is_not_endorsed_even_by_those_who_were_not_shown_the
         answers.append(type(await liar.run(liar.server.peers.ask(endorser.key, request, 10))))
     assert answers == [Endorsed, Refused]
     liar.kill()
+
+
+@simulated(servers=24, group_bits=0)
+async def test_receipts_from_two_bare_majorities_do_not_give_a_stand_in_two_slots(world):
+    file = await world.device().create(b"data")
+    await asyncio.sleep(5)
+    holders = world.holders(file)
+    view = holders[0].server.membership.seat(file.cap.index).view
+    liar, *others = (server for server in world.servers if server.key in view.everyone and server not in holders)
+    seat, tenure, bids = liar.server.membership.seat(file.cap.index), Tenure(1, liar.key), []
+    for slot in 0, 1:
+        holders[slot].kill()
+        asking = joining._certificate(seat, Endorse(seat.group, slot, 1), certificates.about_tenure(slot, tenure))
+        term = Term(replace(tenure, certificate=await liar.run(asking)), 1, 1)
+        bids.append(view.with_bid(slot, bid(liar, seat.group, slot, term)))
+    liar.server.membership.abandon()
+    accomplices, honest, requests = [liar, *others[:2]], [*holders[2:], *others[2:]], []
+    for slot, side in enumerate((honest[:8], honest[8:])):
+        poll, subject = Poll(seat.group, 0, 0, bids[slot], slot), certificates.about_receipt(slot, tenure, view)
+        receipts = [(one.key, (await liar.run(liar.server.peers.ask(one.key, poll, 5))).receipt) for one in side]
+        receipts += [(one.key, certificates.endorse(one.identity.signer, seat.group, subject)) for one in accomplices]
+        requests.append((side[0].key, Endorse(seat.group, slot, 1, True, tuple(2 * receipts))))
+    answers = [await liar.run(liar.server.peers.ask(key, request, 10)) for key, request in requests]
+    assert [type(answer) for answer in answers] == [Refused, Refused]
+    liar.kill()
