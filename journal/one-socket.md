@@ -53,3 +53,19 @@ lost probes took 30 s.
 - **Replayed openings** took their member's sessions. Requiring the epoch before a session counts would have cost every cold request a round trip. Instead such
   sessions are few, and make way. `Watch` may no longer be early, since a replayed one holds a place for 25 s.
 - **After a blackout** ten sessions probed at the same moments, a second apart. Their gaps are now random, and the first answer wakes the rest.
+
+## Processor time
+
+`bench/roofline/compare.py` on two busy 8-core machines, each commit and its parent in turn, as the median of six ratios to bare. Single runs differ by a quarter.
+
+| | Save: server | device | Read: server | device |
+|---|---|---|---|---|
+| Before one socket, timer and record | 3.95 | 4.2 | 5.4 | 3.45 |
+| With them (`3c70cf7`) | 3.95 | 3.7 | 5.15 | 3.0 |
+| Before native packets and sockets | 3.8 | 3.7 | 5.45 | 3.1 |
+| With them, and a short way through `Call` (`427a1ee`) | 3.6 | 3.5 | 4.6 | 2.75 |
+
+The guess was that cutting a request from 55 Python calls to 16 would gain a third. It gained a sixth. With cold caches each call that remained became dearer, and a send is mostly the kernel
+waking the receiver.
+
+The native module was first to use the system's OpenSSL, as the others do. Debian's 3.0 seals at 1.8 GB/s, against 4.7 for the copy inside `cryptography`, so it calls that library's cipher instead.

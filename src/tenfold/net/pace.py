@@ -33,6 +33,9 @@ _FIRST_FLIGHT_BYTES = 64 << 10
 _PEERS = 4
 """More than can lie about one file."""
 _RECENT_S = 0.5
+_JITTER_S = 0.03
+_FAST_BYTES_S = 2.5e7
+"""On a fast line a machine's own lag delays all echoes for a moment, so the best of so long counts."""
 _LEAST_TRIP_S = 0.005
 _GAIN = 0.7
 _SPELL_S = 0.2
@@ -101,7 +104,10 @@ class Pace:
         left_at = now - trip_s
         queue_s = max(0.0, left_at - flight.sent_at - flight.length / self.bytes_s)
         echoes = [item for item in self._echoes.items() if item[0] is not peer and item[1].heard_at > now - _RECENT_S]
-        self._echoes = dict(echoes[1 - _PEERS :]) | {peer: _Echo(queue_s, trip_s, left_at, flight.total, now)}
+        fresh = sum(echo.heard_at > now - _JITTER_S for _, echo in echoes) if self.bytes_s > _FAST_BYTES_S else 0
+        self._echoes = dict(echoes[-max(_PEERS - 1, fresh) :]) | {
+            peer: _Echo(queue_s, trip_s, left_at, flight.total, now)
+        }
         passed_s, self._heard_at = now - self._heard_at, now
         self.proved_bytes += flight.length if queue_s < 4 * TARGET_S else 0
         self._passed = max(self._passed, flight.total)
