@@ -127,6 +127,23 @@ class Round(Witnesses):
         usual_s = quorum_round_trip_s(self.peers.links_to(self.holders.servers))
         again_s = min(self.elapsed_s(), 2 * usual_s or LATE_S)  # Connecting does not take as long again.
         await self.signal.until(lambda: self.complete or not self.pending, again_s + MOMENT_S)
+        if self.misaddressed:
+            await self.wait_for_likely()
+
+    async def wait_for_likely(self) -> None:
+        """Wait while seven can still be had without those that have been replaced, or are twice overdue."""
+        now, bidders, link = self.peers.host.now, self._view().bidders, self.peers.link
+        due_at = {
+            key: now() + min(2 * link(key).overdue_s() - link(key).silent_s(), LATE_S / 3)
+            for key in self.pending
+            if key in bidders
+        }
+
+        def left_s() -> float:
+            needed, times = WRITE_QUORUM - len(self.counted), sorted(due_at.get(key, 0.0) for key in self.pending)
+            return times[-needed] - now() if 0 < needed <= len(times) else 0.0
+
+        await self.signal.until(lambda: left_s() <= 0, left_s())
 
     def lasting_refusal(self) -> RefusedError | None:
         """The error to report if so many servers refuse, for reasons that a retry would not change, that none can."""

@@ -23,7 +23,7 @@ from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
 from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor, is_spread
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import MAX_TURN_MS, Propose, Report, Withdraw
+from tenfold.protocol.wire.messages import MAX_TURN_MS, Message, Propose, Report, Withdraw
 
 
 class Overtaken(Exception):
@@ -43,6 +43,8 @@ class Proposal(Survey):
     have: bytes | None
     is_fallback = False
     """It went along with a write, and is answered only by the servers at which that was overtaken."""
+    _unasked: set[bytes] | None = None
+    """Once a fallback is needed: those that may still take its write without it."""
     thorough = False
     """It follows a refused attempt. If three holders kept that, only all seven others' denials can pass it over."""
     displaced: tuple[Snapshot, ...] = ()
@@ -69,6 +71,24 @@ class Proposal(Survey):
         self.pending = dict.fromkeys(self.holders.servers, 1)
         self._hints = dict.fromkeys(self.holders.servers, self.hint)
         return self.request(self.holders.stamp, *self.hint)
+
+    def ask_the_rest(self) -> None:
+        """The write has failed. Holders that took it before the rival came have ignored the claim that went along."""
+        self._unasked = set(self.holders.servers)
+        for key in self.holders.servers:
+            self._ask_if_ignored(key)
+
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        if not reply and self._unasked and key in self._unasked and self.pending[key] == 1:
+            del self.pending[key]
+            self._ask_if_ignored(key)
+        else:
+            super().receive(key, reply)
+
+    def _ask_if_ignored(self, key: bytes) -> None:
+        if self._unasked and key in self._unasked and key not in self.pending and key not in self.replies:
+            self._unasked.remove(key)
+            self.send(key, self.request(self.holders.stamp, *self.hint), patient=True)
 
     def shows_any(self, ids: Container[bytes]) -> bool:
         return any(version.id in ids for answer in self.answers.values() for version in answer.known)
@@ -160,7 +180,10 @@ class Claims:
         pause, self._pause = self._pause, None
         if pause:
             pause.cancel()
-        return self.contended and not self._turn
+        lost = self.contended and not self._turn
+        if lost and self._peers.host.now() > self._saved_at + timing.LATE_S / 3:
+            self.contended = False  # That rival has had its turn, so edits may follow each other again.
+        return lost
 
     def keeps_turn(self, queued_at: float) -> bool:
         """Whether to expect another edit straight after this one, and to make rivals wait for it."""
@@ -184,9 +207,11 @@ class Claims:
         finder, claim = self._finder, proposal.claim
         if not proposal.is_fallback:
             proposal.ask(proposal.request, proposal.hint, patient=True)
+        else:
+            proposal.ask_the_rest()
         limit_s = timing.claim_s(finder.links())
         if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
-            await proposal.linger()
+            await (proposal.wait_for_likely() if proposal.overtaken() else proposal.linger())
         if proposal.complete and proposal.thorough and proposal.shows_any(self.unconfirmed):
             await proposal.signal.until(lambda: not proposal.pending, timing.LATE_S / 3)
         self.note(proposal.highest())

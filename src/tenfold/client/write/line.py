@@ -1,13 +1,13 @@
 """Which of one open file's edits may go out, and when. Nothing here waits: `batcher.py` does that.
 
 Edits wait in a queue, in the order of the calls, and leave it in *batches* that are saved as one version each. The
-batches that have begun form the *line*. Only the first may claim or try again. A small one may *follow* it: build on
+batches that have begun form the *line*. Only the first may claim. A small one may *follow* it: build on
 its version, and be sent before that is confirmed.
 
     PREPARING ── note_sent ──► SENT ── lead ──► LEADING      The next batch may begin only behind a LEADING one.
         ▲  ▲                     │                 │
         │  └───── set_back ──────┴─────────────────┘         That strands every batch behind it, in whatever state.
-        └──────── resume ─── STRANDED                        It tries again once it is first.
+        └──────── resume ─── STRANDED                        It follows the one ahead again, or waits to be first.
 """
 
 import enum
@@ -108,8 +108,12 @@ class Line:
         for follower in self.behind(batch):
             follower.state = State.STRANDED
 
+    def may_resume(self, batch: Batch) -> bool:
+        at = self.batches.index(batch)
+        return not at or (batch.state is State.STRANDED and self.batches[at - 1].state is State.LEADING)
+
     def resume(self, batch: Batch) -> None:
-        assert self.is_first(batch)
+        assert self.may_resume(batch)
         batch.state = State.PREPARING
 
     def end(self, batch: Batch) -> None:

@@ -251,7 +251,7 @@ class Saver:
     async def _build(self, save: _Save) -> Event:
         attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
-        draft.displaced = attempt.displaced
+        draft.displaced, follows = attempt.displaced, not self._line.is_first(batch)
         save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
         # A new file's size is known, so it waits for the line before its content is read into memory.
         if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
@@ -276,6 +276,10 @@ class Saver:
                 await self._enter_line(save, attempt.upload.wire_bytes)
             await attempt.upload.seal()
         except FetchError as error:
+            if follows:  # The fetch may have overtaken the base on its way. Once that is saved, the claim still stands.
+                if await self._is_reached(batch):
+                    save.session.claim = attempt.standing
+                return Event.OVERTAKEN
             if base:
                 self._finder.note_failure(base)
             if attempt.standing and isinstance(error, GoneError):
@@ -328,6 +332,7 @@ class Saver:
         # No edit follows one that is being refused: its caller may yet make room for it, and repeat it in its turn.
         if attempt.base and isinstance(upload, SmallUpload) and not (self._claims.contended or save.refusal):
             self._batcher.lead(batch)
+            self._batcher.advance()
         if not await self._is_saved(save, delivery):
             return self._setback(save, delivery)
         if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.
@@ -368,9 +373,7 @@ class Saver:
         """Versions are confirmed in order. Unless this one is, the session has no standing claim."""
         batch, saved = save.batch, False
         try:
-            if not self._line.is_first(batch):
-                await self._batcher.until(lambda: self._line.is_first(batch) or batch.state is State.STRANDED)
-            saved = batch.state is not State.STRANDED and await delivery.outcome()
+            saved = await self._is_reached(batch) and await delivery.outcome()
         finally:
             if not saved:
                 self._claims.unconfirmed.append(delivery.header.id)
@@ -379,6 +382,12 @@ class Saver:
                 self._line.set_back(batch)
                 self._batcher.advance()
         return saved
+
+    async def _is_reached(self, batch: Batch) -> bool:
+        """Whether the versions that this batch follows are saved."""
+        if not self._line.is_first(batch):
+            await self._batcher.until(lambda: self._line.is_first(batch) or batch.state is State.STRANDED)
+        return batch.state is not State.STRANDED
 
     def _setback(self, save: _Save, delivery: Delivery) -> Event:
         attempt, attempts = save.attempt, save.batch.attempts
@@ -434,7 +443,7 @@ class Saver:
 
     async def _resume(self, batch: Batch) -> Event:
         """An outage that ends the batch ahead ends this one too."""
-        await self._batcher.until(lambda: self._line.is_first(batch))
+        await self._batcher.until(lambda: self._line.may_resume(batch))
         self._line.resume(batch)
         return Event.DONE if batch.is_wanted else Event.UNANSWERED
 

@@ -88,8 +88,7 @@ class Delivery(Round):
             if not self._is_decided() and self._is_held_up():
                 await groups.refresh(self.index)  # The silent ones may have been replaced.
         if self.highest:  # The rival may have reached only a few.
-            round_trip_s = timing.quorum_round_trip_s(self.peers.links_to(self.holders.servers))
-            await self.signal.until(lambda: self.complete or self.hopeless, round_trip_s + timing.MOMENT_S)
+            await self.wait_for_likely()
         elif not self.complete:
             await self.linger()
         return self.complete and self.header.sequence >= self.least_sequence

@@ -40,6 +40,8 @@ from tenfold.server.serving.uploads import Uploads
 from tenfold.store.errors import DiskFullError
 from tenfold.store.store import Delta, Run
 
+_OWN_NUMBERS = 256
+"""A version so little above a late write is its writer's own, since a rival's number follows the clock."""
 _BLIND_CLAIMS = 1024
 _BLIND_CLAIM_S = 10.0
 """A claim on a file unknown here is charged to nobody, so each member gets a burst of them, and then one this often."""
@@ -185,7 +187,8 @@ class Writes:
     async def _fall_back(self, peer: Connection, claim: Propose, header: Header, highest: bytes) -> Report | None:
         """Take the claim that came with a write, if another session has come first."""
         rival = parse_statement(highest)
-        if not (isinstance(rival, Header) and rival.session == header.session):
+        own = isinstance(rival, Header) and rival.session == header.session
+        if not (own or (not isinstance(rival, Claim) and 0 < rival.sequence - header.sequence <= _OWN_NUMBERS)):
             with suppress(Refusal, DiskFullError):
                 return await self.propose(peer, claim)
         return None
