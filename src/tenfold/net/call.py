@@ -72,6 +72,8 @@ class Call:
         self._loop = asyncio.get_running_loop()
         self._unechoed: deque[tuple[int, int]] = deque()
         """Requests that have been written to the stream, each with the mark whose echo will show it to have arrived."""
+        self._probed: list[Request] = []
+        """Only these can be stuck on datagrams. A server that lags may have a thousand others on its stream."""
         self._carriers = carriers = Carriers(self, ways, calls)
         self._weight = self._epoch = self._reopenings = self._unreturned = 0
         self._cookie: int | None = None
@@ -464,6 +466,7 @@ class Call:
             if carrier and (request.left_at < self._returned_at or self._budget.take(budget.PROBE, in_vain=in_vain)):
                 self._probe(request, carrier, now)
         self._probed_at = now
+        self._probed = [request for request in self._requests.values() if request.probes and request.weight]
         # Sessions that fell silent together must not probe together, so that one of them soon finds an outage's end.
         doubled_s = min(2.5 * self._silent_gap_s, _SILENT_GAP_S) * self._calls.random.uniform(0.5, 1)
         self._silent_gap_s = max(doubled_s, min(self._known.round_trip.probe_s, _SILENT_GAP_S))
@@ -493,7 +496,7 @@ class Call:
             self._refused
             or self._is_unopened(now)
             or self._are_losses_heavy()
-            or any(self._is_stuck(request, now) for request in self._requests.values() if request.probes)
+            or any(request.number in self._requests and self._is_stuck(request, now) for request in self._probed)
         )
 
     def _note_losses(self, datagrams: float) -> None:
