@@ -2,11 +2,14 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
+from bench.membership import is_renewed, revoke
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.placement import COUNCIL_SIZE
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.group_messages import Poll
+from tests.simulation.loop import Loop
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 
@@ -65,3 +68,17 @@ async def test_after_a_revocation_the_groups_renew_in_turn_and_within_a_home_upl
 
     await world.until(is_renewed, 90)
     assert max(sent.values()) / 5 / len(others) < 50_000
+
+
+@simulated(servers=14, group_bits=3, converges=False)
+async def test_a_timer_that_fires_a_little_early_costs_no_group_its_turn(world):
+    """Those of uvloop often do."""
+    call_later = Loop.call_later
+
+    def early(loop, delay_s, *arguments, **options):
+        return call_later(loop, delay_s - 0.0005 * (delay_s > 1), *arguments, **options)
+
+    await asyncio.sleep(5)
+    world.patches.enter_context(mock.patch.object(Loop, "call_later", early))
+    await revoke(world, world.servers[:1])
+    await world.until(lambda: is_renewed(world), 45)

@@ -48,7 +48,7 @@ class Renewal:
             self._generation, self._begins_at = generation, now + wait_s
             asyncio.get_running_loop().call_later(wait_s, seat.wake.set)
         if now < self._begins_at:
-            return math.inf, False
+            return self._begins_at - now, False  # A timer may fire early.
         present = [slot for slot, key in enumerate(view.servers) if self._is_lively(key)]
         due = [slot for slot in present if view.holders[slot].generation < generation]
         # The council is the first witness's to renew, but that may be a liar too.
