@@ -77,7 +77,7 @@ def test_a_header_has_room_for_every_section_at_its_longest():
         Tag.EXTENTS: Layout(1, 1, 0, [Extent(0, 1)] * placing._ROOT_ENTRIES).sealed(bytes(32)),
         Tag.ONCE: bytes(once._SALT_BYTES + once.MAX_NAMES * once._ENTRY.size),
         Tag.CONFLICTS: bytes(conflicts.MAX_CONFLICTS * conflicts.NAME_BYTES),
-        Tag.UNCHANGED: bytes(40),
+        Tag.UNCHANGED: bytes(48),
         Tag.REVIVAL: bytes(8),
         Tag.OVERDRAFT: bytes(1),
     }

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from tenfold.client.directory.entry import Entry
 from tenfold.errors import ConflictError, OutcomeUnknownError, RefusedError
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Reason
@@ -127,6 +128,23 @@ async def test_a_refused_edit_does_not_count_as_a_change(world):
     changed = await other.write(0, b"L", read)
     assert changed.last_change == changed.version
     assert isinstance(await outcome(other.write(0, b"l", read)), ConflictError)
+
+
+@simulated(converges=False)
+async def test_a_time_that_was_set_outlasts_refused_edits(world):
+    file = await world.device().create(bytes(CHUNK_BYTES))
+    await set_quota(world, 0)
+    first = await file.stat()
+    before = await file.write(0, b"ledger\n")
+    entry = Entry.for_cap("ledger", file.cap)
+    for _ in range(3):
+        assert (await outcome(file.append(b"x"))).reason == Reason.OVER_QUOTA
+    after = await file.stat()
+    assert after.sequence > before.sequence
+    assert entry.timed(10**12, before).modified_ns(after) == 10**12
+    assert entry.timed(10**12, first).modified_ns(after) == before.modified_ns
+    changed = await file.write(0, b"L")
+    assert entry.timed(10**12, before).modified_ns(changed) == changed.modified_ns
 
 
 @simulated()

@@ -136,13 +136,13 @@ class Header(Statement, frozen=True, gc=False):
         return unpack(self.raw[_SECTIONS_AT:-SIGNATURE_BYTES]).get(tag, b"") if self.tags else b""
 
     @property
-    def last_change(self) -> bytes:
-        """Its own id, unless it was saved only to settle a failed edit: then that of the version that it repeats."""
+    def last_change(self) -> tuple[int, bytes]:
+        """Its own number and id. If it was saved only to settle a failed edit, those of the version that it repeats."""
         section = self.section(Tag.UNCHANGED)
-        # The number tells the section from a copy of it, which release 0.3.0 puts into its next version.
-        return (
-            section[8:] if len(section) == 8 + len(NO_ID) and int.from_bytes(section[:8]) == self.sequence else self.id
-        )
+        # The first number tells the section from a copy of it, which release 0.3.0 puts into its next version.
+        if len(section) == 16 + len(NO_ID) and int.from_bytes(section[:8]) == self.sequence:
+            return int.from_bytes(section[8:16]), section[16:]
+        return self.sequence, self.id
 
     @property
     def editors(self) -> dict[bytes, int]:

@@ -130,7 +130,8 @@ class Entry(msgspec.Struct, frozen=True):
         return (self.cap, self.target) == (other.cap, other.target)
 
     def modified_ns(self, stat: Stat) -> int:
-        return self.mtime_ns if self.sequence in (stat.sequence, self._version_of(stat)) else stat.modified_ns
+        holds = self.sequence == self._version_of(stat) or stat.unchanged_since(self.sequence)
+        return self.mtime_ns if holds else stat.modified_ns
 
     def timed(self, mtime_ns: int, stat: Stat | None, digest: bytes = b"") -> Self:
         """The entry with a modification time, which holds until the file changes from this version."""

@@ -46,7 +46,12 @@ class Stat:
     @property
     def last_change(self) -> str:
         """The same as `version`, except that a failed edit leaves it as it was."""
-        return Header.parse(self.header).last_change.hex() if self.header[:1] == _WITH_SECTIONS else self.version
+        return Header.parse(self.header).last_change[1].hex() if self.header[:1] == _WITH_SECTIONS else self.version
+
+    def unchanged_since(self, sequence: int) -> bool:
+        """Whether this is the version with that number, or only failed edits have followed it."""
+        first = Header.parse(self.header).last_change[0] if self.header[:1] == _WITH_SECTIONS else self.sequence
+        return first <= sequence <= self.sequence
 
     @classmethod
     def of(cls, header: Header) -> "Stat":

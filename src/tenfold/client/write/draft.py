@@ -60,7 +60,8 @@ class Draft(ChunkDraft):
         """For a draft without changes: the version with this number says that it only repeats its base."""
         if self.snapshot and not (base := self.snapshot.header).deleted:
             self.modified_us = base.modified_us
-            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + base.last_change
+            number, repeated = base.last_change
+            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + number.to_bytes(8) + repeated
 
     def mark(self) -> Mark:
         changing = {"sections": self.sections.copy(), "whole": self.whole.copy(), "patches": self.patches.copy()}

@@ -108,7 +108,7 @@ class Sweep:
             headers = await self._glance(cap)
             known = self._remote.stats.get(identity)
             if known and any(
-                new.sequence >= known.sequence and new.last_change.hex() != known.last_change for new in headers
+                new.sequence >= known.sequence and new.last_change[1].hex() != known.last_change for new in headers
             ):
                 self._remote.suspect(identity, unannounced=True)
                 self._wake()
