@@ -52,6 +52,17 @@ async def test_the_next_run_saves_under_the_standing_claim(home):
     assert await read(home, cap) == SECRET + b"xxx"
 
 
+async def test_a_run_that_has_paused_goes_on_under_the_claim_that_a_command_has_left(home, caplog):
+    async with tenfold.connect(home) as grid:
+        file = await grid.create(SECRET)
+        left = await append(home, file.cap, b"command")
+        await asyncio.sleep(1.1)
+        with caplog.at_level("DEBUG", "tenfold.client.write.saver"):
+            assert (await file.append(b"mount")).sequence == left.sequence + 1
+        assert caplog.messages == ["BEGIN", "BUILD", "WRITE"]
+    assert await read(home, file.cap) == SECRET + b"commandmount"
+
+
 @pytest.mark.parametrize("other_device", [False, True])
 @pytest.mark.parametrize("data", [b"B", b"B" * (2 << 20)], ids=["small", "in parts"])
 async def test_each_copy_of_the_folder_has_its_append_applied(home, tmp_path, other_device, data):

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tenfold.format.chunks import CHUNK_BYTES
-from tenfold.protocol.wire.messages import Announce, Propose, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Fetch, Propose, Stored, Write
 from tests.simulation.world import simulated
 
 
@@ -43,6 +43,7 @@ async def test_an_edit_whose_fetch_overtakes_the_write_that_it_follows_keeps_the
     await world.until(lambda: slow.caught)
     saves.append(file.write(300 * CHUNK_BYTES + 1, b"s" * length))
     await asyncio.sleep(0.5)
+    assert len(headers) == (2 if length == 100 else 1)
     slow.release()
     await asyncio.gather(*saves)
     assert (len(claims), len(headers)) == (0, 2)
@@ -135,3 +136,22 @@ async def test_a_write_waits_for_a_far_holder_when_a_rivals_claim_has_reached_on
     headers = sent_by(world, file, Write)
     await file.append(b"A")
     assert len(headers) == 1
+
+
+@simulated()
+async def test_an_append_fetches_its_chunk_while_a_claim_ahead_is_on_its_way(world):
+    created = await world.device().create(b"_" * 10_000)
+    await asyncio.sleep(1)
+    file = await world.device().open(created.cap)
+    claims = world.hold(Propose)
+
+    async def expect():
+        file.recorded.file.expect_edit()
+
+    await file.device.run(expect())
+    save = file.append(b"A")
+    await asyncio.sleep(0.5)
+    fetches, later = world.hold(Fetch), sent_by(world, file, Propose)
+    claims.release()
+    await save
+    assert not (fetches.caught or later)

@@ -63,6 +63,7 @@ class Editor(Positioned):
 
     def __init__(self, file: File, *, appending: bool = False) -> None:
         file.cap.write_cap()
+        file.expect_edit()
         self._file = file
         self._appending = appending
         self._failure: BaseException | None = None

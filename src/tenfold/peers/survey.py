@@ -96,12 +96,12 @@ class Survey(Round):
             send(key, NO_VIEW if key in viewless.spared else self.holders.stamp, take)
 
     def hint_for(self, key: bytes, hint: Hint) -> Hint:
-        """The first few to be asked get the hint. One more does if their distance is unknown.
+        """The first few to be asked get the hint. One more does if their distance is unknown, and for an edit.
 
         A stand-in may hold only recent changes, so it is not counted among those few.
         """
         is_blind = not self.peers.link(key).round_trip_s
-        wanted = NEEDED_SHARES + 1 + (is_blind or (self.writing and hint[1] <= EDITED_CHUNKS))
+        wanted = NEEDED_SHARES + 1 + is_blind + (self.writing and hint[1] <= EDITED_CHUNKS)
         if hint[1] and self._likely_suppliers < wanted:
             self._hints[key] = hint
             self._likely_suppliers += self.peers.groups.is_preferred(self.index, key)

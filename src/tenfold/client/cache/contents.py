@@ -91,11 +91,13 @@ class Contents:
         return bytes(self._box().encrypt(msgspec.msgpack.encode(stored)))
 
     def unseal(self, sealed: bytes) -> None:
-        """What is damaged is left out."""
+        """Adds to what is here. What is damaged is left out."""
         try:
-            header, self.tree.children, self._chunks = msgspec.msgpack.decode(self._box().decrypt(sealed), type=_Stored)
+            header, children, chunks = msgspec.msgpack.decode(self._box().decrypt(sealed), type=_Stored)
         except CryptoError:
             return
+        self.tree.children |= children
+        self._chunks |= chunks
         self.header, self._swept_bytes = Header.parse(header) if header else None, self.size_bytes
 
     def clear(self) -> None:

@@ -9,6 +9,7 @@ from tenfold.client.cache.database import Database
 from tenfold.client.cache.floors import Floors
 from tenfold.client.cache.sessions import Sessions
 from tenfold.client.cache.views import Views
+from tenfold.protocol.file.saving import Session
 
 MAX_MEMORY_BYTES = 32 << 20
 MAX_DISK_BYTES = 256 << 20
@@ -40,6 +41,14 @@ class DeviceCache:
             contents.unseal(sealed)
         self._count(index, contents)
         return contents
+
+    def session(self, index: bytes, read_key: bytes, now_s: float) -> Session:
+        """To be put back. A command may have saved the file while a mount or a folder paused, and left its claim."""
+        own = self.sessions.take(index)
+        if own and own.has_paused(now_s) and (newer := self.sessions.take_newer(index, own)):
+            self.contents(index, read_key).unseal(self.database.get("contents", index) or b"")
+            return newer
+        return own or Session()
 
     def close(self) -> None:
         self.floors.save()

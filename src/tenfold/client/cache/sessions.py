@@ -25,6 +25,11 @@ class Sessions:
     def take(self, index: bytes) -> Session | None:
         return self._idle.pop(index, None) or self._take_stored(index)
 
+    def take_newer(self, index: bytes, own: Session) -> Session | None:
+        """One that another process of this device has left since, having overtaken this one."""
+        left = self._take_stored(index)
+        return left if left and left.claim and not (own.claim and own.claim.sequence >= left.claim.sequence) else None
+
     def put_back(self, index: bytes, session: Session) -> None:
         self._idle[index] = session
         if len(self._idle) > MAX_SESSIONS:
@@ -33,11 +38,6 @@ class Sessions:
     def expects_rival(self, index: bytes, now_s: float) -> bool:
         """Whether another device may well save before this one's next edit, if that comes within seconds."""
         return index in self._idle and self._idle[index].expects_rival(now_s, 1.0)
-
-    def has_claim(self, index: bytes) -> bool:
-        """Whether `take` may well give a standing claim."""
-        session = self._idle.get(index)
-        return bool(session.claim if session else self._database.get("sessions", index))
 
     def note_current(self, header: Header, wall_us: int) -> None:
         """A read has found this version."""

@@ -10,6 +10,7 @@ from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.edits import Edit
 from tenfold.client.write.line import MAX_IN_FLIGHT, Batch, Line
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.peers.gathering import EDITED_CHUNKS
 
 _MAX_FETCHING = 64
@@ -49,7 +50,7 @@ class Batcher:
             await self._run_next(edit)  # With nothing to wait for, the edit runs in the caller's own task.
             return edit.done.result()
         if len(line.queue) <= _MAX_FETCHING:
-            self._fetch_for(edit, self.tip or self._finder.latest)
+            self._fetch_for(edit, self._finder.latest or self.tip)
         self._start_soon()
         try:
             return await edit.done
@@ -90,7 +91,7 @@ class Batcher:
 
     def lead(self, batch: Batch) -> None:
         self.line.lead(batch)
-        self._start_soon()
+        self.advance()
 
     def fetch_ahead(self, base: Snapshot) -> None:
         """A claim has found this version, from which the waiting edits will need their chunks."""
@@ -102,16 +103,22 @@ class Batcher:
             edit.settle(error)
 
     def _fetch_for(self, edit: Edit, version: Snapshot | None) -> None:
-        """Whatever later versions leave unchanged is found in the cache again."""
+        """Whatever later versions leave unchanged is found in the cache again.
+
+        So it is best fetched from one that is saved: a fetch would overtake a large write that is on its way.
+        """
 
         async def look() -> None:
             with contextlib.suppress(TenfoldError):
                 await self._finder.current(edit.hint)
 
         first, count = edit.hint
-        if first is None or not 0 < count <= EDITED_CHUNKS or edit.is_fetching or not edit.is_wanted:
+        if not 0 < count <= EDITED_CHUNKS or edit.is_fetching or not edit.is_wanted:
             return
+        if (first is None and self.line.batches) or (self.tip and self.tip.has(first, count)):
+            return  # An append most likely follows another, which brings the last chunk.
         if version:
+            first = max(0, version.size - 1) // CHUNK_BYTES if first is None else first
             edit.fetching = version.fetch_ahead(first, count)
         elif len(self.line.queue) < MAX_IN_FLIGHT:  # The claim ahead has yet to find a version.
             edit.fetching = self._finder.peers.groups.spawn(look())

@@ -118,8 +118,7 @@ class Saver:
     def claim_ahead(self) -> None:
         """Get a standing claim in the background. Edits that come meanwhile wait for it."""
 
-        async def claim() -> None:
-            session = self._take_session()
+        async def claim(session: Session) -> None:
             try:
                 with contextlib.suppress(TenfoldError, Overtaken):
                     base, sequence = await self._claims.claim_ahead(self._name)
@@ -128,8 +127,12 @@ class Saver:
             finally:
                 self._put_session_back()
 
-        if self._batcher.idle and not self._finder.cache.sessions.has_claim(self._finder.index):
-            self._batcher.hold_for(self._peers.groups.spawn(claim()))
+        if self._batcher.idle:
+            standing = (session := self._take_session()).claim
+            if standing and standing.is_worth_using(self._finder.floor, self._host.wall_us()):
+                self._put_session_back()
+            else:
+                self._batcher.hold_for(self._peers.groups.spawn(claim(session)))
 
     async def abandon_new_file(self) -> None:
         """Free what a failed creation left on servers. Nobody has its key, so nobody could delete it later.
@@ -153,7 +156,8 @@ class Saver:
     def _take_session(self) -> Session:
         if len(self._line.batches) <= 1 and not self._claims.has_turn:
             self._name = self._host.random.randbytes(SESSION_BYTES)
-        self._session = self._session or self._finder.cache.sessions.take(self._finder.index) or Session()
+        finder = self._finder
+        self._session = self._session or finder.cache.session(finder.index, finder.read_key, self._host.now())
         return self._session
 
     def _put_session_back(self) -> None:
@@ -332,7 +336,6 @@ class Saver:
         # No edit follows one that is being refused: its caller may yet make room for it, and repeat it in its turn.
         if attempt.base and isinstance(upload, SmallUpload) and not (self._claims.contended or save.refusal):
             self._batcher.lead(batch)
-            self._batcher.advance()
         if not await self._is_saved(save, delivery):
             return self._setback(save, delivery)
         if delivery.highest:  # Some servers will acknowledge nothing more without a new claim.

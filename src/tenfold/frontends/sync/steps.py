@@ -81,11 +81,12 @@ class Steps:
         entry = self._remote.entry(step.path, step.remote)
         with ExitStack() as stack:
             data, mtime_ns = await self._open(step, stack)
+            (file := self._grid.file(entry.write_cap)).expect_edit()  # The checks take a round trip anyway.
             if databases.may_be_database(databases.start_of(self._local.on_disk(step.path))):
                 await self._check.idle_on_grid(step.path, entry)
             await (check := partial(self._remote.check_shared, step.path, entry))()
             with self._sending(step.path, step.local), self._remote.doubting(step.remote.identity):
-                file, version = self._grid.file(entry.write_cap), step.remote.content.decode()
+                version = step.remote.content.decode()
                 saved = await file.replace(data, if_version=version, mtime_ns=mtime_ns, after_upload=check)
         self._remote.note(step.remote.identity, saved, step.remote.revival)
         await self._agree_on_save(step, entry, step.local, node_of(entry, saved.last_change, step.remote.revival))
