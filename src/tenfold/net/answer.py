@@ -192,7 +192,6 @@ class Answer:
             self.close()
 
     def send(self, number: int, body: bytes) -> None:
-        """A short reply passes the uplink's queue."""
         if not (exchange := self._exchanges.get(number)):
             return
         exchange.body, exchange.is_answered, route = body, True, self.route
@@ -205,10 +204,6 @@ class Answer:
             route.send_freely(self.keys.pieces(self.epoch, route.cookies[0], number, exchange.tag, body))
             self._uplink.let_pass(len(body), self._uplink.now(), anyway=True)
             self._replies.put(exchange, len(body), exchange.drop)
-        elif exchange.path is self.stream and self.stream.carrier and len(body) <= UNIT_BYTES:
-            self.stream.carrier.send(self.keys.pieces(self.epoch, 0, number, exchange.tag, body))
-            self._uplink.let_pass(len(body), self._uplink.now(), anyway=True)
-            exchange.drop()
         else:
             self._send(exchange, ALL)
 
