@@ -144,23 +144,6 @@ def with_copy(state: FileState, copy: Copy) -> FileState:
     return kept
 
 
-def continued(state: FileState, header: Header, base_id: bytes | None, share: int) -> Copy | None:
-    """The base of a version that follows the saved one, where nothing else is going on. All the rules then pass."""
-    if not 0 < len(state.copies) <= 2 or state.doubts or state.votes or state.claim:
-        return None
-    base = state.copies[-1]
-    is_saved = base.header.id == base_id and base.header.version == header.saved == state.high
-    is_alike = base.share == share == state.copies[0].share and base.header.deed == header.deed
-    is_newest = not state.notice or state.notice.saved <= header.saved
-    return base if is_saved and is_alike and is_newest and not (base.missing or base.header.deleted) else None
-
-
-def with_next(state: FileState, copy: Copy) -> FileState:
-    """What `with_copy` gives for such a version."""
-    notice = state.notice if state.notice and state.notice.saved == copy.header.saved else None
-    return FileState((state.copies[-1], copy), (), None, notice, copy.header.version)
-
-
 def with_records(state: FileState, version_id: bytes, share: int, spans: Sequence[Span]) -> FileState:
     """These chunks of a copy have been stored, or found to be sound."""
     copy = state.copy(version_id, share)

@@ -218,22 +218,20 @@ class Writes:
     def _written(self, request: Write, header: Header, state: FileState) -> Step:
         """Everything is checked against the two signed roots, so no disk read stands before the acknowledgement."""
         share = request.share
-        continued = accept.continued(state, header, request.base, share)
-        base = continued or self._base_for(request, header, state)
+        base = self._base_for(request, header, state)
         runs, spans, written = _hashed(request)
         change = validate.Change(base.header.chunks if base else 0, header.chunks, spans, request.holes)
         kept = change.check_kept(base.header if base else None, request.hashes)
         change.check(header, kept, written)
         hashes = tree.unpack(change.kept, kept)
         delta = Delta(header.id, share, header.chunks, request.base, runs=runs, holes=change.holes, kept=hashes)
-        if not continued and state.copy(header.id, share):
+        if state.copy(header.id, share):
             # The same again. Its records are written afresh, in case the first ones have rotted.
             return (
                 (accept.with_records(state, header.id, share, spans), replace(delta, base=header.id)) if runs else state
             )
         self.admit(state, header, tree.total(spans), 0)
-        copy = accept.changed_copy(base, header, share, spans, change.holes)
-        return (accept.with_next if continued else accept.with_copy)(state, copy), delta
+        return accept.with_copy(state, accept.changed_copy(base, header, share, spans, change.holes)), delta
 
     async def _repeated(self, request: Write, held: Copy) -> Rule:
         """A write of a version that is here without its base. The held copy's own hashes stand in for the base's."""
