@@ -5,6 +5,7 @@ import contextlib
 import random
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -153,3 +154,27 @@ async def call(listen, address):
         assert [await inbox.get(), await inbox.get()] == ["open", (1, b"small")]
         assert inbox.known.cookie
         channel.close()
+
+
+async def test_a_request_on_a_stream_has_waited_for_those_that_were_read_with_it(dial, monkeypatch):
+    waits, held, is_open = asyncio.Queue(), bytearray(), False
+
+    def accept(receiver, channel, *_):
+        def work(number, body):
+            waits.put_nowait(channel.waited_s)
+            time.sleep(0.01)
+
+        receiver.on_frame = work
+
+    def in_one_piece(data):
+        held.extend(data)
+        if not is_open or len(held) > 5000:
+            yield bytes(held)
+            held.clear()
+
+    monkeypatch.setattr(Echo, "__init__", accept)
+    channel, inbox = await dial(in_one_piece)
+    is_open = True
+    for number in range(1, 6):
+        inbox.send(channel, number, bytes(1000))
+    assert [await waits.get() for _ in range(5)][-1] >= 0.04

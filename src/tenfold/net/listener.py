@@ -58,6 +58,8 @@ class Listener:
         self._unproved: dict[Answer, None] = {}
         self._strangers: dict[Stream, float] = {}
         self._streams: dict[Stream, Answer] = {}
+        self._turn_at: float | None = None
+        """When this turn of the loop began to read streams, whose bytes have no time of arrival."""
         self._shelves = Shelf(unfinished_bytes), Shelf(MAX_KEPT_REPLY_BYTES)
         self._sweeping = self._loop.call_later(_SWEEP_S, self._sweep)
         self._sockets = contextlib.ExitStack()
@@ -128,13 +130,20 @@ class Listener:
             return
         if answer.stream.carrier is not stream:
             self._attach(stream, answer)
-        answer.heard_at, answer.waited_s = self._now(), 0.0
+        answer.heard_at = now = self._now()
+        if self._turn_at is None:
+            self._turn_at = now
+            self._loop.call_soon(self._end_turn)
+        answer.waited_s = now - self._turn_at
         if packet:
             answer.receive(packet, answer.stream)
             if answer.stream.carrier is not stream:
                 self._streams.pop(stream, None)  # A relay has taken it over.
         else:
             answer.welcome(answer.stream)
+
+    def _end_turn(self) -> None:
+        self._turn_at = None
 
     def _attach(self, stream: Stream, answer: Answer) -> None:
         """A session has one stream, and a stream one session: the last to speak on it."""
