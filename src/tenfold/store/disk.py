@@ -178,8 +178,6 @@ class FolderDisk:
             start, stop = (at - at % WRITEBACK_BYTES for at in (offset, offset + length))
             if start < stop:
                 _writeback.start(descriptor.number, start, stop - start)
-                # Pages that have been written by now serve for the next parts.
-                os.posix_fadvise(descriptor.number, 0, start or 1, os.POSIX_FADV_DONTNEED)
         if time.monotonic() - started >= QUICK_SYNC_S:
             self._note_wait(started)
 
