@@ -265,6 +265,7 @@ async def steady(store: Store, args: argparse.Namespace) -> Figures:
     await asyncio.sleep(args.pause)
     if args.grown:
         await closed_loop(store, (files.items[0].edit(4) for _ in range(20_000)), 32)
+        os.sync()
     if args.cold:
         drop_cache(args.dir)
     waits, lags = [], []
