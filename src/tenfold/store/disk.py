@@ -23,6 +23,10 @@ MAX_PIECES = os.sysconf("SC_IOV_MAX")
 COPIED_PIECE_BYTES = 8 << 10
 """Pieces that are smaller on average are joined before they are written."""
 QUICK_SYNC_S = 0.002
+SLOW_SYNC_S = 0.005
+"""Syncs between those two, as on cheap flash, may hold up the event loop for one part in LOOP_PARTS of its time."""
+LOOP_PARTS = 5
+LOOP_CREDIT_S = 0.25
 QUICK_SYNCS = 4
 HANDOVERS = 16
 """Their time is averaged over about this many."""
@@ -132,6 +136,7 @@ class FolderDisk:
             raise StoreError(f"another server is using the data folder {self.path}") from error
         self._open: dict[str, _Descriptor] = {}
         self._quick_syncs = 0
+        self._spent_until = 0.0
         self._stalls = stalls or Stalls()
         self._handover_s = 0.0
         self._owner = threading.get_ident()
@@ -201,9 +206,11 @@ class FolderDisk:
         descriptor, started = self._open.get(name) or self._descriptor(name), time.monotonic()
         os.fdatasync(descriptor.number)
         self._quick_syncs += 1
-        if time.monotonic() - started >= QUICK_SYNC_S:
+        if (took_s := time.monotonic() - started) >= SLOW_SYNC_S:
             self._quick_syncs = 0
             self._note_wait(started)
+        elif took_s >= QUICK_SYNC_S and threading.get_ident() == self._owner:
+            self._spent_until = max(self._spent_until, started - LOOP_CREDIT_S) + took_s * LOOP_PARTS
 
     def write_back(self, name: str) -> None:
         descriptor = self._descriptor(name)
@@ -230,7 +237,7 @@ class FolderDisk:
         return os.urandom(length)
 
     def is_quick(self) -> bool:
-        return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= self._stalls.wary_until
+        return self._quick_syncs >= QUICK_SYNCS and time.monotonic() >= max(self._stalls.wary_until, self._spent_until)
 
     async def run(self, work: Callable[[], T]) -> T:
         result, ended = await self._threads.run(lambda: (work(), time.monotonic()))
