@@ -220,7 +220,7 @@ async def checkpoints(store: Store, args: argparse.Namespace) -> Figures:
     for file in files:
         await save(store, *file.next_version([], extents))
     store.release(extents)
-    await asyncio.sleep(args.pause)
+    await asyncio.sleep(25)  # For the checkpoint of those.
     saves = [RANDOM.choice(files).edit(1) for _ in range(30_000)]
     started = time.process_time()
     await closed_loop(store, iter(saves), 32)
