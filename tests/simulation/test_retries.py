@@ -155,3 +155,25 @@ async def test_an_append_fetches_its_chunk_while_a_claim_ahead_is_on_its_way(wor
     claims.release()
     await save
     assert not (fetches.caught or later)
+
+
+@simulated()
+async def test_a_handover_among_many_nearly_always_costs_one_extra_round(world):
+    created = await world.device().create(b"_")
+    files = [await world.device().open(created.cap) for _ in range(8)]
+    for machine in *world.servers, *(file.device for file in files):
+        machine.latency_s = world.random.uniform(0.005, 0.03)
+    extra = []
+
+    async def work(file):
+        await file.append(b"first")
+        claims, headers = sent_by(world, file, Propose), sent_by(world, file, Write)
+        for _ in range(15):
+            await asyncio.sleep(world.random.expovariate(1))
+            claims.clear()
+            headers.clear()
+            await file.append(b"x")
+            extra.append(len(claims) + len(headers) - 1)
+
+    await asyncio.gather(*map(work, files))
+    assert sum(rounds > 1 for rounds in extra) <= len(extra) / 10

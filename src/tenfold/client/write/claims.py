@@ -25,6 +25,9 @@ from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor, i
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Message, Propose, Report, Withdraw
 
+_USUAL_LOSSES = 2
+"""Only after more does a claim's lead grow. One that leads by more than the others makes the next of theirs fail."""
+
 
 class Overtaken(Exception):
     """Enough servers answered, but another session came first."""
@@ -141,7 +144,8 @@ class Claims:
         self._round_trip_s = timing.first_answers_s(finder.links())
         sequence, self._waiting_with = self._waiting_with, 0
         if sequence <= self.numbers.highest + PROMISED:
-            lead_us = int(1e6 * timing.backed_off(self._round_trip_s, losses)) + host.random.randint(1, 64)
+            lead_s = timing.backed_off(self._round_trip_s, max(0, losses - _USUAL_LOSSES))
+            lead_us = int(1e6 * lead_s) + host.random.randint(1, 64)
             sequence = self.numbers.next(host.now(), host.wall_us(), lead_us)
         claim = proposal.claim = Claim.sign(self._signer, sequence, session)
         self._peers.trust(claim)
