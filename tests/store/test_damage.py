@@ -481,6 +481,21 @@ def test_a_failed_sync_is_final(monkeypatch):
     simulate(scenario)
 
 
+@pytest.mark.parametrize("older", [2, 3])
+def test_an_older_format_is_marked_as_the_present_one_before_anything_else_is_written(older):
+    async def scenario(machine):
+        (file,) = await saved_files(machine)
+        machine.kill()
+        before = machine.drive.snapshot() | dict.fromkeys(manifest.MANIFEST_NAMES, manifest.wrap(b"", older))
+        machine.drive.restore(before)
+        changed = []
+        machine.drive.tripwire = machine.drive.changes + 1, lambda: changed.append(machine.drive.snapshot())
+        await machine.run(file.check(await machine.start(), file.head.header.id))
+        assert changed == [before | {"manifest-0": manifest.wrap(b"")}]
+
+    simulate(scenario)
+
+
 def test_a_newer_format_is_refused_and_left_alone():
     async def scenario(machine):
         await saved_files(machine)

@@ -39,7 +39,8 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     if set(formats) == {1}:
         parts = await _migrate(volume, capacity_bytes, [body for _, body in manifests])
     else:
-        if 2 in formats:  # It can be read as it is. Its release must not open it once anything has been added.
+        # An older one can be read as it is. Its release must not open it once anything has been added.
+        if any(1 < version < FORMAT for version in formats):
             await write_manifests(volume)
         parts = await _open(volume, capacity_bytes, new=not formats)
     if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
