@@ -63,6 +63,18 @@ async def test_a_run_that_has_paused_goes_on_under_the_claim_that_a_command_has_
     assert await read(home, file.cap) == SECRET + b"commandmount"
 
 
+@pytest.mark.parametrize("has_saved", [False, True])
+async def test_an_edit_that_follows_under_a_commands_claim_is_no_twin_of_its_version(home, has_saved):
+    cap = await create(home)
+    async with tenfold.connect(home) as grid:
+        file = await grid.open(cap)
+        await (file.append(b"") if has_saved else file.read())
+        left = await append(home, cap, b"command")
+        await asyncio.sleep(1.1)
+        saves = await asyncio.gather(*(file.commit(lambda draft: draft.write(0, b"T")) for _ in range(2)))
+        assert [saved.sequence for saved in saves] == [left.sequence + 1, left.sequence + 2]
+
+
 @pytest.mark.parametrize("other_device", [False, True])
 @pytest.mark.parametrize("data", [b"B", b"B" * (2 << 20)], ids=["small", "in parts"])
 async def test_each_copy_of_the_folder_has_its_append_applied(home, tmp_path, other_device, data):

@@ -1,5 +1,6 @@
 """One device's memory: bounded, kept in its folder between runs, and never needed for a right answer."""
 
+import math
 from collections import OrderedDict
 from functools import partial
 from pathlib import Path
@@ -47,7 +48,9 @@ class DeviceCache:
         own = self.sessions.take(index)
         if own and own.has_paused(now_s) and (newer := self.sessions.take_newer(index, own)):
             self.contents(index, read_key).unseal(self.database.get("contents", index) or b"")
-            return newer
+            own = newer
+        if own and own.saved_at == -math.inf:
+            self.floors.catch_up(index)  # A header with an older floor could pass for a twin of that process's last.
         return own or Session()
 
     def close(self) -> None:

@@ -36,6 +36,10 @@ class Floors:
             floor = self._floors[index] = self._load(index)
         return floor
 
+    def catch_up(self, index: bytes) -> None:
+        """With what other processes have left since this one last looked."""
+        self.raise_to(index, self._load(index))
+
     def raise_to(self, index: bytes, version: Version) -> None:
         if version > self.get(index):
             self._floors[index] = version
