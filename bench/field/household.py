@@ -43,7 +43,11 @@ async def perform(grid: tenfold.Grid, file: File, operation: Operation) -> objec
     elif file.kind == "directory":
         return [entry.name for entry in await grid.path(cap).entries()]
     elif not operation.saves:
-        return await (await grid.open(cap)).read(operation.offset, operation.length if file.kind == "large" else None)
+        opened = await grid.open(cap)
+        data = await opened.read(operation.offset, operation.length if file.kind == "large" else None)
+        if operation.expects_edit:
+            opened.expect_edit()
+        return data
     else:
         opened, data = await grid.open(cap), operation.write().data()
         if file.kind == "large":

@@ -30,6 +30,8 @@ class Mix:
     """The share of edits that fall within 8 KiB of the file's last."""
     read_first: float = 0.3
     """The share of sittings that begin by reading the place."""
+    claims_ahead: int = 0
+    """With 1, those open the file for editing, as a program does through the mount."""
     two_writers: float = 0.08
     unconnected: float = 0.03
     big: float = 0.02
@@ -72,6 +74,7 @@ class Operation:
     """The device has read or written this place, and nobody else has saved since."""
     in_spell: bool = False
     write_cap: bool = True
+    expects_edit: bool = False
     seed: bytes = field(default_factory=lambda: os.urandom(16))
     began: float = math.inf
     ended: float = math.inf
@@ -179,7 +182,8 @@ def _sitting(
             save.length = min(65_000, int(file.size * rng.uniform(0.9, 1.1)))
         if first and rng.random() < mix.read_first:
             start = max(0, save.offset - 8192)
-            yield Operation(at_s - 1 - rng.expovariate(1), household, number, False, start, 24_000)
+            read_at_s = at_s - 1 - rng.expovariate(1)
+            yield Operation(read_at_s, household, number, False, start, 24_000, expects_edit=bool(mix.claims_ahead))
         yield save
         at_s, first = at_s + rng.expovariate(1 / pause_s), False
 
