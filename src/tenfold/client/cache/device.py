@@ -48,7 +48,7 @@ class DeviceCache:
         own = self.sessions.take(index)
         if own and own.has_paused(now_s) and (newer := self.sessions.take_newer(index, own)):
             self.contents(index, read_key).unseal(self.database.get("contents", index) or b"")
-            own = newer
+            newer.rival_at, own = own.rival_at, newer
         if own and own.saved_at == -math.inf:
             self.floors.catch_up(index)  # A header with an older floor could pass for a twin of that process's last.
         return own or Session()

@@ -167,7 +167,7 @@ class Saver:
 
     async def _save_batch(self, batch: Batch) -> None:
         session, now = self._take_session(), self._host.now()
-        if self._claims.begin():
+        if self._claims.begin() and session.saved_at > -math.inf:  # Or else it is the one that the rival has left.
             session.claim = None
         spool = Spool(self._host, self._finder.read_key, self._scratch)
         save = _Save(
