@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tenfold.format.statements import parse_statement
 from tenfold.protocol.file import accept
 from tenfold.protocol.file.reading import Answer, Verdict, choose, forced_floor, is_acknowledged
+from tenfold.protocol.file.twins import Votes
 from tenfold.protocol.membership.view import Standing
 from tenfold.protocol.wire.messages import Report
 from tests.protocol.versions import claim, notice, version
@@ -191,3 +192,22 @@ def test_a_version_that_was_returned_before_can_still_be_denied_by_late_answers(
 def test_a_version_from_before_the_era_is_not_chosen():
     assert chosen("1 1 1 1 1 1 1", least_sequence=2, more=True) == Verdict.WAIT
     assert chosen("1 1 1 1 1 1 1", least_sequence=2) == Verdict.BYGONE
+
+
+def test_an_echoed_answer_is_the_one_that_its_report_gives():
+    rng, echoes = random.Random(1), 0
+
+    def report():
+        copies = [(header.raw, rng.randrange(10)) for header in rng.choice([[V1], [V1], [V2], [V1, V2], []])]
+        doubts, claimed = rng.choice([[], [], [V2.raw]]), rng.choice([b"", claim(9).raw])
+        standing, told = Standing(rng.randrange(3), True, rng.randrange(10)), rng.choice([b"", V2.raw])
+        extras = {"receipt": rng.choice([None, (V1.id, 1)]), "late": rng.choice([[], [V2.id]])}
+        return Report(
+            standing, copies, doubts, claimed, told, 0, votes=rng.choice([None, Votes((V1.version,))]), **extras
+        )
+
+    for own, other in ((report(), report()) for _ in range(2000)):
+        echoed = Answer.of(b"a", True, own, parse_statement).echoed(own, b"b", other)
+        echoes += echoed is not None
+        assert echoed in (None, Answer.of(b"b", True, other, parse_statement))
+    assert echoes > 30

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from tenfold.errors import TenfoldError, UnavailableError
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.net import budget
 from tenfold.net.host import Host
@@ -67,9 +68,9 @@ class Groups:
     def view(self, index: bytes) -> View:
         return self._of(index).view
 
-    def is_preferred(self, index: bytes, key: bytes) -> bool:
-        """Whether this server is one of the ten that hold the file when none is away."""
-        return any(server.key == key for server in self.roster.placement.preferred(self._of(index).group))
+    def preferred(self, index: bytes) -> tuple[bytes, ...]:
+        """The ten servers that hold the file when none is away."""
+        return self.book.roster.placement.councillors(self._of(index).group)[:TOTAL_SHARES]
 
     def stand_ins(self, index: bytes) -> list[bytes]:
         """Other servers that may have shares: holders that are being replaced, then the rest of the council."""

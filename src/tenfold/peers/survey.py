@@ -2,12 +2,15 @@
 
 import asyncio
 from collections.abc import Callable, Container, Iterable
-from functools import cache, partial
+from functools import partial
+
+from msgspec.structs import replace
 
 from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.net.link import Link
 from tenfold.peers.gathering import EDITED_CHUNKS
 from tenfold.peers.peers import Peers
 from tenfold.peers.round import TOO_MANY_SHED, Round
@@ -47,7 +50,8 @@ class Survey(Round):
         self._let_down = let_down
         self._too_new: set[bytes] = set()
         self._hints: dict[bytes, Hint] = {}
-        self._likely_suppliers = 0
+        self._model: tuple[Report, Answer] | None = None
+        """Most reports say the same as this one."""
         self._reports: list[Report] = []
         self._later: list[Answer] = []
         self._asked_again: set[bytes] = set()
@@ -61,23 +65,24 @@ class Survey(Round):
 
     def ask(self, request: Request, hint: Hint, *, patient: bool = False) -> None:
         """Ask every holder, and the likeliest few for the hinted chunks as well."""
-        servers = list(dict.fromkeys(self.holders.servers))
-        if hint[1]:
-            servers.sort(key=self.peers.cost_s)
-        encoded = cache(lambda stamp, hint: messages.encode(request(stamp, *hint)))
+        peers, holders, pending = self.peers, self.holders, self.pending
+        links = dict(zip(holders.servers, peers.links_to(holders.servers), strict=True))
+        servers = self._place_hint(hint, links) if hint[1] else list(links)
+        encoded: dict[tuple[int, Hint], bytes] = {}
 
         def send(key: bytes, stamp: int, on_reply: Callable[[bytes, Message | None], None]) -> None:
-            link, take, own = self.peers.link(key), partial(on_reply, key), self._hints.get(key, NO_HINT)
-            timed = take if patient or not own[1] else self.peers.delays.timed(link, take)
+            link, take, own = links[key], partial(on_reply, key), self._hints.get(key, NO_HINT)
+            timed = take if patient or not own[1] else peers.delays.timed(link, take)
             reply_bytes = _REPORT_BYTES + own[1] * RECORD_BYTES + (0 if stamp == NO_VIEW else VIEW_BYTES)
-            link.send(encoded(stamp, own), timed, patient=patient, reply_bytes=reply_bytes)
+            body = encoded.get((stamp, own)) or encoded.setdefault((stamp, own), messages.encode(request(stamp, *own)))
+            link.send(body, timed, patient=patient, reply_bytes=reply_bytes)
 
         def take(key: bytes, reply: Message | None) -> None:
             for server, ready in viewless.take(key, reply):
                 self.receive(server, ready)
-            if key in viewless.held:
-                asyncio.get_running_loop().call_later(LATE_S / 4, ask_for_views, True)
             if viewless.held:
+                if key in viewless.held:
+                    asyncio.get_running_loop().call_later(LATE_S / 4, ask_for_views, True)
                 ask_for_views(False)
 
         def ask_for_views(late: bool) -> None:
@@ -88,24 +93,28 @@ class Survey(Round):
             if viewless.held.pop(key, None):
                 take(key, reply)
 
-        viewless = Viewless(self.holders.stamp, servers)
+        viewless = Viewless(holders.stamp, servers)
         for key in servers:
-            if self.expect(key).down:
+            pending[key], links[key].fellows = pending.get(key, 0) + 1, holders.servers
+            if links[key].down:
                 self._were_down.add(key)
-            self.hint_for(key, hint)
-            send(key, NO_VIEW if key in viewless.spared else self.holders.stamp, take)
+            send(key, NO_VIEW if key in viewless.spared else holders.stamp, take)
 
-    def hint_for(self, key: bytes, hint: Hint) -> Hint:
-        """The first few to be asked get the hint. One more does if their distance is unknown, and for an edit.
+    def _place_hint(self, hint: Hint, links: dict[bytes, Link]) -> list[bytes]:
+        """Give the hint to the first few of the holders, and return them all, from the quickest.
 
-        A stand-in may hold only recent changes, so it is not counted among those few.
+        One more gets it if their distance is unknown, and for an edit. A stand-in may hold only recent changes, so it
+        is not counted.
         """
-        is_blind = not self.peers.link(key).round_trip_s
-        wanted = NEEDED_SHARES + 1 + is_blind + (self.writing and hint[1] <= EDITED_CHUNKS)
-        if hint[1] and self._likely_suppliers < wanted:
+        servers = [key for _, key in self.peers.delays.ranked(links)]
+        preferred, likely = self.peers.groups.preferred(self.index), 0
+        for key in servers:
+            is_blind = not links[key].round_trip_s
+            if likely >= NEEDED_SHARES + 1 + is_blind + (self.writing and hint[1] <= EDITED_CHUNKS):
+                break
             self._hints[key] = hint
-            self._likely_suppliers += self.peers.groups.is_preferred(self.index, key)
-        return self._hints.get(key, NO_HINT)
+            likely += key in preferred
+        return servers
 
     def agrees(self, key: bytes, reply: Message) -> bool:
         if not (isinstance(reply, Report) and (answer := self._answer(key, reply))):
@@ -144,6 +153,8 @@ class Survey(Round):
                     overdue = not await self.signal.until(
                         lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
                     )
+                    if self.complete and self.choice.verdict is Verdict.FOUND and not self.writing:
+                        break
                 case _ if not (self.complete or retried or overdue) and self._missing():
                     await asyncio.sleep(RETRY_S)
                     self._ask_missing()
@@ -181,6 +192,8 @@ class Survey(Round):
             coming = sum(key in self.pending or key in self._asked_again for key in self._hints)
             return len(self._offers(header)) + coming >= NEEDED_SHARES
 
+        if len(offers := self._offers(header)) >= NEEDED_SHARES:
+            return offers
         took_s = self.elapsed_s()
         if not await self.signal.until(lambda: has_enough() or not are_coming(), took_s / 4 + MOMENT_S):
             hint = next(iter(self._hints.values()))
@@ -193,13 +206,10 @@ class Survey(Round):
 
     def incomplete(self, header: Header) -> list[Source]:
         """The sources that say that they lack some chunks."""
-        reports = (
-            (key, reply) for key, reply in self.replies.items() if isinstance(reply, Report) and reply.incomplete
-        )
         return [
-            (key, report.copies[-1][1])
-            for key, report in reports
-            if report.copies and report.copies[-1][0] == header.raw
+            (key, reply.copies[-1][1])
+            for key, reply in self.replies.items()
+            if type(reply) is Report and reply.incomplete and reply.copies and reply.copies[-1][0] == header.raw
         ]
 
     def is_settled(self, header: Header) -> bool:
@@ -210,12 +220,15 @@ class Survey(Round):
         return max((answer.highest() for answer in self.answers.values()), default=0)
 
     def _offers(self, header: Header) -> list[tuple[int, messages.Records]]:
-        offers = (report for report in self._reports if report.copies and report.copies[-1][0] == header.raw)
+        offers = [report for report in self._reports if report.copies and report.copies[-1][0] == header.raw]
         return list({report.copies[-1][1]: report.data for report in offers if report.data}.items())
 
     def _answer(self, key: bytes, report: Report) -> Answer | None:
         try:
-            answer = Answer.of(key, False, report, lambda raw: self.peers.verified(raw, self.index))
+            answer = self._model and self._model[1].echoed(self._model[0], key, report)
+            if not answer:
+                answer = Answer.of(key, False, report, partial(self.peers.verified, index=self.index))
+                self._model = report, replace(answer)
         except Refusal as refusal:
             if refusal.reason == Reason.UNKNOWN_FORMAT:
                 self._too_new.add(key)

@@ -66,8 +66,9 @@ def distances_s(links: Iterable[Link]) -> list[float]:
 
 def cost_s(link: Link) -> float:
     """About how long this server would take to answer."""
-    unknown_s = LATE_S * link.down + (0 if link.round_trip_s else link.overdue_s())
-    return unknown_s + link.silent_s() + link.round_trip_s * (1 + link.backlog)
+    round_trip_s = link.round_trip_s
+    unknown_s = LATE_S * link.down + (0 if round_trip_s else link.overdue_s())
+    return unknown_s + round_trip_s + (link.backlog and link.silent_s() + round_trip_s * link.backlog)
 
 
 def hedge_s(links: Iterable[Link], reply_bytes: int) -> float:

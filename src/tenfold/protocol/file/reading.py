@@ -90,6 +90,19 @@ class Answer(msgspec.Struct, gc=False):
         votes = report.votes or twins.votes_by_order([header for header, _ in copies])
         return cls(server, counts, copies, known, floor, claimed, report.receipt, stamp, slot, late=late, votes=votes)
 
+    def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
+        """Another server's answer, if its report has the same statements as this one's `own`, with one copy."""
+        match report.copies, own.copies:
+            case [(raw, share)], [(own_raw, _)] if raw == own_raw and (report.notice, report.claim, report.doubts) == (
+                own.notice,
+                own.claim,
+                own.doubts,
+            ):
+                standing, votes = report.standing, report.votes or twins.NO_VOTES
+                told = [(self.copies[0][0], share)], self.known, self.floor, self.claimed, report.receipt
+                return Answer(server, self.counts, *told, standing.stamp, standing.slot, False, report.late, votes)
+        return None
+
     def own_copies(self) -> list[Header]:
         """Spare copies may repeat another holder's share, so they never count toward seven."""
         return [header for header, share in self.copies if share == self.slot]
@@ -169,6 +182,8 @@ def choose(
 def final_deletion(answers: Collection[Answer]) -> Header | None:
     """One answer's proof of it outranks any number, and needs no quorum: see `deletion.py`."""
     deletions = [header for answer in answers for header in answer.known.values() if header.deleted]
+    if not deletions:
+        return None
     saved = (header for header in deletions if any(answer.floor == header.version for answer in answers))
     return max(saved, key=lambda header: header.version, default=None)
 
@@ -193,6 +208,8 @@ def _choose(
         return Choice(Verdict.WAIT if more else Verdict.UNAVAILABLE)
     floor = max(floor, *[answer.floor for answer in first])
     known = {version: header for answer in answers for version, header in answer.known.items() if version >= floor}
+    if len(known) == 1 and floor in known and floor != NO_VERSION and _has_shares(answers, floor):
+        return Choice(Verdict.FOUND, known[floor], floor)  # As usual, nobody knows of a later one than the last saved.
     saved = {floor, *[answer.floor for answer in answers]}
     stands = partial(twins.stands, known=known, witnesses=witnesses, saved=saved, overdue=overdue, own=unconfirmed)
 
@@ -208,7 +225,7 @@ def _choose(
         return Choice(Verdict.ABSENT)
     for version in sorted(known, reverse=True):
         settled = version >= least and (version in saved or is_acknowledged(answers, known[version]))
-        if settled and distinct_shares(sources(answers, version)) >= NEEDED_SHARES:
+        if settled and _has_shares(answers, version):
             return Choice(Verdict.FOUND, known[version], version)
     header = known.get(least)
     if least > floor and stands(least) is None:
@@ -222,6 +239,10 @@ def _choose(
     if more or not (overdue or len(first) < len(answers)):
         return Choice(Verdict.ASK_AGAIN, header, floor)
     return Choice(Verdict.SHORT if header else Verdict.UNAVAILABLE, header, floor)
+
+
+def _has_shares(answers: Sequence[Answer], version: Version) -> bool:
+    return distinct_shares(sources(answers, version)) >= NEEDED_SHARES
 
 
 def _least_acceptable(
