@@ -30,12 +30,15 @@ _PASSING_BYTES_S = 20_000
 """A request may pass one that has waited less than its own saving of bytes would take at this rate."""
 _IDLE_S = 0.375
 _REVIEW_S = 0.02
+_QUEUE_S = 0.5
+"""The longest that a reply is taken to stand behind others on a crowded line."""
 
 
 class Window:
     def __init__(self, now: Callable[[], float], first_bytes: int, least_bytes: int, late_s: float) -> None:
         self.size_bytes: float = first_bytes
         self._now, self._least_bytes, self._late_s = now, least_bytes, late_s
+        self._few_bytes = first_bytes * 2 // 3
         self._inside: dict[Request, tuple[float, RoundTrip]] = {}
         self._inside_bytes = 0
         self._waiting: list[tuple[float, int, Request, RoundTrip, Start]] = []
@@ -48,6 +51,22 @@ class Window:
     @property
     def is_clear(self) -> bool:
         return not (self._waiting or self._turns.locked())
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether replies are likely to wait for each other, so that a spare one would delay the rest."""
+        return not self.is_clear or self._inside_bytes > max(self.size_bytes / 2, self._few_bytes)
+
+    def is_bringing(self, request: Request, lately_s: float, *, on_pace: bool) -> bool:
+        """Whether a late reply seems to wait only for this line. Then another server's would come no sooner.
+
+        A server could send slowly on purpose. So arriving pieces count only while the line is full, or the reply is
+        `on_pace` with those of other servers.
+        """
+        now, entry = self._now(), self._inside.get(request)
+        if not request.number or (request.heard_at > now - lately_s and (on_pace or not self.is_clear)):
+            return True
+        return entry is not None and self.is_crowded and now < entry[0] + entry[1].probe_s + _QUEUE_S
 
     async def turn(self) -> float:
         """Wait, in turn with other operations, until no request does. Returns how long that took."""

@@ -86,7 +86,10 @@ class Gathering(Generic[T]):
         self._signal = Signal()
         self._shed = self._disowned = 0
         self._lacking: list[bytes] = []
-        self._spare = 0 if suppliers.thrifty else min(needed, spares(count))
+        is_thrifty = suppliers.thrifty or (count > EDITED_CHUNKS and self._peers.host.downlink.small.is_crowded)
+        self._spare = 0 if is_thrifty else min(needed, spares(count))
+        self._began_at = self._peers.host.now()
+        self._first_took_s = self._peers.timeout_s / 2 / needed
         self._reply_bytes = count * RECORD_BYTES
         self._ask(suppliers.by_cost(suppliers.sources, span))
 
@@ -134,10 +137,15 @@ class Gathering(Generic[T]):
         return list(good.items())
 
     def _is_line_full(self, lately_s: float) -> bool:
-        """Whether all replies are arriving, while other requests wait for room."""
-        host, requests = self._peers.host, self._awaited.values()
-        arriving = [r.heard_at > host.now() - lately_s and not host.downlink.window(r).is_clear for r in requests]
-        return bool(arriving) and all(arriving)
+        """Whether enough replies are on their way. Those that share a line take as long as one after the other."""
+        host, here = self._peers.host, {source for source, _ in self._inbox}
+        on_pace = host.now() - self._began_at < self._needed * self._first_took_s
+        coming = {
+            source[1]
+            for source, asked in self._awaited.items()
+            if source in here or host.downlink.window(asked).is_bringing(asked, lately_s, on_pace=on_pace)
+        }
+        return len(coming.union(self._good)) >= self._needed
 
     def _raise_if_patchy(self) -> None:
         if self._lacking and len(self._suppliers.pieces(self._span)) > 1:
@@ -165,6 +173,7 @@ class Gathering(Generic[T]):
 
     def _receive(self, source: Source, reply: Message | None) -> None:
         self._inbox.append((source, reply))
+        self._first_took_s = min(self._first_took_s, self._peers.host.now() - self._began_at)
         self._signal.check()
 
     def _worth_waking(self) -> bool:

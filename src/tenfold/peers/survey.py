@@ -10,6 +10,7 @@ from tenfold.errors import RefusedError
 from tenfold.format.chunks import NEEDED_SHARES, RECORD_BYTES
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import NO_VERSION, Header, Version
+from tenfold.net.channel import Request as Asked
 from tenfold.net.link import Link
 from tenfold.peers.gathering import EDITED_CHUNKS
 from tenfold.peers.peers import Peers
@@ -50,6 +51,8 @@ class Survey(Round):
         self._let_down = let_down
         self._too_new: set[bytes] = set()
         self._hints: dict[bytes, Hint] = {}
+        self._requests: dict[bytes, Asked] = {}
+        """The last to each server."""
         self._model: tuple[Report, Answer] | None = None
         """Most reports say the same as this one."""
         self._reports: list[Report] = []
@@ -75,7 +78,7 @@ class Survey(Round):
             timed = take if patient or not own[1] else peers.delays.timed(link, take)
             reply_bytes = _REPORT_BYTES + own[1] * RECORD_BYTES + (0 if stamp == NO_VIEW else VIEW_BYTES)
             body = encoded.get((stamp, own)) or encoded.setdefault((stamp, own), messages.encode(request(stamp, *own)))
-            link.send(body, timed, patient=patient, reply_bytes=reply_bytes)
+            self._requests[key] = link.send(body, timed, patient=patient, reply_bytes=reply_bytes)
 
         def take(key: bytes, reply: Message | None) -> None:
             for server, ready in viewless.take(key, reply):
@@ -103,14 +106,15 @@ class Survey(Round):
     def _place_hint(self, hint: Hint, links: dict[bytes, Link]) -> list[bytes]:
         """Give the hint to the first few of the holders, and return them all, from the quickest.
 
-        One more gets it if their distance is unknown, and for an edit. A stand-in may hold only recent changes, so it
-        is not counted.
+        One is a spare unless the line is crowded. An edit has two, and one more if their distance is unknown. A
+        stand-in may hold only recent changes, so it is not counted.
         """
         servers = [key for _, key in self.peers.delays.ranked(links)]
+        spares = 2 if self.writing and hint[1] <= EDITED_CHUNKS else not self.peers.host.downlink.small.is_crowded
         preferred, likely = self.peers.groups.preferred(self.index), 0
         for key in servers:
             is_blind = not links[key].round_trip_s
-            if likely >= NEEDED_SHARES + 1 + is_blind + (self.writing and hint[1] <= EDITED_CHUNKS):
+            if likely >= NEEDED_SHARES + spares + is_blind:
                 break
             self._hints[key] = hint
             likely += key in preferred
@@ -185,23 +189,35 @@ class Survey(Round):
     async def offers(self, header: Header) -> list[tuple[int, messages.Records]]:
         """The hinted records that came with the answers, unchecked, each with its share number."""
 
-        def has_enough() -> bool:
-            return len(self._offers(header)) >= NEEDED_SHARES
+        def owed() -> list[bytes]:
+            return [key for key in self._hints if key in self.pending or key in self._asked_again]
 
-        def are_coming() -> bool:
-            coming = sum(key in self.pending or key in self._asked_again for key in self._hints)
-            return len(self._offers(header)) + coming >= NEEDED_SHARES
+        def is_over() -> bool:
+            offered = len(self._offers(header))
+            return not offered < NEEDED_SHARES <= offered + len(owed())
+
+        def lacking() -> int:
+            """Shares that are neither here nor held up only by this device's line."""
+            window, on_pace = self.peers.host.downlink.window, self.elapsed_s() < NEEDED_SHARES * took_s
+            requests = [self._requests[key] for key in owed() if key in self._requests]
+            coming = sum(window(asked).is_bringing(asked, took_s / 2, on_pace=on_pace) for asked in requests)
+            return NEEDED_SHARES - len(self._offers(header)) - coming
+
+        async def wait(wait_s: float) -> bool:
+            while not await self.signal.until(is_over, wait_s):
+                if lacking() > 0 or self.elapsed_s() > took_s + LATE_S:
+                    return False
+            return True
 
         if len(offers := self._offers(header)) >= NEEDED_SHARES:
             return offers
         took_s = self.elapsed_s()
-        if not await self.signal.until(lambda: has_enough() or not are_coming(), took_s / 4 + MOMENT_S):
+        if not await wait(took_s / 4 + MOMENT_S):
             hint = next(iter(self._hints.values()))
             others = sorted((key for key in self.answers if key not in self._hints), key=self.peers.cost_s)
-            more = others[: NEEDED_SHARES - len(self._offers(header))]
-            self._hints |= dict.fromkeys(more, hint)
+            self._hints |= dict.fromkeys(more := others[: max(1, lacking())], hint)
             self._ask_again(more)
-            await self.signal.until(lambda: has_enough() or not are_coming(), took_s)
+            await wait(took_s + MOMENT_S)
         return self._offers(header)
 
     def incomplete(self, header: Header) -> list[Source]:
@@ -273,8 +289,9 @@ class Survey(Round):
 
         for key in [key for key in servers if key not in self._asked_again]:
             self._asked_again.add(key)
-            request = Look(self.holders.stamp, self.index, *self._hints.get(key, NO_HINT))
-            self.peers.link(key).send(request, partial(take, key))
+            hint = self._hints.get(key, NO_HINT)
+            request, reply_bytes = Look(self.holders.stamp, self.index, *hint), hint[1] * RECORD_BYTES
+            self._requests[key] = self.peers.link(key).send(request, partial(take, key), reply_bytes=reply_bytes)
 
     def _owes(self, servers: set[bytes]) -> bool:
         return any(self.peers.link(key).silent_s() < LATE_S for key in servers)

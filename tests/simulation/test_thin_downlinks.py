@@ -1,0 +1,57 @@
+"""A spare or a second request is no help where the device's own line is what holds replies up."""
+
+import asyncio
+import random
+
+import pytest
+
+from tenfold.base.waiting import together
+from tests.simulation.world import simulated
+
+
+async def saved(world, count, size):
+    rng, maker = random.Random(1), world.device()
+    contents = [rng.randbytes(size) for _ in range(count)]
+    files = [await maker.create(content) for content in contents]
+    await asyncio.sleep(2)
+    for server in world.servers:
+        server.latency_s = 0.02
+    return files, contents
+
+
+async def read_all(device, files):
+    async def read(cap):
+        return await (await device.grid.open(cap)).read()
+
+    return await device.run(together((read(str(file.cap)) for file in files), 64))
+
+
+@pytest.mark.parametrize(("count", "size"), [(80, 60_000), (4, 1_000_000)])
+@simulated(packets=True)
+async def test_little_more_than_the_files_comes_down_a_thin_line(world, count, size):
+    (files, contents), device, received = await saved(world, count, size), world.device(), []
+    device.set_line(5, 20)
+
+    class Counting:
+        def __call__(self, end, number, body):
+            received.append(len(body) * (end.remote is device))
+            return body
+
+        def stop(self):
+            world.network.taps.remove(self)
+
+    world.network.taps.append(Counting())
+    assert await read_all(device, files) == contents
+    assert 1 < sum(received) / count / size < 1.45
+
+
+@simulated(packets=True)
+async def test_a_supplier_that_hangs_is_still_replaced_on_a_crowded_line(world):
+    (files, contents), device = await saved(world, 40, 60_000), world.device()
+    device.set_line(10, 20)
+    world.servers[0].latency_s = 0.002
+    reading = asyncio.ensure_future(read_all(device, files))
+    await asyncio.sleep(1)
+    world.servers[0].pause()
+    async with asyncio.timeout(4):
+        assert await reading == contents
