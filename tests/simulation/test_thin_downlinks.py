@@ -55,3 +55,14 @@ async def test_a_supplier_that_hangs_is_still_replaced_on_a_crowded_line(world):
     world.servers[0].pause()
     async with asyncio.timeout(4):
         assert await reading == contents
+
+
+@pytest.mark.parametrize("size", [60_000, 1_000_000])
+@simulated(packets=True)
+async def test_two_suppliers_that_trickle_hold_no_read_up(world, size):
+    (files, contents), device = await saved(world, 1, size), world.device()
+    for server in world.holders(files[0])[:2]:
+        server.latency_s = 0.002
+        server.set_line(100, 0.1)
+    async with asyncio.timeout(2):
+        assert await read_all(device, files) == contents

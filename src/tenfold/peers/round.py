@@ -88,7 +88,7 @@ class Round(Witnesses):
             self.replies[key], peers = reply, self.peers
             if type(reply) is Stored:
                 peers.crowding.note(key, overloaded=reply.overloaded)
-            elif is_shed(reply):
+            elif type(reply) is Refused and is_shed(reply):
                 self._shed.add(key)
                 peers.crowding.note(key, overloaded=True, for_s=REFUSED_S)
             agrees = self.agrees(key, reply)
@@ -117,7 +117,10 @@ class Round(Witnesses):
         return not self.complete and len(self.replies) >= READ_QUORUM and self._view().bidders != self.holders.servers
 
     def expects_more(self) -> bool:
-        return any(self.peers.link(key).silent_s() < LATE_S for key in self.pending)
+        for key in self.pending:  # noqa: SIM110 - this runs for each reply, and a generator would double its cost.
+            if self.peers.link(key).silent_s() < LATE_S:
+                return True
+        return False
 
     def elapsed_s(self) -> float:
         return self.peers.host.now() - self.started_at

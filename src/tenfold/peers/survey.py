@@ -81,22 +81,25 @@ class Survey(Round):
             self._requests[key] = link.send(body, timed, patient=patient, reply_bytes=reply_bytes)
 
         def take(key: bytes, reply: Message | None) -> None:
-            for server, ready in viewless.take(key, reply):
-                self.receive(server, ready)
+            if type(reply) is not Report or reply.standing.stamp == holders.stamp:
+                self.receive(key, reply)
+            else:
+                for server, ready in viewless.take(key, reply):
+                    self.receive(server, ready)
             if viewless.held:
                 if key in viewless.held:
                     asyncio.get_running_loop().call_later(LATE_S / 4, ask_for_views, True)
                 ask_for_views(False)
 
         def ask_for_views(late: bool) -> None:
-            for server in viewless.to_ask_again(late=late):
+            for server in viewless.to_ask_again(pending, late=late):
                 send(server, self.holders.stamp, take_again)
 
         def take_again(key: bytes, reply: Message | None) -> None:
             if viewless.held.pop(key, None):
                 take(key, reply)
 
-        viewless = Viewless(holders.stamp, servers)
+        viewless = Viewless(servers)
         for key in servers:
             pending[key], links[key].fellows = pending.get(key, 0) + 1, holders.servers
             if links[key].down:

@@ -4,13 +4,13 @@ An answer counts only along with the view that its stamp names, and a view is se
 the other holders are asked to leave theirs out. Their reports are held back until a view with that stamp has come.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.membership.view import View
-from tenfold.protocol.wire.messages import Message, Report
+from tenfold.protocol.wire.messages import Report
 
 SENDERS = slice(3, 6)
 """Of the holders, nearest first. One of these is nearly always among the first seven, and has no chunks to read."""
@@ -19,23 +19,16 @@ VIEW_BYTES = 3000
 
 
 class Viewless:
-    def __init__(self, asked_stamp: int, servers: Sequence[bytes]) -> None:
-        self._senders = set(servers[SENDERS])
-        """Those that have yet to answer."""
-        self.spared = set(servers) - self._senders
+    def __init__(self, servers: Sequence[bytes]) -> None:
+        self._senders, self._asked = servers[SENDERS], len(servers)
+        self.spared = set(servers).difference(self._senders)
         """Those that were asked to leave their view out, and have not been asked again."""
         self.held: dict[bytes, Report] = {}
-        self._asked_stamp = asked_stamp
-        self._heard = 0
         self._views: dict[int, View] = {}
 
-    def take(self, key: bytes, reply: Message | None) -> list[tuple[bytes, Message | None]]:
-        """The replies that can be counted now."""
-        self._heard += 1
-        self._senders.discard(key)
-        ready: list[tuple[bytes, Message | None]] = [(key, reply)]
-        if not isinstance(reply, Report) or reply.standing.stamp == self._asked_stamp:
-            return ready
+    def take(self, key: bytes, reply: Report) -> list[tuple[bytes, Report]]:
+        """Takes a report whose stamp is not the device's, and gives those that can be counted now."""
+        ready = [(key, reply)]
         if view := reply.standing.view:
             self._views.setdefault(view.stamp, view)
         elif key in self.spared:
@@ -47,9 +40,10 @@ class Viewless:
                 ready.append((other, replace(report, standing=replace(report.standing, view=view))))
         return ready
 
-    def to_ask_again(self, *, late: bool) -> list[bytes]:
+    def to_ask_again(self, uncounted: Collection[bytes], *, late: bool) -> list[bytes]:
         """The three may be away, lying, or in another view."""
-        if not (late or self._heard >= WRITE_QUORUM or not self._senders):
+        heard = self._asked - len(uncounted) + len(self.held)
+        if not late and heard < WRITE_QUORUM and any(key in uncounted for key in self._senders):
             return []
         servers = [key for key in self.held if key in self.spared]
         self.spared.difference_update(servers)
