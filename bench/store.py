@@ -211,7 +211,7 @@ async def paced(store: Store, args: argparse.Namespace) -> Figures:
 
 
 async def checkpoints(store: Store, args: argparse.Namespace) -> Figures:
-    """Processor time in µs for each of 30,000 scattered edits to 100 files of 2 GB, which share their records."""
+    """Processor time in µs for each of 10,000 scattered edits to 100 files of 2 GB, with four checkpoints."""
     extents = []
     for first in range(0, LARGE, PART_CHUNKS):
         run = pooled(first, min(PART_CHUNKS, LARGE - first))
@@ -221,13 +221,17 @@ async def checkpoints(store: Store, args: argparse.Namespace) -> Figures:
         await save(store, *file.next_version([], extents))
     store.release(extents)
     await asyncio.sleep(25)  # For the checkpoint of those.
-    saves = [RANDOM.choice(files).edit(1) for _ in range(30_000)]
-    started = time.process_time()
-    await closed_loop(store, iter(saves), 32)
-    used_s = time.process_time() - started
+    saves_s = checkpoints_s = 0.0
+    for _ in range(4):
+        saves = [RANDOM.choice(files).edit(1) for _ in range(2500)]
+        started = time.process_time()
+        await closed_loop(store, iter(saves), 32)
+        saved = time.process_time()
+        await asyncio.sleep(9)  # An idle store makes one.
+        saves_s, checkpoints_s = saves_s + saved - started, checkpoints_s + time.process_time() - saved
     for file in files:
         await file.check(store)
-    return {"cpu_us": round(used_s / len(saves) * 1e6)}
+    return {"save": round(saves_s * 100), "checkpoint": round(checkpoints_s * 100)}
 
 
 async def beside(store: Store, args: argparse.Namespace) -> Figures:
