@@ -195,3 +195,19 @@ def test_a_pin_keeps_a_deleted_version_and_its_space_until_it_ends():
         await machine.run(work(await machine.start(), machine))
 
     simulate(scenario)
+
+
+def test_a_sitting_does_not_set_a_large_store_cleaning():
+    async def sitting(store, file):
+        for _ in range(100):
+            await file.edit(store, 3, runs=[(0, 3)])
+            await store.durable(file.index)
+
+    async def scenario(machine):
+        store = await machine.start()
+        await machine.run(ModelFile(0).edit(store, 24_000, staged=[(0, 24_000)]))
+        await machine.run(sitting(store, ModelFile(1)))
+        await asyncio.sleep(60)
+        assert store._parts.packs.dead_bytes > 400_000 and not store._parts.packs.removals
+
+    simulate(scenario)

@@ -11,6 +11,8 @@ from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
 
 MIN_DEAD_BYTES = 128 << 10
+FILLING_PARTS = 64
+"""A pack that is still being filled is left alone while less than one such part of the store is dead in it."""
 BUSY_SLACK_BYTES = 32 << 20
 BATCH_BYTES = 32 << 20
 PACKS_FOR_ROOM = 2
@@ -32,11 +34,13 @@ def choose(parts: Parts, *, idle: bool = False, busy: bool = False, cramped: boo
     if busy and not tight and dead < BUSY_SLACK_BYTES + packs.size // 4:
         return []
     fraction = LEAST_WASTE if cramped else 1 / 8 if idle or tight else 3 / 4 if busy else 1 / 2
+    unripe = packs.filling.values() if not (cramped or tight) else ()
     staging = {extent.pack for extent in parts.staged}
     chosen = [
         pack
         for pack in packs.wasteful
         if pack.dead > max(0 if cramped else MIN_DEAD_BYTES, pack.size * fraction)
+        and (pack not in unripe or pack.dead > packs.size // FILLING_PARTS)
         and pack.number not in staging
         and pack.logged_for <= parts.files.written
         and (pack.live or pack in packs.filling.values())
