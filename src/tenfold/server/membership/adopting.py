@@ -3,14 +3,17 @@
 import asyncio
 from collections.abc import Collection
 
+from tenfold.format.chunks import TOTAL_SHARES
 from tenfold.format.refusal import Refusal
 from tenfold.peers.polls import Answers
 from tenfold.protocol.file.accept import with_votes_of, without_votes
+from tenfold.protocol.file.reading import WRITE_QUORUM
 from tenfold.protocol.file.state import FileState
 from tenfold.protocol.file.summary import DIGEST_BYTES, LOST, has_votes, summarize
 from tenfold.protocol.membership import adoption, eras, quorum
 from tenfold.protocol.membership.rollback import Memory
 from tenfold.protocol.wire.sync_messages import MAX_STATES, GetStates, States, unpack_state
+from tenfold.server.limits.budget import Chore
 from tenfold.server.membership import doubts
 from tenfold.server.membership.local import JOINING_RANGES, Setback
 from tenfold.server.membership.seat import Seat
@@ -21,6 +24,9 @@ from tenfold.server.sync.sources import Sources
 _UNKNOWN = FileState()
 _STATE_BYTES = 700
 _FILES_BETWEEN_PAUSES = 8
+"""Checking a file's signatures costs about as much as a request, and so does saving its state."""
+_RANK = TOTAL_SHARES + 1
+"""Behind every duty's next step."""
 
 
 class Adoption:
@@ -39,6 +45,7 @@ class Adoption:
         """For each file whose record this server has lost, the holders that have lost it, including this one."""
         self._former: bytes | None = None
         self._inherited: set[bytes] = set()
+        self._pausing = asyncio.Lock()
 
     async def take_over(self, slot: int) -> None:
         """As `run`, on a disk that may lack some of what the slot has acknowledged, so that its votes mean nothing.
@@ -103,7 +110,7 @@ class Adoption:
             states = await self._sources.collect(digests, self._fetch)
             for number, difference in enumerate(batch):
                 if not number % _FILES_BETWEEN_PAUSES:
-                    await asyncio.sleep(0)
+                    await self._pause(len(batch) - number)
                     self._check_sources()
                 await self._adopt(difference, states[difference.file])
 
@@ -131,7 +138,7 @@ class Adoption:
                 return {}
             try:
                 states = {index: unpack_state(raw) for index, raw in zip(wanted, reply.states, strict=False)}
-                await _verify(states)
+                await self._verify(states)
             except Refusal:
                 self._sources.drop(key)
                 return {}
@@ -139,18 +146,29 @@ class Adoption:
                 fetched[index] = state, _digest(summarize(state)) if _is_settled(state) else None
         return fetched
 
+    async def _verify(self, states: dict[bytes, FileState]) -> None:
+        """Not in a thread, where passing the interpreter's lock to and fro would cost more than the signatures."""
+        for number, (index, state) in enumerate(states.items()):
+            if not number % _FILES_BETWEEN_PAUSES:
+                await self._pause(len(states) - number)
+            for statement in filter(None, (*state.headers(), state.claim, state.notice)):
+                statement.verify(index)
+
+    async def _pause(self, files_left: int) -> None:
+        """Wait for credit. However many ranges are under way, one turn of the event loop takes a few files of one."""
+        cost = min(files_left, _FILES_BETWEEN_PAUSES)
+        await self._local.budget.turn(Chore.MEMBERSHIP, cost, _RANK, self._is_pressing)
+        async with self._pausing:
+            await asyncio.sleep(0)
+
+    def _is_pressing(self) -> bool:
+        """Whether the group cannot save without this server."""
+        witnesses = sum(self._holders[key].witness for key in self._sources.remaining)
+        return witnesses < WRITE_QUORUM or self._seat.hurried_until > self._local.host.now()
+
 
 def _digest(summary: bytes) -> bytes:
     return b"" if summary == LOST else summary[:DIGEST_BYTES]
-
-
-async def _verify(states: dict[bytes, FileState]) -> None:
-    """Not in a thread, where passing the interpreter's lock to and fro would cost more than the signatures."""
-    for number, (index, state) in enumerate(states.items()):
-        if not number % _FILES_BETWEEN_PAUSES:
-            await asyncio.sleep(0)
-        for statement in filter(None, (*state.headers(), state.claim, state.notice)):
-            statement.verify(index)
 
 
 def _is_settled(state: FileState) -> bool:

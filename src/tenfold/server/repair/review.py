@@ -32,6 +32,8 @@ IN_FLIGHT_S = 1.0
 _REST_S = 2.0
 _RANGES_AT_ONCE = 2
 _COPY_TRIES = 3
+_FILES_A_TURN = 64
+"""Of those that differ. Ranking one, and trying its job, costs about as much as a request."""
 
 Take = Callable[[list[Difference]], Awaitable[None]]
 
@@ -179,8 +181,11 @@ class Reviews:
         untold: set[bytes] = set()
 
         async def take(differences: list[Difference]) -> None:
-            if not all(self._queue(differences, progress.slot, present)):
-                self.repeat(seat.group)
+            for at in range(0, len(differences), _FILES_A_TURN):
+                some = differences[at : at + _FILES_A_TURN]
+                await self._membership.budget.turn(Chore.REPAIR, len(some))
+                if not all(self._queue(some, progress.slot, present)):
+                    self.repeat(seat.group)
             # This server's feed began at its start, so they may not have heard what it took just before that.
             for key in progress.present:
                 if key in progress.strangers and key not in untold and not await self._tell(key, differences):
