@@ -3,6 +3,8 @@
 import asyncio
 import math
 
+import pytest
+
 from tenfold.net import budget
 from tenfold.peers.window import LEAST, Window
 from tenfold.protocol.wire.group_messages import Poll
@@ -14,6 +16,7 @@ from tests.simulation.world import simulated
 class Holder:
     def __init__(self, asked_at=math.inf, silent_s=0.0):
         self.late_s = lambda time_s: time_s - asked_at
+        self.lately_late_s = lambda: 1.0
         self.silent_s = lambda: silent_s
 
 
@@ -120,14 +123,15 @@ def test_servers_that_stay_silent_leave_credit_for_the_others():
     assert allowance.take(budget.POLL) and allowance.take(budget.ROUND) and allowance.take(budget.PROBE)
 
 
+@pytest.mark.parametrize(("silent", "size"), [(4, math.inf), (10, LEAST)])
 @simulated(servers=10, converges=False)
-async def test_holders_that_vanish_do_not_narrow_the_window(world):
+async def test_a_failed_line_narrows_the_window_and_holders_that_vanish_do_not(world, silent, size):
     device = world.device()
     files = [await device.create(b"first") for _ in range(8)]
     await asyncio.sleep(3)
-    lost = world.hold(Write, targets=world.servers[:4])
+    lost = world.hold(Write, targets=world.servers[:silent])
     saves = [file.append(b"x") for file in files]
     await asyncio.sleep(2)
-    assert device.grid.peers.window.size == math.inf
+    assert device.grid.peers.window.size == size
     lost.release()
     await asyncio.gather(*saves)

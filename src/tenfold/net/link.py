@@ -131,11 +131,15 @@ class Link:
             return max(silent_s, self._session.channel.stalled_s())
         return silent_s
 
+    def lately_late_s(self) -> float:
+        """By how much the slower of its recent replies were later than the quickest."""
+        return self._round_trip.probe_s - self.least_s
+
     def late_s(self, time_s: float) -> float:
-        """How long the oldest small request had then stood in a queue. Silence after prompt replies shows no queue."""
+        """By how much the oldest small request was then later than the quickest round trip."""
         for asked in self._waiting.values():
             if asked.owed_at and not asked.patient and len(asked.body) + asked.reply_bytes <= _SMALL_BYTES:
-                return min(time_s - asked.owed_at, self._round_trip.probe_s) - self.least_s
+                return time_s - asked.owed_at - self.least_s
         return 0.0
 
     def asked_at(self, about: bytes) -> float:

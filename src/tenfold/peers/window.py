@@ -2,7 +2,8 @@
 
 An operation that waits here costs nobody anything, and edits to one file meanwhile become one save. One that waited at
 the servers would be probed for, time out and begin again. So the window shrinks while more of some operation's holders
-are late than could be lying, and otherwise grows, also past operations that wait for something else.
+answer late than could be lying, or nearly all have just fallen silent, as when this device's line fails. Otherwise it
+grows, also past operations that wait for something else, such as stand-ins for four holders that have vanished.
 
 A process that is itself behind has replies lying unread, so that time is not counted against servers.
 """
@@ -14,7 +15,7 @@ from collections.abc import Callable, Sequence
 
 from tenfold.net.link import Link
 from tenfold.peers.timing import LATE_S
-from tenfold.protocol.file.reading import LIARS
+from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 
 QUEUED_S = 0.2
 """A reply that takes this much longer than the quickest has stood in a queue."""
@@ -73,10 +74,11 @@ class Window:
 
     def _review(self, due_at: float) -> None:
         self._timer, now = None, self._now()
-        groups = {tuple(holders()) for holders in self._inside.values()}
+        groups = {frozenset(holders()) for holders in self._inside.values()}
         links = {link for group in groups for link in group}
         late = {link for link in links if link.late_s(due_at) > QUEUED_S and link.silent_s() < LATE_S}
-        if not any(len(late.intersection(group)) > LIARS for group in groups):
+        slow = {link for link in late if link.lately_late_s() > QUEUED_S}
+        if not any(len(slow & group) > LIARS or len(late & group) >= WRITE_QUORUM for group in groups):
             self.size = max(self.size + 1, self.size * _GROWTH) if self._waiting else math.inf
             self._admit()
         elif now > self._cut_at + QUEUED_S:
