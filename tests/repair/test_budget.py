@@ -27,6 +27,7 @@ async def rates(budget, chores, cost=10):
         while True:
             await budget.turn(chore, cost)
             spent[chore] += cost / LENGTH_S
+            await asyncio.sleep(0.001)
 
     tasks = [asyncio.create_task(work(chore)) for chore in chores for _ in range(2)]
     await asyncio.sleep(LENGTH_S)
