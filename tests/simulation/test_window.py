@@ -14,6 +14,8 @@ from tests.simulation.world import simulated
 
 
 class Holder:
+    answered_at = math.inf
+
     def __init__(self, asked_at=math.inf, silent_s=0.0):
         self.late_s = lambda time_s: time_s - asked_at
         self.lately_late_s = lambda: 1.0

@@ -74,6 +74,7 @@ class Link:
         """Unanswered requests, not counting patient ones. Some may be waiting for the downlink."""
         self.down = False
         """The last session failed, and none has worked since."""
+        self.answered_at = 0.0
         self.fellows: tuple[bytes, ...] = ()
         """The holders of the file that it was last asked about."""
         self._host, self._now, self._budget, self._downlink = host, host.now, host.budget, host.downlink
@@ -266,7 +267,7 @@ class Link:
             reply: Message | None = messages.decode_reply(body)
         except Refusal:
             reply = None
-        self._heard_at = now
+        self._heard_at = self.answered_at = now
         if self.down or self._silent:
             self._recover()
         if self._last_about.get(asked.about) is asked:

@@ -2,7 +2,7 @@
 
 An operation that waits here costs nobody anything, and edits to one file meanwhile become one save. One that waited at
 the servers would be probed for, time out and begin again. So the window shrinks while more of some operation's holders
-answer late than could be lying, or nearly all have just fallen silent, as when this device's line fails. Otherwise it
+answer late than could be lying, or all have just fallen silent, as when this device's line fails. Otherwise it
 grows, also past operations that wait for something else, such as stand-ins for four holders that have vanished.
 
 A process that is itself behind has replies lying unread, so that time is not counted against servers.
@@ -20,6 +20,7 @@ from tenfold.protocol.file.reading import LIARS, WRITE_QUORUM
 QUEUED_S = 0.2
 """A reply that takes this much longer than the quickest has stood in a queue."""
 LEAST = 2
+_CUT_OFF_S = 0.75
 _REVIEW_S = 0.1
 _CUT = 0.7
 _GROWTH = 1.25
@@ -78,7 +79,8 @@ class Window:
         links = {link for group in groups for link in group}
         late = {link for link in links if link.late_s(due_at) > QUEUED_S and link.silent_s() < LATE_S}
         slow = {link for link in late if link.lately_late_s() > QUEUED_S}
-        if not any(len(slow & group) > LIARS or len(late & group) >= WRITE_QUORUM for group in groups):
+        is_cut_off = len(late) >= WRITE_QUORUM and all(link.answered_at < due_at - _CUT_OFF_S for link in links)
+        if not (is_cut_off or any(len(slow & group) > LIARS for group in groups)):
             self.size = max(self.size + 1, self.size * _GROWTH) if self._waiting else math.inf
             self._admit()
         elif now > self._cut_at + QUEUED_S:
