@@ -88,6 +88,8 @@ class Fetcher(Suppliers):
             pieces = pieces or await self._piecewise(gather, first, count)
         except RottenError:
             versions = [Fetcher(self.peers, *version) for version in (await self.versions()).items()]
+            for version in versions:
+                version.listed = version.sources.copy()
             any_version = AnyVersion(versions, self.known)
             if not (pieces := await any_version.gather((first, count))):
                 raise
