@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from bench.membership import count
-from tenfold.protocol.wire.group_messages import Invite, News
+from tenfold.protocol.wire.group_messages import Invite, News, Seen
 from tests.simulation.test_stolen_keys import view_on
 from tests.simulation.world import simulated
 
@@ -65,3 +65,16 @@ async def test_a_server_gets_a_new_roster_although_three_withhold_it(world):
     for server in others[:3]:
         await server.run(server.server.membership._answer_self(News(world.roster.serial, world.roster_raw)))
     await world.until(lambda: last.server.membership.roster.serial == world.roster.serial, 10)
+
+
+@simulated(servers=10)
+async def test_a_poll_goes_on_while_answers_keep_coming(world):
+    file = await world.device().create(b"data")
+    first, *others = world.holders(file)
+    seat = first.server.membership.seat(file.cap.index)
+    holds = [world.hold(Seen, sources=[server], targets=[first]) for server in others]
+    polling = first.run(seat.poll(seat.is_polled))
+    for hold in holds[:3]:
+        await asyncio.sleep(3)
+        hold.release()
+    assert len(await polling) == 4

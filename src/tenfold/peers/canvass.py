@@ -2,9 +2,8 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Generic, TypeVar
-
-from tenfold.base.waiting import wait
 
 R = TypeVar("R")
 
@@ -28,6 +27,8 @@ class Canvass(Generic[R]):
         self._began_at = self._loop.time()
         self._timer: asyncio.TimerHandle | None = None
         self._is_patient = False
+        self._silence_s: float | None = None
+        self._timeout: asyncio.Timeout
         self._patience_s = patience_s
         self._awaited = None if awaited is None else tuple(awaited)
         self._replies: dict[bytes, R] = {}
@@ -52,6 +53,8 @@ class Canvass(Generic[R]):
         self._waiting.discard(key)
         if reply is not None:
             self._replies[key] = reply
+            if self._silence_s and not self._timeout.expired():
+                self._timeout.reschedule(self._loop.time() + self._silence_s)
         if not self._waiting:
             self._done.set()
         elif self._enough(self._replies):
@@ -68,10 +71,14 @@ class Canvass(Generic[R]):
             self._timer.cancel()
         self._timer = self._loop.call_later(delay_s, self._done.set)
 
-    async def result(self, timeout_s: float) -> dict[bytes, R]:
+    async def result(self, timeout_s: float, *, of_silence: bool = False) -> dict[bytes, R]:
+        """A timeout `of_silence` begins again with each reply."""
+        self._silence_s = timeout_s if of_silence else None
         try:
             if self._waiting:
-                await wait(self._done, timeout_s)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(timeout_s) as self._timeout:
+                        await self._done.wait()
         finally:
             self._done.set()
             if self._timer:

@@ -24,6 +24,9 @@ Answers = dict[bytes, Seen]
 class Known:
     """The highest view of one group that has been believed here."""
 
+    is_patient = False
+    """Whether a poll goes on for as long as answers keep coming."""
+
     def __init__(self, contacts: Contacts, group: Group, view: View) -> None:
         self.contacts = contacts
         self.group = group
@@ -77,7 +80,7 @@ class _Polling:
         self._ask(self._first.everyone)
         # Those whom the view names may all be gone, if it is old.
         self._ask(self._contacts.book.roster.placement.councillors(self._known.group))
-        return await self._canvass.result(POLL_TIMEOUT_S)
+        return await self._canvass.result(POLL_TIMEOUT_S, of_silence=self._known.is_patient)
 
     def _request(self, push: View | None) -> Poll:
         view, serial = self._known.view, self._contacts.book.roster.serial

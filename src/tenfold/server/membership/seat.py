@@ -71,6 +71,9 @@ def _load(local: Local, group: Group) -> _Stored:
 
 
 class Seat(Known):
+    is_patient = True
+    """Answers are slow because servers are overloaded, and a server that gave up would only ask them all again."""
+
     def __init__(self, local: Local, group: Group, on_rise: Callable[["Seat", View], None]) -> None:
         stored = _load(local, group)
         super().__init__(local, group, stored.view)
