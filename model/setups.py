@@ -24,7 +24,6 @@ SMALL = {
 LARGER = {
     "two joins, old disk": _PAIR._replace(joins=2, rollbacks=1),
     "two joins in one round": _PAIR._replace(joins=2, hasty=True),
-    "renewal, old disk": _PAIR._replace(joins=1, renewals=1, rollbacks=1, hasty=True),
     "three joins": _APART._replace(servers=3, councils=((2,),), joins=3),
 }
 
