@@ -14,9 +14,10 @@ from tenfold.net import _sockets
 from tenfold.net.packets import DATAGRAM_BYTES
 
 _BUFFER_BYTES = 4 << 20
-"""Linux gives no more than `net.core.rmem_max`."""
+"""Linux gives no more than `net.core.rmem_max`, and macOS may refuse more than its own limit."""
 _BATCH = 1024
 """What is left unread counts as waiting, so a short batch would look like overload. The limit keeps timers running."""
+_LARGEST_BYTES = 1 << 16
 _IP_PKTINFO = 8
 _RECVERR = {socket.AF_INET: (socket.IPPROTO_IP, 11), socket.AF_INET6: (socket.IPPROTO_IPV6, 25)}
 _SO_TIMESTAMPNS = 35
@@ -54,7 +55,8 @@ def _new_socket(family: int) -> socket.socket:
     made = socket.socket(family, socket.SOCK_DGRAM)
     made.setblocking(False)
     for option in socket.SO_RCVBUF, socket.SO_SNDBUF:
-        made.setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
+        with contextlib.suppress(OSError):
+            made.setsockopt(socket.SOL_SOCKET, option, _BUFFER_BYTES)
     return made
 
 
@@ -63,7 +65,7 @@ def _join_arrivals(made: socket.socket) -> None:
         made.setsockopt(socket.IPPROTO_UDP, _UDP_GRO, True)
 
 
-class Socket(asyncio.DatagramProtocol):
+class Socket:
     """`on_error` gets the start of a datagram that did not arrive, even from inside a send. Raises OSError."""
 
     def __init__(
@@ -98,15 +100,25 @@ class Socket(asyncio.DatagramProtocol):
         return False
 
     def close(self) -> None:
-        self._attaching.add_done_callback(lambda done: None if done.cancelled() else done.result()[0].close())
-
-    def datagram_received(self, data: bytes, addr: Address) -> None:
-        self._on_data([(data, b"", b"", 0.0)])
+        self._reading.cancel()
 
     def _start(self, made: socket.socket) -> None:
         made.bind(("", 0))  # Windows reads from no socket that is unbound.
         self._socket = made
-        self._attaching = self._loop.create_task(self._loop.create_datagram_endpoint(lambda: self, sock=made))
+        self._reading = self._loop.create_task(self._keep_reading(made))
+        self._reading.add_done_callback(lambda _: made.close())
+
+    async def _keep_reading(self, made: socket.socket) -> None:
+        """Windows reports any server's closed port as a failed read, and asyncio's transport then reads no more."""
+        while True:
+            found: list[bytes] = []
+            with contextlib.suppress(OSError):
+                found.append(await self._loop.sock_recv(made, _LARGEST_BYTES))
+                while len(found) < _BATCH:
+                    found.append(made.recv(_LARGEST_BYTES))
+            if found:
+                self._loop.call_soon(self._on_data, [(data, b"", b"", 0.0) for data in found])
+            await asyncio.sleep(0)
 
 
 class LinuxSocket(Socket):
