@@ -72,6 +72,22 @@ def test_a_tree_goes_up_and_comes_back(device, directory, tmp_path):
     assert device.cli("ls", f"{directory.cap()}/tree").stdout.decode().strip().rstrip("/") == "été 木"
 
 
+def test_what_was_removed_comes_back_from_the_trash(device, directory):
+    (directory / "été").mkdir(), (directory / "été/f").create(AWKWARD)
+    device.cli("rm", "-r", f"{directory.cap()}/été")
+    assert not list(directory.entries())
+    assert "été/" in device.cli("trash", "list", directory.cap()).stdout.decode()
+    device.cli("trash", "restore", f"{directory.cap()}/été")
+    assert (directory / "été/f").open().read() == AWKWARD
+
+
+def test_an_edit_that_is_repeated_is_applied_once(device, directory):
+    (directory / "f").create(b"")
+    for name in "till:1", "till:1", "till:2":
+        device.cli("append", f"{directory.cap()}/f", "-", "--once", name, stdin=name.encode())
+    assert (directory / "f").open().read() == b"till:1till:2"
+
+
 def test_the_python_api_and_fsspec(device, directory):
     code = """if True:
         import asyncio, sys, fsspec, tenfold
@@ -138,10 +154,24 @@ def test_a_synced_folder(device, directory, tmp_path):
         assert (running.returncode, output) == (0, b"")
 
 
+def test_a_synced_folder_leaves_out_what_it_is_told_to(device, directory, tmp_path):
+    (tmp_path / ".tenfoldignore").write_bytes(b"\xef\xbb\xbf*.log\r\n/a/built/\r\n")  # As Notepad may save it.
+    (tmp_path / "a/built").mkdir(parents=True)
+    for name in "a/kept", "a/mine.log", "a/built/out":
+        (tmp_path / name).write_bytes(AWKWARD)
+    (directory / "theirs.log").create(AWKWARD)
+    device.cli("sync", directory.cap(), tmp_path, "--once")
+    assert [entry.name for entry in (directory / "a").entries()] == ["kept"]
+    assert (directory / ".tenfoldignore").open().read() and not (tmp_path / "theirs.log").exists()
+    assert b"a/built" in device.cli("sync", "--status", tmp_path).stdout
+
+
 def test_the_keys_are_private_and_the_other_commands_run(device, tmp_path):
     others = 0o007 if isinstance(device, Windows) else 0o077  # Wine keeps a user's rules in the group's bits too.
     assert [path for path in (device.home, device.home / "keys.json") if path.stat().st_mode & others] == []
-    assert b"the keys are private" in device.cli("doctor").stdout
+    findings = device.cli("doctor").stdout
+    assert b"the keys are private" in findings
+    assert b"UDP" not in findings  # Every other test would pass over TCP alone.
     device.cli("status")
     (tmp_path / "table.csv").write_text(
         "name,address,disk,zone\n" + "".join(f"s{n},h{n}.test:1,1 TB,z{n}\n" for n in range(10))
@@ -179,3 +209,38 @@ def test_names_that_windows_would_misread_are_not_written(device, directory, tmp
     """
     assert not device.script(code, directory.cap(), tmp_path / "fsspec", "TWIN", *unsafe)
     assert not (tmp_path / "fsspec").exists()
+
+
+@only_windows
+def test_datagrams_still_arrive_after_a_failed_read(device):
+    """Windows reports a closed port as an error of the socket's next read. Wine does not, so this raises one."""
+    code = """if True:
+        import asyncio, socket
+        from tenfold.base import interrupts
+        from tenfold.net import udp
+
+        async def main():
+            proactor, failed, arrivals = asyncio.get_running_loop()._proactor, asyncio.Event(), asyncio.Queue()
+
+            def failing_once(read):
+                def call(sock, *arguments):
+                    if sock.type == socket.SOCK_DGRAM and not failed.is_set():
+                        failed.set()
+                        raise ConnectionResetError
+                    return read(sock, *arguments)
+                return call
+
+            proactor.recv, proactor.recvfrom = failing_once(proactor.recv), failing_once(proactor.recvfrom)
+            caller = udp.Socket(socket.AF_INET, arrivals.put_nowait, print)
+            await failed.wait()
+            with socket.socket(type=socket.SOCK_DGRAM) as server:
+                server.bind(("127.0.0.1", 0))
+                caller.sender(server.getsockname())(b"echo")
+                server.settimeout(20)
+                server.sendto(*server.recvfrom(100))
+                print((await asyncio.wait_for(arrivals.get(), 20))[0][0].decode())
+            caller.close()
+
+        interrupts.run(main())
+    """
+    assert device.script(code) == "echo"
