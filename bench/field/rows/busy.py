@@ -9,6 +9,7 @@ import random
 import signal
 import sys
 import time
+from collections import Counter
 
 from bench.field import load, outage
 from bench.field.site import Line, confine, field
@@ -93,13 +94,15 @@ def measure(options):
         found = summary(operation.wait_s for operation in chosen)
         return {name: found.get(name) for name in ("count", "p50_ms", "p99_ms")}
 
+    errors = Counter(operation.error for operation in operations if operation.error)
     saves = [o for o in operations if o.saves and (options.segments or o.length <= 8000)]
     thirds = {
         name: figures(o for o in saves if at * third <= o.at_s < (at + 1) * third)
         for at, name in enumerate(("calm", "one pauses", "one restarts"))
     }
     return {
-        "failed": sum(bool(operation.error) for operation in operations),
+        "failed": errors.total(),
+        "errors": errors.most_common(3),
         "late_packets": late[0],
         "saves": figures(saves),
         **thirds,
