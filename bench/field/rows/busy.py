@@ -61,14 +61,15 @@ def measure(options):
         load.fill(made, files)
         time.sleep(5)
         made.slow(True)
-        cores, (paused, restarted), late = sorted(os.sched_getaffinity(0)), rng.sample(made.servers, 2), []
+        cores = sorted(os.sched_getaffinity(0))[: options.server_cores]
+        core_of, (paused, restarted), late = cores * options.servers, rng.sample(made.servers, 2), []
 
         def faults(start):
             thieves = []
             for n in made.servers:
-                confine(made.running[n], [cores[n]])
+                confine(made.running[n], [core_of[n]])
                 if options.taken:
-                    first = "taskset", "-c", cores[n], "chrt", "--fifo", 1
+                    first = "taskset", "-c", core_of[n], "chrt", "--fifo", 1
                     thieves.append(made.start(n, *first, sys.executable, "-c", _THIEF, options.taken))
             outage.sleep_until(start)
             made.late_packets()
@@ -81,7 +82,7 @@ def measure(options):
             made.running[restarted].wait()
             made.start_server(restarted)
             time.sleep(0.1)
-            confine(made.running[restarted], [cores[restarted]])
+            confine(made.running[restarted], [core_of[restarted]])
             outage.sleep_until(start + 3 * third)
             late.append(made.late_packets())
             for thief in thieves:
