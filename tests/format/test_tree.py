@@ -47,6 +47,9 @@ def test_span_arithmetic_agrees_with_sets():
         assert tree.subtract(spans(a), spans(b)) == spans(a - b)
         assert numbers(tree.merge([*spans(a), (rng.randrange(40), 0), *spans(b)])) == sorted(a | b)
         assert tree.around(spans(a), 40) == reference.around(a, 40)
+        end, touching = rng.randrange(45), [(at, 1) for at in sorted(a)]
+        fewest = [node for span in tree.clip(spans(a), 0, end) for node in tree.cover(*span)]
+        assert (tree.inside(touching, end), tree.total(touching)) == (fewest, len(a))
 
 
 def test_every_run_of_every_small_file_proves_itself_and_nothing_else():
