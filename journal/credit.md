@@ -1,0 +1,103 @@
+# No work starts without credit
+
+## The problem
+
+In a storm, servers' own work crowded members out, and only members were refused. Repair, uploads, scrubbing and feeds each had a
+fixed rate, and membership had none. Devices had an allowance for repeats, but polls were outside it, and nothing limited new operations.
+
+## What was built
+
+| Cure | Where |
+|---|---|
+| **Budget.** One queue for a server's chores and for uploads, with credit that halves for each 5 ms that members wait | `server/limits/budget.py` |
+| **Window.** Fewer operations at once while a file's holders answer late, or none answers | `peers/window.py` |
+| **Pause.** 0.1 s after a first refusal, where it was 0.8 | `peers/patience.py` |
+| **Repeats.** Polls need credit, and servers that stay silent get only half of it | `net/budget.py` |
+| **No guess.** Nothing is fetched ahead after a slow save | `client/write/nearby.py` |
+
+The budget holds back only the start of a piece of work. Holding back single requests would have let joins time out half done, and begin again.
+Processor time is charged by estimate, in requests, so that the simulator stays exact. The measured signal is how long members' requests lie in the socket.
+An earlier trial with one flat allowance failed 8 to 16% of the saves to groups that had lost four holders, so work that a save waits for never queues.
+
+## Measurements
+
+Each run had a virtual machine with 8 cores, or several. Cures were left out by a switch in a copy of the code. Other work on the save's path and on membership landed meanwhile,
+so compare only within a table's row or a pair. **The hosts' speed drifted by more than most gains on one machine**: the same code gave save p99s of 0.5 and 16.6 s on two machines in the same minute.
+
+### Slow disks
+
+The simulated test with 40 ms seeks and syncs confirmed 133 saves in 6 s, of 360 offered. Half of the disks' reads were guesses at the next edit, and each late one was hedged to
+more holders. With no guess after a slow save, and nothing else, all 360 are confirmed, on four seeds. The first suspects, the arc and the order of syncs and reads, were innocent.
+
+### 225 servers
+
+`long-storm --pace 0.3 --load 0.25`, with members' round trips, on two sets of ten machines at the same time. No operation failed in either. Save p99 in ms:
+
+| | Calm | First 9 s | Storm | Return | Revoked: first 9 s | Later |
+|---|---|---|---|---|---|---|
+| No cure | 418 | 20,287 | 24,245 | 1,922 | 7,537 | 36,027 |
+| All | 350 | 9,750 | 924 | 634 | 1,457 | 924 |
+
+The first set's machines for devices were the slower, with a tenth of their time idle against a third.
+
+### Groups of the real size
+
+`bench.field storm --servers 15 --rate 50 --households 20 --files 750 --shares 222000`. Saves confirmed, and their p99 where there is one:
+
+| | First 20 s | From 20 s on | As some return |
+|---|---|---|---|
+| 0.3.0 | 99.0% | 94.6% | 92.8% |
+| The budget on duties, reviews, jobs and transfers | 98.9% | 84.5% | 50.0% |
+| Also on each few files that are adopted or ranked | All; 3.8 s | All; 3.8 s | All; 0.54 s |
+
+The guess that a join is cheap once it has begun was wrong. A stand-in checked the signatures of 32 ranges in 32 tasks, each of which had a slice of every turn of the loop.
+The last row also lets only one of them run in a turn. With 60,000 shares, that alone gave a p99 of 787 ms from 20 s on, and with credit 565. The calm p99 is 250.
+
+### One machine
+
+57 servers with their devices (`long-storm --pace 0.3 --load 0.04`), before membership's own cuts. The counting of shares is over half of this load, and the machine is full even in the calm.
+Each line is one run, and the two machines are apart. Save median in ms, or the share confirmed where some failed:
+
+| Cures | Storm | Return | Revoked: first 9 s | Later |
+|---|---|---|---|---|
+| None | 205 | 97.2% | 94.1% | 98.9% |
+| All | 99.98% | 209 | 1,243 | 66 |
+| All but the budget | 101 | 2,487 | 99.7% | 99.96% |
+| All but the window | 138 | 1,082 | 4,973 | 28 |
+| | | | | |
+| None | 64 | 1,294 | 3,769 | 50 |
+| All | 59 | 317 | 2,165 | 44 |
+| The budget alone | 179 | 305 | 2,487 | 38 |
+| The window alone | 84 | 961 | 4,244 | 57 |
+
+So the gain after the return and the revocation is the budget's. In the field, save p99 in seconds:
+
+| `bench.field` | All | None | All but one |
+|---|---|---|---|
+| `peak`, 20 servers on two cores | 0.43 | 5.7 | The window 1.6; the pause 2.0 |
+| The same later, on another machine | 0.58 | 0.58 | |
+| The same on three slow machines | 2.8, 6.4, 6.5 | | |
+| `peak`, 30 servers and all devices on 8 cores | 14.1 | 9.9 | The window 27.9, and one read failed; the budget 10.5 |
+| The same, on four other machines, in five runs | 0.5, 0.9, 3.8, 16.6, 22.7 | | |
+| `storm`, 30 servers, from 20 s on, times calm | 1.17 | 1.13 | |
+
+No save failed in any of these. Before all of it, and before the save's path was shortened, 0.6 and 1.2% had failed on 8 cores. Where a machine has too few cores for its load,
+none of the cures shortens the queue for sure. Repeats were never measured alone.
+
+### The blackout
+
+`blackout --servers 15 --rate 50 --households 30 --files 400`, on six machines, in turn. Seconds until normal:
+
+| No cure | All, where silence does not narrow the window | All, where seven late holders do |
+|---|---|---|
+| 2, 2, 6, 6, 6, 7 | 2, 2, 6, 6, 6, 6 | 1, 1, 2, 2, 2, 2 |
+
+But seven late holders are also what busy disks look like, and there the window cut the reads served within 2 s from 225 to 169. So it narrows only when no server at all has answered for 0.75 s.
+BLACKOUT
+
+## What failed
+
+- **Counting any four late holders as a queue.** Servers that had just vanished then held up a device's other files: p99 2.0 s against 0.8 in the first 20 s of a storm. A holder now counts only if its last replies were slow too.
+- **Giving the uplink slack for the process's own late timers.** A storm on 30 servers gave 1.18 times calm with it and 1.05 without. On 8 shared cores it gave 3.8 s against 9.0, which is within the drift. It was not kept.
+  On a full machine the uplink's rate does fall, to a third or less, and saves then wait behind large ones. That is the next thing to look at.
+- **Waking a refused device when its file's place on the dial comes round** was not built. Every refused operation would then get in, and nothing would be shed.
