@@ -25,8 +25,8 @@ _UNKNOWN = FileState()
 _STATE_BYTES = 700
 _FILES_BETWEEN_PAUSES = 8
 """Checking a file's signatures costs about as much as a request, and so does saving its state."""
-_RANK = TOTAL_SHARES + 1
-"""Behind every duty's next step."""
+_SHORT_COST = 500
+"""So much of an adoption goes ahead of every duty's next step, since a join should end before more begin."""
 
 
 class Adoption:
@@ -45,6 +45,7 @@ class Adoption:
         """For each file whose record this server has lost, the holders that have lost it, including this one."""
         self._former: bytes | None = None
         self._inherited: set[bytes] = set()
+        self._cost = 0
         self._pausing = asyncio.Lock()
 
     async def take_over(self, slot: int) -> None:
@@ -157,7 +158,9 @@ class Adoption:
     async def _pause(self, files_left: int) -> None:
         """Wait for credit. However many ranges are under way, one turn of the event loop takes a few files of one."""
         cost = min(files_left, _FILES_BETWEEN_PAUSES)
-        await self._local.budget.turn(Chore.MEMBERSHIP, cost, _RANK, self._is_pressing)
+        self._cost += cost
+        rank = -1 if self._cost <= _SHORT_COST else TOTAL_SHARES + 1
+        await self._local.budget.turn(Chore.MEMBERSHIP, cost, rank, self._is_pressing)
         async with self._pausing:
             await asyncio.sleep(0)
 
