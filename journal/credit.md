@@ -93,7 +93,6 @@ none of the cures shortens the queue for sure. Repeats were never measured alone
 | 2, 2, 6, 6, 6, 7 | 2, 2, 6, 6, 6, 6 | 1, 1, 2, 2, 2, 2 |
 
 But seven late holders are also what busy disks look like, and there the window cut the reads served within 2 s from 225 to 169. So it narrows only when no server at all has answered for 0.75 s.
-BLACKOUT
 
 ## What failed
 
