@@ -37,6 +37,9 @@ The fourth holder takes one point of a disk's time and cuts a read's p99 by a fi
 it stays. The fifth holder for an edit showed no gain here, but it did in [the field](field-tail.md), and costs under half a point.
 Holders are already ranked by how late their chunks have been, which favours memory and flash.
 
+In `bench.field peak --servers 10 --rate 30 --households 12 --files 300 --seconds 30`, run once for each side by side, a read's p99 was 140 ms (1.06 times the save's floor), and 136 (1.11) in 0.3.0.
+Two earlier runs on a saturated machine, one before these changes and one after, took seconds. There the field itself delivered over 11% of packets late.
+
 ## A thin downlink
 
 Where the device's own line is the limit, the fourth holder is pure loss. Worse, a survey gave up on chunks that were only queued on that line,
