@@ -30,6 +30,8 @@ from tests.history.recorder import Recorder
 
 COLD_SHARE = 0.02
 """Operations made by a device that has only just started, with no connections."""
+MOST_COLD = 16
+"""At once in one process, which would otherwise fall ever further behind. The others are counted, and made warm."""
 TWO_WRITERS_EVERY = 20
 EDIT_BYTES = Weighted((100, 1000, 4096, 16 << 10, 128 << 10), (25, 25, 45, 4.5, 0.5))
 READ_BYTES = 4096
@@ -69,6 +71,7 @@ class Devices:
         self._recorder = Recorder(time.monotonic, lambda call: None)
         self._sessions = itertools.count()
         self._start = 0.0
+        self._cold = asyncio.Semaphore(MOST_COLD)
 
     async def populate(self) -> None:
         """Files that exist stay as they are, so this also mends the mirror after a run that was cut short."""
@@ -172,9 +175,11 @@ class Devices:
     @contextlib.asynccontextmanager
     async def _opened(self, subject: Subject, files: list[File], due: float) -> AsyncIterator[tuple[File, str]]:
         self.tally.wait("start_lag", due - self._start, time.monotonic() - due)
-        if self._rng.random() < COLD_SHARE:
-            async with contextlib.AsyncExitStack() as stack:
-                grid = new_device(self.plan, self._rng.choice(self.members))
+        if (is_cold := self._rng.random() < COLD_SHARE) and self._cold.locked():
+            self.tally.count("new_devices_left_out")
+        if is_cold and not self._cold.locked():
+            async with self._cold, contextlib.AsyncExitStack() as stack:
+                grid = new_device(self.plan, self._rng.choice(self.members), self.roster)
                 stack.push_async_callback(grid.close)
                 yield await grid.open(subject.cap), f"cold/{next(self._sessions)}"
         else:
