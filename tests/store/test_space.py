@@ -211,3 +211,23 @@ def test_a_sitting_does_not_set_a_large_store_cleaning():
         assert store._parts.packs.dead_bytes > 400_000 and not store._parts.packs.removals
 
     simulate(scenario)
+
+
+def test_a_pin_that_ends_just_after_a_checkpoint_does_not_put_off_the_next():
+    """Its end changes a row without a save. The store is never idle, so only the clock brings a checkpoint."""
+
+    async def work(store):
+        large, small = ModelFile(0), ModelFile(1)
+        await large.edit(store, 3000, staged=[(0, 3000)])
+        for holder in range(61, 200):
+            store.pin(large.index, large.head.header.id, holder, bytes([holder]))
+        full_bytes = store.used_bytes
+        for step in range(150):
+            await (large.delete(store) if step == 80 else small.edit(store, 0))
+            await asyncio.sleep(3)
+        assert store.used_bytes < full_bytes / 4
+
+    async def scenario(machine):
+        await machine.run(work(await machine.start()))
+
+    simulate(scenario)

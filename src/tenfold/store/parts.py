@@ -205,7 +205,7 @@ class Parts:
     def apply(self, file: File, number: int, state: FileState, delta: Delta | None, size: int) -> None:
         files, now = self.files, self.volume.now()
         made = self._derive(file, state, delta) if delta else None
-        if not files.dirty:
+        if not files.dirty or self.dirty_since is None:
             self.dirty_since = now  # After a quiet time, a file's holders must not all find a checkpoint overdue.
         if file.changed_in != files.next_checkpoint:
             self.dirty_bytes += 2 * max(size, file.size - FILE_BYTES)
