@@ -28,7 +28,7 @@ def check(history):
         found += check_lineage(made, history.sizes.get(file), _twins(holdings[file]) if history.liars else ())
         found += _watches(made)
         if history.complete:
-            found += _quorums(made, holdings[file], SAVED_ON - history.liars)
+            found += _quorums(made, holdings[file], SAVED_ON - history.liars, history.false_notices)
     for held in holdings.values():
         found += _servers_only_advance(held, history.siblings)
         if history.complete:
@@ -93,7 +93,7 @@ def _watches(calls):
             last[call.session, call.start_s] = call.version
 
 
-def _quorums(calls, holdings, needed):
+def _quorums(calls, holdings, needed, false_notices):
     """A save is confirmed, and a server is told so, only after seven servers have held seven different shares."""
     first_held = defaultdict(dict)
     for holding in holdings:
@@ -109,7 +109,7 @@ def _quorums(calls, holdings, needed):
     for call in calls:
         if call.kind in EDITS and call.version and (count := spread(call.version, call.end_s)) < needed:
             yield Violation("confirmed by too few", f"{count} servers had held {call}")
-    checked = {NO_VERSION}
+    checked = {NO_VERSION, *false_notices}
     for holding in holdings:
         if holding.floor not in checked and (count := spread(holding.floor, holding.at_s)) < needed:
             yield Violation("called saved too early", f"{count} servers had held {short(holding.floor)}")

@@ -111,6 +111,8 @@ class History(msgspec.Struct):
     liars: int = 0
     siblings: bool = False
     """Somebody signed two versions under one number on purpose."""
+    false_notices: set[Version] = set()
+    """Versions that a holder of the write key called saved on purpose. A server cannot tell that from the truth."""
     conflicts: dict[Version, tuple[Version, bytes]] = {}
     """For each version that was displaced by a twin: the version that was kept for it, and what was read there."""
     sizes: dict[str, set[int]] = {}

@@ -168,6 +168,13 @@ def test_allows_pruning_below_a_version_that_seven_hold():
     assert objections([held(0, 0), held(1, 0, 1), A, *SEVEN[1:], held(3, 1, floor=v(1))], complete=True) == []
 
 
+@pytest.mark.parametrize(("forged", "found"), [(v(1), []), (v(2), ["called saved too early"])])
+def test_a_server_is_not_blamed_for_believing_a_notice_that_was_signed_falsely(forged, found):
+    create = Call("f", "a", "create", 0, data=b"_", end_s=0, outcome=DONE)
+    history = History([create], [held(2, 1, floor=v(1))], complete=True, false_notices={forged})
+    assert [violation.check for violation in check(history)] == found
+
+
 @pytest.mark.parametrize(("name", "events"), cases(REFUSED))
 def test_objects(name, events):
     assert objections(events) == objections(events, sizes=range(20)) == [name]

@@ -28,6 +28,7 @@ async def save_over(hand, base, servers, **fields):
 
 
 async def announce(hand, version, servers):
+    hand.world.history.false_notices.add((version.sequence, version.id.hex()))
     for server in servers:
         await hand.ask(server, Announce(Notice.sign(hand.cap.signer, version).raw))
 
