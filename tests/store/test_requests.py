@@ -144,13 +144,15 @@ async def test_a_real_folder_keeps_its_files_and_admits_one_server(tmp_path):
         await store.close()
 
 
-async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path):
+@pytest.mark.parametrize("synced", [False, True])
+async def test_a_folder_emptied_under_a_running_store_stops_it(tmp_path, synced):
     store, file = Store.open(FolderDisk(tmp_path)), ModelFile(0)
     for path in tmp_path.iterdir():
         path.unlink()
-    await file.edit(store, 40, staged=[(0, 40)], synced=False)
     with pytest.raises(ForgottenError):
+        await file.edit(store, 40, staged=[(0, 40)], synced=synced)
         await store.durable(file.index)
+    assert isinstance(await store.failed(), ForgottenError)
     await store.close()
 
 

@@ -50,7 +50,7 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
     await catalog.append(log.change, log_start, meta, list(rows.items()))
     await log.reach(log.finish_checkpoint(number))
     if not parts.volume.blocking:
-        await parts.volume.write(partial(_check_names, parts))
+        await parts.volume.write(partial(check_names, parts))
     packs.note_counted(sizes)
     files.written, parts.writing_bytes = number, 0
     parts.checkpoints.advance(number)
@@ -105,7 +105,7 @@ def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
                 break
 
 
-def _check_names(parts: Parts) -> None:
+def check_names(parts: Parts) -> None:
     """Writes to a deleted file succeed, and are gone with the process."""
     if not all(map(parts.volume.size, (*MANIFEST_NAMES, *LOG_NAMES))):
         raise ForgottenError("files have been removed from the data folder")

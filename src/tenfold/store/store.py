@@ -11,7 +11,7 @@ from tenfold.format.tree import Node
 from tenfold.protocol.file.state import Copy, FileState
 from tenfold.protocol.membership.placement import BUCKET_BITS
 from tenfold.store.arm import Urgency, urgency, working_for
-from tenfold.store.checkpoint import LAST_INDEX
+from tenfold.store.checkpoint import LAST_INDEX, check_names
 from tenfold.store.delta import Delta, Extent, Run
 from tenfold.store.disk import Disk
 from tenfold.store.errors import CrampedError, DamagedError, DiskFullError, StoreError
@@ -254,6 +254,8 @@ class Store:
             if pack and pack.synced < extent.end:
                 with suppress(DiskFullError):
                     await self._flush(pack, sync=True)
+        self._volume.write_now(check_names, self._parts)
+        self._volume.check()
 
     async def _flush(self, pack: Pack, *, sync: bool) -> None:
         refusals = []
