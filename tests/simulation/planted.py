@@ -87,7 +87,7 @@ BUGS = {
     "store-unchecked": together(
         swap("format.validate.Change.check", nothing), swap("store.files.Version.check_root", nothing)
     ),
-    "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "lambda *_: None"),
+    "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "(lambda *_: None)"),
     "read-unchecked": swap("peers.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
     "count-non-witnesses": edit("protocol.file.witnesses.Witnesses.add", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
