@@ -48,11 +48,15 @@ async def is_renewed(grid: Grid, cap: Cap) -> bool:
     """Whether revoked keys have no more power over the file's group. A look at the file must have come first."""
     groups = grid.peers.groups
     generation = groups.roster.generation(Group.of(cap.index, groups.roster.placement.bits))
-    if any(holder.generation < generation for holder in groups.view(cap.index).holders):
-        return False
-    if groups.view(cap.index).councils[0].serial < generation:
+
+    def shows_it() -> bool:
+        view = groups.view(cap.index)
+        return view.councils[0].serial >= generation and all(one.generation >= generation for one in view.holders)
+
+    # A look shows every new bid, but only a poll shows what came of it.
+    if not shows_it() and all(bid.tenure.generation >= generation for bid in groups.view(cap.index).bids):
         await groups.refresh(cap.index, is_repeat=False)
-    return groups.view(cap.index).councils[0].serial >= generation
+    return shows_it()
 
 
 async def watch_shares(grid: Grid, caps: list[Cap], start: float, length_s: float, tally: Tally) -> None:
