@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tenfold.net.channel import Request
 from tests.net.test_sessions import ask
 from tests.net.wire import request, wired
 
@@ -97,3 +98,15 @@ async def test_a_socket_that_sticks_is_replaced_though_a_last_reply_came_or_the_
         await ask(wire, second)
         await asyncio.sleep(1)
     assert not second.known.needs_stream
+
+
+@wired()
+async def test_a_packet_on_a_stream_costs_no_look_at_every_request_that_waits(wire):
+    (link,) = wire.device()
+    await ask(wire, link, 100_000)
+    wire.servers[0].work_s, looks, slot = 0.5, [], Request.probes
+    counted = property(lambda request: looks.append(None) or slot.__get__(request), slot.__set__)
+    with mock.patch.object(Request, "probes", counted):
+        await asyncio.gather(*(ask(wire, link, 40_000) for _ in range(100)))
+    assert not link.known.needs_stream
+    assert len(looks) < 10 * 100
