@@ -134,10 +134,12 @@ class Survey(Round):
     ) -> Header | None:
         """The version to use, or None; `choice` then says why. The arguments are those of `reading.choose`."""
         choose = partial(reading.choose, floor=floor, writing=self.writing, unconfirmed=unconfirmed, returned=returned)
-        overdue = searched = retried = False
+        overdue = searched = retried = of_seven = False
         pause_s = 0.0
 
         def verdict() -> Verdict:
+            nonlocal of_seven
+            of_seven = bool(self.complete)  # More may come before this task wakes, and then it must choose again.
             more = not overdue and (self.expects_more() or self._owes(self._asked_again))
             if self.shed >= TOO_MANY_SHED:
                 self.choice = Choice(Verdict.UNAVAILABLE)
@@ -160,7 +162,7 @@ class Survey(Round):
                     overdue = not await self.signal.until(
                         lambda: verdict() is not Verdict.WAIT or self.misaddressed, left_s
                     )
-                    if self.complete and self.choice.verdict is Verdict.FOUND and not self.writing:
+                    if of_seven and self.choice.verdict is Verdict.FOUND and not self.writing:
                         break
                 case _ if not (self.complete or retried or overdue) and self._missing():
                     await asyncio.sleep(RETRY_S)
