@@ -23,6 +23,8 @@ from tenfold.protocol.membership.view import NO_SLOT, Council, Standing, View
 MAX_ROSTERS = 3
 """How many newer rosters one refresh follows."""
 PUSH_GAP_S = 5.0
+_UNFUNDED_GAP_S = 5.0
+"""Cheaper repeats can keep the budget too low for a poll, although only a poll can end them. So one needs none."""
 
 
 class Holders(NamedTuple):
@@ -39,6 +41,7 @@ class Groups:
         self._serial = roster.serial
         self._bits = roster.placement.bits
         self._groups: dict[int, Known] = {}
+        self._refreshed_at = host.now()
         self._recall: Callable[[Group], View | None] = lambda group: None
         self._of: Callable[[bytes], Known] = self._remembered
 
@@ -135,7 +138,9 @@ class Groups:
 
     def _refreshing(self, index: bytes, *, is_repeat: bool = True) -> asyncio.Task[None]:
         async def refresh() -> None:
-            if not is_repeat or self._contacts.host.budget.take(budget.POLL):
+            now = (host := self._contacts.host).now()
+            if not is_repeat or host.budget.take(budget.POLL) or now > self._refreshed_at + _UNFUNDED_GAP_S:
+                self._refreshed_at = now
                 await self._poll(index, thorough=True)
 
         known = self._of(index)
