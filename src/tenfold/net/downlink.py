@@ -30,6 +30,7 @@ _PASSING_BYTES_S = 20_000
 """A request may pass one that has waited less than its own saving of bytes would take at this rate."""
 _IDLE_S = 0.375
 _REVIEW_S = 0.02
+_YIELDING_S = 3.0
 _QUEUE_S = 0.5
 """The longest that a reply is taken to stand behind others on a crowded line."""
 
@@ -69,10 +70,14 @@ class Window:
         return entry is not None and self.is_crowded and now < entry[0] + entry[1].probe_s + _QUEUE_S
 
     async def turn(self) -> float:
-        """Wait, in turn with other operations, until no request does. Returns how long that took."""
+        """Wait, in turn with other operations, until no request does. Returns how long that took.
+
+        Long reads may keep adding requests. So after a while it waits only for those that came before its turn.
+        """
         asked_at = self._now()
         async with self._turns:
-            while self._waiting:
+            mark = next(self._order)
+            while any(entry[1] < mark or self._now() < asked_at + _YIELDING_S for entry in self._waiting):
                 await asyncio.sleep(_REVIEW_S / 4)
         return self._now() - asked_at
 

@@ -4,6 +4,7 @@ An operation that waits here costs nobody anything, and edits to one file meanwh
 the servers would be probed for, time out and begin again. So the window shrinks while more of some operation's holders
 answer late than could be lying, or all have just fallen silent, as when this device's line fails. Otherwise it
 grows, also past operations that wait for something else, such as stand-ins for four holders that have vanished.
+Those inside may also wait for one outside, as an edit does that reads another file. So more come in while none ends.
 
 A process that is itself behind has replies lying unread, so that time is not counted against servers.
 """
@@ -35,7 +36,7 @@ class Window:
         self._inside: dict[object, Holders] = {}
         self._waiting: dict[bytes, deque[tuple[object, Holders, asyncio.Future[None]]]] = {}
         """By file. The files take turns."""
-        self._cut_at = -math.inf
+        self._cut_at = self._moved_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
 
     def enter(self, operation: object, holders: Holders) -> bool:
@@ -51,6 +52,7 @@ class Window:
     async def wait(self, operation: object, holders: Holders, index: bytes) -> float:
         """Returns how long that took."""
         asked_at, turn = self._now(), asyncio.get_running_loop().create_future()
+        self._moved_at = self._moved_at if self._waiting else asked_at
         self._waiting.setdefault(index, deque()).append((operation, holders, turn))
         self._admit()
         await turn
@@ -58,6 +60,7 @@ class Window:
 
     def leave(self, operation: object) -> None:
         if self._inside.pop(operation, None) and self._waiting:
+            self._moved_at = self._now()
             self._admit()
 
     def _admit(self) -> None:
@@ -82,6 +85,9 @@ class Window:
         is_cut_off = len(late) >= WRITE_QUORUM and all(link.answered_at < due_at - _CUT_OFF_S for link in links)
         if not (is_cut_off or any(len(slow & group) > LIARS for group in groups)):
             self.size = max(self.size + 1, self.size * _GROWTH) if self._waiting else math.inf
+            self._admit()
+        elif self._waiting and now > self._moved_at + LATE_S:
+            self.size = len(self._inside) + 1
             self._admit()
         elif now > self._cut_at + QUEUED_S:
             self.size, self._cut_at = max(LEAST, _CUT * min(self.size, len(self._inside))), now
