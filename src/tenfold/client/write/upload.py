@@ -36,6 +36,8 @@ _MOST_YIELDING_S = 2.0
 class Delivery(Round):
     """The round that stores a version."""
 
+    _reported: tuple[bytes, ...] = ()
+
     def __init__(self, peers: Peers, header: Header) -> None:
         super().__init__(peers, header.index)
         self.header = header
@@ -53,7 +55,8 @@ class Delivery(Round):
         """How long it may go without progress."""
 
     def receive_with_report(self, key: bytes, reply: Message | None) -> None:
-        if self.fallback and key in self.fallback.pending:
+        if self.fallback and key not in self._reported and key in self.fallback.pending:
+            self._reported += (key,)  # One that has bid for two slots replies twice.
             self.fallback.receive(key, reply.report if isinstance(reply, Stored | Refused) else None)
         self.receive(key, reply)
 
