@@ -89,7 +89,6 @@ BUGS = {
     ),
     "serve-unchecked": edit("server.serving.shares.Shares.records", "validate.check_records", "(lambda *_: None)"),
     "read-unchecked": swap("peers.fetch.Fetcher.check_leaves", lambda self, first, leaves, proof: leaves),
-    "count-non-witnesses": edit("protocol.file.witnesses.Witnesses.add", "standing.witness and ", ""),
     "trust-replaced-holders": _NO_POLL,
     "never-rest": edit(
         "server.membership.duty:Duty._run",

@@ -9,10 +9,11 @@ from tenfold.format.refusal import Reason
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.membership.eras import ERA_SEQUENCES
 from tenfold.protocol.wire.messages import Announce, Look, Refused, Write
+from tenfold.protocol.wire.sync_messages import GetStates
 from tests.simulation.by_hand import Hand
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
-from tests.simulation.planted import agree, swap
+from tests.simulation.planted import agree, edit, swap
 from tests.simulation.test_meddling_servers import always
 from tests.simulation.world import simulated
 
@@ -237,4 +238,30 @@ def test_a_server_that_votes_without_catching_up_is_caught():
 
     script()
     with swap("server.membership.adopting.Adoption.run", agree)(), pytest.raises(AssertionError, match="stale read"):
+        script()
+
+
+def test_a_reader_that_counts_a_server_which_is_catching_up_is_caught():
+    @simulated(converges=False)
+    async def script(world):
+        """Three miss a save, a fourth forgets it and cannot catch up, and a reader hears only from those."""
+        file = await world.device().create(b"_")
+        await asyncio.sleep(5)
+        holders = world.holders(file)
+        old_disk = holders[3].snapshot()
+        world.hold(Look, sources=world.servers)
+        world.hold(Announce)
+        world.hold(Write, targets=holders[:3])
+        await file.append(b"A")
+        world.hold(Look, targets=holders[4:])
+        world.hold(GetStates, sources=[holders[3]])
+        holders[3].kill()
+        holders[3].restore(old_disk)
+        holders[3].start()
+        await asyncio.sleep(5)
+        await outcome((await world.device().open(file.cap)).snapshot())
+
+    script()
+    bug = edit("protocol.file.witnesses.Witnesses.add", "standing.witness and ", "")
+    with bug(), pytest.raises(AssertionError, match="stale read"):
         script()

@@ -26,7 +26,6 @@ CAUGHT_BY = {
     "store-unchecked": ("invalid share stored", "corrupt_writes"),
     "serve-unchecked": ("invalid share served", "rot"),
     "read-unchecked": ("unexpected error", "outvote"),
-    "count-non-witnesses": ("stale read", "miss_a_save"),
     "trust-replaced-holders": ("stale read", "replace_holders"),
     "never-rest": ("storm", None),
     "wait-for-the-notice": ("a replaced version is kept", "lose_a_notice"),
