@@ -51,7 +51,7 @@ async def defy_a_deletion(world, *, blackout):
     device = world.device(timeout_s=1)
     with contextlib.suppress(TenfoldError):
         file = await device.create(b"shared")
-        hand = Hand(world, file, device) if _are_seated(world) else None
+        hand = Hand(world, file, device) if _are_seated(world, [file]) else None
         await file.delete()
         deletion = file.recorded.file.latest.header
         if blackout:
@@ -69,9 +69,10 @@ async def leftovers(world):
     deleted = {call.file for call in world.history.calls if call.kind == "delete" and call.outcome is Outcome.DONE}
 
     async def complaint():
-        if not _are_seated(world):
-            return Violation("stuck", "no server is ready")
-        for cap, holders in [(cap, world.holders(SimpleNamespace(cap=cap))) for cap in world.caps]:
+        files = [SimpleNamespace(cap=cap) for cap in world.caps]
+        if not _are_seated(world, files):
+            return Violation("stuck", "no server is ready, or none has a view of some file's group")
+        for cap, holders in [(file.cap, world.holders(file)) for file in files]:
             states = {server: state for server, state in (await world.states(cap.index)).items() if server in holders}
             if cap.index.hex() in deleted and (charged := [at for at, state in states.items() if state.charges()]):
                 return Violation("a deleted file is charged", f"{cap.index.hex()[:6]} on {charged}")
@@ -81,8 +82,9 @@ async def leftovers(world):
     return filter(None, [await eventually(complaint)])
 
 
-def _are_seated(world):
-    return any(server.server and server.server.membership.ready for server in world.servers)
+def _are_seated(world, files):
+    is_any_ready = any(server.server and server.server.membership.ready for server in world.servers)
+    return is_any_ready and all(map(world.views, files))
 
 
 def _keeping_replaced(states):

@@ -159,13 +159,16 @@ class World:
 
     # ---- Looking ----
 
-    def holders(self, file):
-        """The file's ten holders by share number, by all that the running servers know."""
+    def views(self, file):
+        """Those that running servers have of the file's group. A ready server may have none."""
         # Asking a server for a seat that it does not have yet would start its work in the script's loop.
         seats = [seat for server in self.servers if server.server for seat in server.server.membership._seats.values()]
-        views = [seat.view for seat in seats if seat.group == Group.of(file.cap.index, seat.group.bits)]
+        return [seat.view for seat in seats if seat.group == Group.of(file.cap.index, seat.group.bits)]
+
+    def holders(self, file):
+        """The file's ten holders by share number, by all that the running servers know."""
         by_key = {server.key: server for server in self.servers}
-        return [by_key[key] for key in functools.reduce(View.merged, views).servers]
+        return [by_key[key] for key in functools.reduce(View.merged, self.views(file)).servers]
 
     async def states(self, index):
         """The file's state on each server that is running and not paused."""

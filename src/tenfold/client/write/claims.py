@@ -22,6 +22,7 @@ from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
 from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor, is_spread
+from tenfold.protocol.file.witnesses import Witnesses
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Message, Propose, Report, Withdraw
 
@@ -50,6 +51,8 @@ class Proposal(Survey):
     """Once a fallback is needed: those that may still take its write without it."""
     thorough = False
     """It follows a refused attempt. If three holders kept that, only all seven others' denials can pass it over."""
+    suspects_outage = False
+    """A refusal then counts as a rival's doing only if seven witnesses answer."""
     displaced: tuple[Snapshot, ...] = ()
     """The twins of its base that must be kept as conflicts before a save."""
 
@@ -98,6 +101,16 @@ class Proposal(Survey):
 
     def disputed(self) -> bool:
         return any(isinstance(reply, Report) and not reply.granted for reply in self.replies.values())
+
+    def shows_outage(self) -> bool:
+        """Whether one is suspected, and the claim would fail even if all who have answered had granted it."""
+        if not self.suspects_outage:
+            return False
+        heard = Witnesses(self._asked_with)
+        for key, reply in self.replies.items():
+            if isinstance(reply, Report):
+                heard.add(key, reply.standing, self._view)
+        return not heard.complete
 
     def overtaken(self) -> bool:
         """Whether a refusal comes with a rival's signature. A bare one is no reason to stop waiting for the rest."""
@@ -216,12 +229,17 @@ class Claims:
         limit_s = timing.claim_s(finder.links())
         if await proposal.signal.until(lambda: proposal.complete or proposal.hopeless or proposal.overtaken(), limit_s):
             await (proposal.wait_for_likely() if proposal.overtaken() else proposal.linger())
+        if proposal.disputed() and not proposal.shed:
+            left_s = limit_s - proposal.elapsed_s()
+            await proposal.signal.until(lambda: not (proposal.pending and proposal.shows_outage()), left_s)
         if proposal.complete and proposal.thorough and proposal.shows_any(self.unconfirmed):
             await proposal.signal.until(lambda: not proposal.pending, timing.LATE_S / 3)
         self.note(proposal.highest())
-        if not proposal.complete:
-            raise self._setback(proposal)
-        self.numbers.used(claim.sequence)  # Even if nothing is written under it, the next claim must be higher.
+        setback = None if proposal.complete else self._setback(proposal)
+        if not self._waiting_with:
+            self.numbers.used(claim.sequence)  # Some may have granted it, and would refuse a next one that is lower.
+        if setback:
+            raise setback
         self._granted_at = self._peers.host.now()
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
         header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed)
@@ -244,7 +262,7 @@ class Claims:
         if proposal.shed >= (TOO_MANY_SHED if proposal.disputed() else 1):
             self._turn = self._turn and (self._turn[0], tuple(proposal.answers))
             return OverloadedError()
-        if proposal.disputed() or proposal.is_fallback:
+        if (proposal.disputed() or proposal.is_fallback) and not proposal.shows_outage():
             # Unless something higher has been granted, this claim is only queued, and keeps its place.
             self._waiting_with = proposal.claim.sequence if self._turn and not proposal.is_fallback else 0
             return Overtaken()

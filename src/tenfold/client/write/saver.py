@@ -45,6 +45,8 @@ _CONTENTION_TIMEOUTS = 30
 _REPLACEMENT_TIMEOUTS = 2
 """How much longer a save waits while enough holders are left to replace the others."""
 _HASTY_LOSSES = 8
+_UNCHECKED_LOSSES = 3
+"""After so many in a row, a save makes sure that it is not in an outage."""
 
 
 Keep = Callable[[Snapshot, Draft], Awaitable[None]]
@@ -85,6 +87,8 @@ class _Save(Struct, eq=False):
     leave: Leave = lambda: None
     """Gives up the last attempt's place on the line."""
     losses: int = 0
+    suspects_outage: bool = False
+    """Rivals overtake each other in an outage too, so the next loss renews patience only if seven have answered."""
     work_s: float = 0.0
     error: UnavailableError = field(default_factory=UnavailableError)
     refusal: RefusedError | None = None
@@ -244,7 +248,7 @@ class Saver:
     async def _claim(self, save: _Save) -> Event:
         edit, proposal, save.fallback = save.batch.edits[0], save.fallback, None
         proposal = proposal or self._claims.prepare(self._name, edit.hint, save.losses, save.work_s)
-        proposal.thorough = bool(save.refusal)
+        proposal.thorough, proposal.suspects_outage = bool(save.refusal), save.suspects_outage
         base = await self._claims.claim(proposal, edit)
         save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now(), displaced=proposal.displaced)
         if base:
@@ -418,6 +422,7 @@ class Saver:
 
     async def _yield(self, save: _Save) -> Event:
         save.losses += 1
+        save.suspects_outage = not save.losses % _UNCHECKED_LOSSES
         if self._host.now() > save.began_at + _CONTENTION_TIMEOUTS * self._peers.timeout_s + 4 * save.work_s:
             raise UnavailableError("other devices kept the file busy for too long")
         if save.losses > _HASTY_LOSSES:
@@ -429,6 +434,7 @@ class Saver:
     async def _pause(self, save: _Save) -> Event:
         peers, batch, index = self._peers, save.batch, self._finder.index
         responsive, view = timing.responsive(self._finder.links()), peers.groups.view(index)
+        save.suspects_outage = True
         joining = view.bidders != view.servers  # Stand-ins answer while they catch up, but do not count yet.
         if responsive >= READ_QUORUM and (joining or (responsive < WRITE_QUORUM and peers.groups.stand_ins(index))):
             save.patience.allow(_REPLACEMENT_TIMEOUTS * peers.timeout_s)
