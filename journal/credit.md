@@ -40,6 +40,17 @@ more holders. With no guess after a slow save, and nothing else, all 360 are con
 
 The first set's machines for devices were the slower, with a tenth of their time idle against a third.
 
+### 900 servers
+
+[The manual](../docs/scale.md) has the second run. The first (`--pace 0.7`) had a save p99 of 531 ms in the calm, 1.3 s in the storm, 1.5 s at the return and 3.0 s after the revocation, and
+beyond the 1,000 busiest files 357, 647, 402 and 552 ms. Two of 1.1 million saves ended with their outcome unknown.
+
+Three minutes after its revocation, one group in twenty still had a holder half way through its renewal, and those that were looked at were on two full machines. A short adoption now goes ahead of a server's other duties.
+In the second run it was one in forty-five by then, which is no proof. The counts of `sampled_not_renewed` in both runs were too high, since the sampler did not yet poll.
+
+The busiest file's process fell behind in both. In the first, its new devices piled up, each checking the roster. In the second they were bounded, and it was still two minutes late, with its processor
+nearly full and later partly idle. So the window may be holding it back too. That, and the bursts of 10 to 25 s on the next busiest files after the revocation, have not been examined.
+
 ### Groups of the real size
 
 `bench.field storm --servers 15 --rate 50 --households 20 --files 750 --shares 222000`. Saves confirmed, and their p99 where there is one:
@@ -80,8 +91,9 @@ So the gain after the return and the revocation is the budget's. In the field, s
 | `peak`, 30 servers and all devices on 8 cores | 14.1 | 9.9 | The window 27.9, and one read failed; the budget 10.5 |
 | The same, on four other machines, in five runs | 0.5, 0.9, 3.8, 16.6, 22.7 | | |
 | `storm`, 30 servers, from 20 s on, times calm | 1.17 | 1.13 | |
+| The same earlier, on a machine with no time to spare, before duties took credit | 171 | 147, and 0.3.0 had 207 | |
 
-No save failed in any of these. Before all of it, and before the save's path was shortened, 0.6 and 1.2% had failed on 8 cores. Where a machine has too few cores for its load,
+No save failed in any of these, but for that last run with no cure. Before all of it, and before the save's path was shortened, 0.6 and 1.2% had failed on 8 cores. Where a machine has too few cores for its load,
 none of the cures shortens the queue for sure. Repeats were never measured alone.
 
 ### The blackout
@@ -93,6 +105,7 @@ none of the cures shortens the queue for sure. Repeats were never measured alone
 | 2, 2, 6, 6, 6, 7 | 2, 2, 6, 6, 6, 6 | 1, 1, 2, 2, 2, 2 |
 
 But seven late holders are also what busy disks look like, and there the window cut the reads served within 2 s from 225 to 169. So it narrows only when no server at all has answered for 0.75 s.
+That took 1, 2, 2, 2, 2 and 2 s, against 4, 6, 6, 6, 6 and 8 with no cure, in pairs on six machines.
 
 ## What failed
 

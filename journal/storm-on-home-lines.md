@@ -60,7 +60,7 @@ After those two changes, 13,000 more had no failure.
 
 ## With datagrams
 
-Three runs at the full load, on 900 servers. [The manual](../docs/scale.md) has the last.
+Three runs at the full load, on 900 servers. The next section has the last.
 
 | Devices' processes | Calm | Storm | After the revocation |
 |---|---|---|---|
@@ -75,3 +75,40 @@ its timers fire before it has read the replies. It then probes, dials and asks r
 Putting a probe off when its timer fires late was tried on one machine with 150 servers. That machine showed no collapse with or without it, so nothing was learnt, and it was not kept.
 
 Making groups renew in turn stopped the failures after a revocation on 40 servers, and did not on 900. What the servers spend their time on then has not been profiled. That comes first, and then the late timers.
+
+
+## Release 0.3.0's figures
+
+900 servers ran on 30 virtual machines (8 AMD EPYC cores, 32 GiB and one virtual disk each), and 2,000 devices in 204 processes on 34 more, with 50,000 files. From the
+devices, 37% of the servers were 28 ms away, 33% 50, 23% 100 and 7% 250, with 0.2 to 1% of packets lost each way. Between two servers it was the sum of theirs.
+Bandwidth was not capped, and the disks were not hard disks. The network was a user-space tunnel, which used some of those cores. Encryption, validation and
+fsync were on, with default settings. The scenario was `long-storm --pace 0.6`, at 3,000 saves and 3,000 reads a second.
+
+**The history checker found nothing.** But the machine with the busiest file had not finished its check when the run was stopped, so its 7% of the operations are missing from all figures.
+
+| Calm | Median / p99 ms | Confirmed |
+|---|---|---|
+| Saves | 141 / 686 | All |
+| Saves on a device with no connections | 213 / 531 | All |
+| Reads | 68 / 245 | All |
+
+The servers used 146 cores, and the devices 56. With only 112 processes for the devices, those processes fell seconds behind, and 15% of saves failed before any server had. The target for a LAN, a save p99 of 50 ms, has not been measured with this release.
+
+### The storm
+
+135 servers picked at random are paused, so they close nothing and answer nothing. Then 81 of them return: a third each with current, old and empty
+disks. Last, the keeper revokes the other 54. **At the full load, this storm is not handled.** The target is that no save fails.
+
+![Save p99, saves confirmed, and files by number of shares through a storm](scale-0.3.0-storm.png)
+
+| Phase | Saves: median / p90 ms | Confirmed | Reads: median / p90 ms | Confirmed |
+|---|---|---|---|---|
+| The first 18 s | 634 / 19,117 | 96.3% | 231 / 2,745 | 98.0% |
+| The next 90 s | 193 / 3,347 | 94.8% | 107 / 586 | 97.0% |
+| Servers return, 36 s | 222 / 1,400 | 94.7% | 111 / 402 | 95.5% |
+| After the revocation, 144 s | among the failures | **46.6%** | 9,750 / among the failures | 69.0% |
+
+- **Some of the devices' processes fall behind** in the storm, by up to 10 s. Each has ten devices. A process that is behind takes servers for silent, and probes and dials more.
+- **The revocation overloads the grid.** Most failures were refusals for overload.
+- **Repair had not finished** when the run ended. The final count was taken while the grid was still overloaded: 38% of the files showed ten shares, and 4.5% fewer than seven.
+  All were then read whole, except one that was unavailable.
