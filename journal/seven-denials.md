@@ -121,3 +121,13 @@ A read also used to settle for six answers as soon as the seventh holder's dial 
 the missing holders again after 50 ms, which is what a read with four or more holders down pays, and goes on asking for 3 s if the version is undecided.
 At first it always did. Four servers of which three had a save, without its notice, then took 3 s to read where they had taken none. So it stops early if no rival has claimed
 and both dials were real. A link that was already down may pause for a second between dials, and proves nothing by failing.
+
+## A doubt is not knowledge
+
+One random schedule in some 8,000 then showed an edit that was dropped (seed 130972 at `c112217`). It was on three holders when the power failed
+everywhere. The other seven caught up before all had answered, so each adopted a doubt, and a reader counted ten that knew it in time. Fifty milliseconds
+later the doubts were refuted and forgotten, and the next writer got seven denials. I first suspected replies that had left before their sync, which was wrong.
+
+The rule "four knew it in time" had assumed that a holder never forgets. Counting only shares would have left such a file unreadable until the doubts were
+refuted. So a holder now reports as late each doubt that its slot has never had a share of, which is the very answer that refutes one. A stand-in's doubt
+counts only after the wait of 3 s, and only if its latest answer still has it.

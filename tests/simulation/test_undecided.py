@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from tenfold.errors import ConflictError
-from tenfold.protocol.wire.messages import Look
+from tenfold.protocol.wire.group_messages import AskHistory
+from tenfold.protocol.wire.messages import Look, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
@@ -41,6 +42,31 @@ async def test_ten_honest_holders_decide_and_the_sleeper_drops_nothing_that_was_
     await asyncio.sleep(20)
     after = await read_afresh(world, file.cap)
     assert after.startswith(shown) and len(after) > len(shown)
+
+
+@simulated(seeds=range(3))
+async def test_holders_that_have_only_heard_of_it_do_not_make_a_read_show_it(world):
+    """After a restart each adopts a doubt, and forgets it once that is refuted."""
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    holders, dying = world.holders(file), world.device(timeout_s=1)
+    missed, unrepaired = world.hold(Write, targets=holders[3:]), world.hold(Look, sources=world.servers)
+    await outcome((await dying.open(file.cap)).append(b"unfinished"))
+    dying.kill()
+    missed.lift()
+    unrefuted = world.hold(AskHistory)
+    for server in holders:
+        server.kill(power=True)
+    for returning in holders[:7], holders[7:]:
+        for server in returning:
+            server.start()
+        await asyncio.sleep(5)
+    assert sum(bool(state.doubts) for state in (await world.states(file.cap.index)).values()) > 3
+    shown = await read_afresh(world, file.cap)
+    unrefuted.release()
+    await asyncio.sleep(20)
+    assert shown == await read_afresh(world, file.cap) == b"_"
+    unrepaired.release()
 
 
 @pytest.mark.parametrize("reached", [2, 4, 6])

@@ -16,7 +16,8 @@ before either, and a rival that has claimed a higher number may sleep for any ti
 decides is whether each holder knew the version *in time*, before it granted a higher claim, or only *late*.
 
 - If four knew it in time, no rival has had seven denials or will get them. So it stays, unless some of the four lie.
-- A holder that got it late has never acknowledged it. So a reader counts that as a denial in step 1.
+- A holder that got it late, or has only heard of it from its fellows, has never acknowledged it. So a reader counts
+  that as a denial in step 1.
 
 Of ten holders, either four knew it in time or seven did not. `grants.py` has their records, `_stays` what is done where
 those fall short, and `tests/protocol/test_staying_model.py` checks both.
@@ -70,7 +71,7 @@ class Answer(msgspec.Struct, gc=False):
     again: bool = False
     """The server had answered before. This answer may be from after later saves."""
     late: Collection[bytes] = ()
-    """The ids of the versions that it heard of only after it had granted a higher claim."""
+    """The ids of the versions that it heard of only after it had granted a higher claim, or only from its fellows."""
     votes: twins.Votes = twins.NO_VOTES
 
     @classmethod
@@ -271,12 +272,14 @@ def _stays(answers: Sequence[Answer], version: Version, late: set[bytes], heard:
     Seven are better evidence than four, since they outvote liars. So four decide at once only if seven cannot be had.
     """
     counted = [answer for answer in answers if answer.counts and answer.floor < version]
-    knowing = [answer for answer in counted if version in answer.known and answer.server not in late]
+    latest = {answer.server: answer for answer in counted}
+    knowing = [answer for answer in counted if version in latest[answer.server].known and answer.server not in late]
     if waited:
         # A holder that has just taken over a slot cannot say when its slot first knew the version, and is taken to have
         # been in time. With fewer than seven heard, three that were not are all that even a saved version can show.
         return len({answer.server for answer in knowing}) >= min(READ_QUORUM, heard - LIARS)
-    in_time = {answer.server for answer in knowing if answer.shows_in_time(version)}
+    # A doubt is no promise to go on knowing: it may yet be refuted.
+    in_time = {answer.server for answer in knowing if sources([answer], version) and answer.shows_in_time(version)}
     overtaken = {answer.server for answer in counted if answer.claimed > version.sequence} - in_time
     return len(in_time) >= READ_QUORUM and (TOTAL_SHARES if more else heard) - len(overtaken) < WRITE_QUORUM
 

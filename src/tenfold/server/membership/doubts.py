@@ -84,11 +84,16 @@ async def history(seat: Seat, request: AskHistory) -> History:
     if listed or state.high == version:
         # Its share has rotted. A former holder may instead have handed it over.
         return History(stamp, Past.LOST if listed or seat.slot != NO_SLOT else Past.MAYBE)
-    raw = store.get_meta(_PREFIX + request.index + request.version)
-    case = msgspec.msgpack.decode(raw, type=_Case) if raw else None
+    case = _case(store, request.index, request.version)
     if not case or len(case.takeovers) == MAX_TAKEOVERS:
         return History(stamp, Past.MAYBE)
     return History(stamp, Past.LOST if case.lost else Past.NEVER, case.takeovers)
+
+
+def never_held(store: Store, state: FileState) -> list[bytes]:
+    """The ids of the doubts that no holder of this slot has acknowledged. Seven such slots would refute them."""
+    cases = (_case(store, header.index, header.id) for header in state.doubts if header.version != state.high)
+    return [case.version for case in cases if case and not (case.lost or case.takeovers)]
 
 
 def _has_lost(seat: Seat, index: bytes, sequence: int) -> bool:
@@ -151,6 +156,11 @@ def _configuration(view: View) -> Configuration:
 
 def _keep(store: Store, case: _Case) -> None:
     store.put_meta(_PREFIX + case.index + case.version, msgspec.msgpack.encode(case))
+
+
+def _case(store: Store, index: bytes, version: bytes) -> _Case | None:
+    raw = store.get_meta(_PREFIX + index + version)
+    return msgspec.msgpack.decode(raw, type=_Case) if raw else None
 
 
 def _cases(seat: Seat) -> list[_Case]:

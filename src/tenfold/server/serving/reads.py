@@ -22,6 +22,7 @@ from tenfold.protocol.wire.messages import (
     Report,
     Watch,
 )
+from tenfold.server.membership import doubts
 from tenfold.server.serving.connection import Connection
 from tenfold.server.serving.pins import Pins
 from tenfold.server.serving.shares import Shares
@@ -64,6 +65,8 @@ class Reads:
         if state.grant:
             standing = self._standing(index, grants.WITH_VIEW)
             report.late = grants.late(state.grant, state.headers(), state.floor(), standing)
+        if state.doubts:
+            report.late = sorted({*report.late, *doubts.never_held(self._store, state)})
         wanted = request.count and (granted or isinstance(request, Look))
         if wanted and state.copies and state.copies[-1].header.id != request.have:
             head = state.copies[-1]
