@@ -88,6 +88,10 @@ ends the trial, and a relayed link tries the direct way at once. All is normal a
 
 **After a change of network, requests moved to a stream that had died with the socket,** and waited 2 s for it. Now the socket's error ends both.
 
+**One stall cut a server off for good.** It was paused for 10 s during its first request, and took that for the round trip. So it would probe after 26 s and try a stream after
+53 s, but a silent session ends at 30 s, and the next began with the same estimate. Its datagrams were then blocked, and no reply could ever correct it. The simulator showed it as a share that was never
+repaired. Both waits now have a ceiling. With 2 s for probes, reaching the stream could take 10.2 s, just over an operation's patience, so it is 1.5 s. The mean has none: it also ranks slow servers, and one reply corrects it.
+
 ## Not built
 
 - A native module for sealing and sending. The profile of a small save is flat, with `net/` at 30% of a server's time and 45% of a device's.

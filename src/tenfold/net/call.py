@@ -39,6 +39,7 @@ from tenfold.net.packets import (
     Packet,
 )
 from tenfold.net.pieces import ALL, MAX_DATAGRAM_MESSAGE_BYTES, Incoming, Outgoing, is_last, unit_set
+from tenfold.net.round_trip import MOST_PROBE_S
 from tenfold.net.uplink import Carrier, Path
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_FRAME_BYTES, Refused
@@ -50,7 +51,6 @@ _SHORT_WINDOW_BYTES = _DATAGRAM_WINDOW_BYTES + (16 << 10)
 _REQUEST_WEIGHT_BYTES = 256
 _USUAL_REPLY_BYTES = 3000
 _STUCK_PROBES = 2
-_STUCK_S = 0.4
 _DATAGRAM_RESENDS = 3
 _RESENT_DATAGRAMS = 6
 """To lose more of one message is a sign of congestion, which is for TCP to deal with."""
@@ -306,7 +306,7 @@ class Call:
             request.is_held = False
             self._transmit(request, request.whole)
         for request in self._requests.values():
-            request.due_at = max(request.due_at, now + self.least_s / 2)
+            request.due_at = max(request.due_at, now + min(self.least_s / 2, MOST_PROBE_S))
         sent_again = self._probed_at > self._began_at or path is self._carriers.stream or packet.kind != WELCOME
         self._caller.on_open(0.0 if sent_again and self._known.round_trip.mean_s else self.least_s)
 
@@ -507,16 +507,13 @@ class Call:
         return self._known.losses.are_heavy or self._calls.losses.are_heavy
 
     def _is_unopened(self, now: float) -> bool:
-        return not self._epoch and now > self._began_at + self._stuck_s()
+        return not self._epoch and now > self._began_at + self._known.round_trip.stuck_s()
 
     def _is_stuck(self, request: Request, now: float) -> bool:
         """Whether datagrams may be failing it. A server that is merely slow must not be given streams to serve too."""
         probes = _STUCK_PROBES * (2 if self.heard_at > request.sent_at + self.least_s else 1)
-        return bool(request.weight) and request.probes >= probes and now > request.sent_at + self._stuck_s()
-
-    def _stuck_s(self) -> float:
-        round_trip = self._known.round_trip
-        return max(_STUCK_S, 4 * round_trip.mean_s, 2 * round_trip.probe_s)
+        is_late = now > request.sent_at + self._known.round_trip.stuck_s()
+        return bool(request.weight) and request.probes >= probes and is_late
 
     # ---- From the carriers ----
 

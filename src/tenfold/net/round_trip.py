@@ -6,6 +6,9 @@ _UNKNOWN_S = 1.0
 _LEAST_MARGIN_S = 0.005
 _FIRST_PROBE_S = 0.15
 _PROBE_MARGIN_S = 0.02
+MOST_PROBE_S = 1.5
+"""Only a reply corrects a sample that waited through a stall, and it may take a probe or a stream to get one."""
+_STUCK_S = 0.4
 
 
 class RoundTrip:
@@ -32,14 +35,18 @@ class RoundTrip:
         if sample_s < self.least_s:
             self.least_s = sample_s
         self.mean_s, self.deviation_s = mean_s, deviation_s
-        self.probe_s = mean_s + max(3 * deviation_s, _PROBE_MARGIN_S)
+        self.probe_s = min(mean_s + max(3 * deviation_s, _PROBE_MARGIN_S), MOST_PROBE_S)
 
     def back_off(self, took_s: float) -> None:
         """A reply came after a probe, so either a packet was lost or the server has slowed down.
 
         That is no sample. Probing later until there is one shows which it was (Karn's algorithm).
         """
-        self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s))
+        self.probe_s = max(self.probe_s, min(2 * self.probe_s, 1.25 * took_s, MOST_PROBE_S))
+
+    def stuck_s(self) -> float:
+        """How long datagrams may go unanswered before a stream is tried."""
+        return max(_STUCK_S, min(4 * self.mean_s, 2 * MOST_PROBE_S), 2 * self.probe_s)
 
     def overdue_s(self) -> float:
         if self.least_s == math.inf:
