@@ -82,3 +82,6 @@ follower descends from a version, which the number alone cannot.
   if four hold the other.
 - 0.3.0 let anyone pass over a twin with under three shares on four denials, so that racing copies would not block each other with three holders away.
   Two liars could then hide a saved one. Now only a writer that is itself in the race does so.
+- A recorded outcome looked final. But readers pass over a version that seven got late, whatever was recorded, and a liar or a lost disk can move that count. When a lie
+  ended, reads gave the lower twin, which stayed at five shares because no file had changed to start a repair. Letting the record overrule lateness would show a version that a sleeping rival can
+  drop. So a holder that sees four get the winner late keeps its job, and looks again ever less often, down to every 15 minutes. A restart forgets that job.

@@ -3,13 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tenfold.client.api.health import check
 from tenfold.errors import DeletedError, UnavailableError
 from tenfold.format.caps import WriteCap
 from tenfold.format.statements import Header
-from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Refused, Stored, Write
+from tenfold.protocol.wire.messages import Announce, Commit, Look, Part, Propose, Refused, Report, Stored, Write
 from tests.history.convergence import eventually
+from tests.simulation.by_hand import Hand
 from tests.simulation.copies import Turncoat, copy_of, follow, note_conflicts
 from tests.simulation.liars import Liar
 from tests.simulation.machines import outcome
@@ -256,6 +258,34 @@ async def test_a_confirmed_twin_that_liars_displace_is_kept_as_a_conflict(world,
     await third.append(b"T")
     assert (await third.read(), await conflicts_of(third)) == (b"__BT", [b"__A"])
     await note_conflicts(world, cap)
+
+
+class Punctual(Turncoat):
+    """Also says that it knew the higher twin in time."""
+
+    def _reply(self, request, reply):
+        reply = super()._reply(request, reply)
+        return replace(reply, late=[]) if isinstance(reply, Report) else reply
+
+
+@pytest.mark.parametrize("liars", [1, 3])
+@simulated(seeds=range(3))
+async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(world, liars):
+    """Seven grant a claim before they hear of the higher twin. It wins only for as long as some of them deny that."""
+    cap, holders, starved = await split(world, 7, higher=False)
+    lying = [Punctual(server, world.random) for server in holders[:liars]]
+    hand = Hand(world, await world.device().open(cap))
+    assert all([await hand.claim(server, 1000) for server in holders])
+    starved.release()
+    await asyncio.sleep(30)
+    (lost,) = (await holders[-1].state(cap.index)).votes.lost
+    for liar in lying:
+        liar.stop()
+    await asyncio.sleep(30)
+    judge = await world.device().open(cap)
+    assert await judge.read() == b"__A"
+    states = await world.states(cap.index)
+    assert sum(copy.header.version == lost for state in states.values() for copy in state.copies) == 10
 
 
 @pytest.mark.parametrize(("first", "higher", "notice"), [(7, True, False), (7, False, False), (7, False, True)])

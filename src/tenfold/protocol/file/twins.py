@@ -194,6 +194,12 @@ def losers(twins: Sequence[Header], witnesses: Sequence[Witness]) -> tuple[Versi
     return None
 
 
+def may_be_passed_over(twins: Sequence[Header], lost: Container[Version], witnesses: Sequence[Witness]) -> bool:
+    """Whether four got a winner late. Three liars or lost disks then decide whether readers go on to a lower twin."""
+    winners = (header for header in twins if header.version not in lost)
+    return any(sum(header.id in witness.late for witness in witnesses) >= READ_QUORUM for header in winners)
+
+
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
     """Whether four holders that know it have recorded that a twin loses to it. Every later choice then agrees."""
     recorded = (witness.votes.lost for witness in witnesses if header.version in witness.known)

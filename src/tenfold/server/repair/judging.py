@@ -14,7 +14,7 @@ from tenfold.server.serving.shares import Shares
 
 
 async def judge(shares: Shares, job: Job, inquiry: Inquiry) -> bool:
-    """Whether this server has come to a new outcome. Raises a refusal while it has none."""
+    """Whether this server has come to a new outcome. Raises a refusal while it has none, or that may yet change."""
     rivals = recovery.twinned(inquiry.heard)
     state = await shares.store.load(job.index)
     if job.spare or not (rivals and (state.copies or state.doubts)):
@@ -23,9 +23,14 @@ async def judge(shares: Shares, job: Job, inquiry: Inquiry) -> bool:
     recorded = state.twin_votes().lost
     if not recorded and inquiry.started_at < job.twins_since + LATE_S:
         raise Refusal(Reason.BUSY, "two copies of a device have saved, and a notice may yet say which was confirmed")
-    lost = twins.losers(rivals, [inquiry.answers[key] for key in inquiry.counted])
-    if lost:
+    witnesses = [inquiry.answers[key] for key in inquiry.counted]
+    if lost := twins.losers(rivals, witnesses):
         state = await shares.learn(job.index, partial(accept.with_losers, lost=lost))
     elif not recorded:
         raise Refusal(Reason.NOT_HELD, "two copies of a device have saved, and it takes more holders to choose")
-    return state.twin_votes().lost != recorded
+    if state.twin_votes().lost != recorded:
+        return True
+    # No file would change, so nothing else would start another job. Whoever waits for this one has all that there is.
+    if not job.outcome and twins.may_be_passed_over(rivals, recorded, witnesses):
+        raise Refusal(Reason.NOT_HELD, "two copies of a device have saved, and readers may yet take the other version")
+    return False
