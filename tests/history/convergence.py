@@ -43,6 +43,12 @@ def places_of_newest(states, rotten=None, read=None):
     return version, [place for place, missing in places.get(version, {}).items() if not missing]
 
 
+def _is_past(state, version):
+    """It has the proof of a final deletion, and a deletion above this version. No save can follow to catch it up."""
+    head = state.head
+    return bool(version and head and head.deleted and head.version > version and state.final_deletion())
+
+
 async def eventually(attempt, limit_s=CALM_S):
     """Repeat `attempt` until it has no complaint. Returns the last complaint if time runs out."""
     loop = asyncio.get_running_loop()
@@ -78,7 +84,8 @@ async def converge(file, look, rotten=None, limit_s=CALM_S):
                 with contextlib.suppress(TenfoldError):
                     read = Header.parse((await file.stat()).header)
             version, places = places_of_newest(states, rotten, read)
-            if len({share for _, share in places}) == TOTAL_SHARES and len({at for at, _ in places}) >= on_servers:
+            servers = {at for at, _ in places} | {at for at, state in states.items() if _is_past(state, version)}
+            if len({share for _, share in places}) == TOTAL_SHARES and len(servers) >= on_servers:
                 return None
             held = {
                 at: [(short(version_of(copy.header.version)), copy.share, *copy.missing) for copy in state.copies]
