@@ -48,8 +48,9 @@ beyond the 1,000 busiest files 357, 647, 402 and 552 ms. Two of 1.1 million save
 Three minutes after its revocation, one group in twenty still had a holder half way through its renewal, and those that were looked at were on two full machines. A short adoption now goes ahead of a server's other duties.
 In the second run it was one in forty-five by then, which is no proof. The counts of `sampled_not_renewed` in both runs were too high, since the sampler did not yet poll.
 
-The busiest file's process fell behind in both. In the first, its new devices piled up, each checking the roster. In the second they were bounded, and it was still two minutes late, with its processor
-nearly full and later partly idle. So the window may be holding it back too. That, and the bursts of 10 to 25 s on the next busiest files after the revocation, have not been examined.
+The busiest file fell behind in both. In the first, its new devices piled up, each checking the roster, and its machine never finished, so that run's figures lack 11% of the operations.
+In the second they were bounded. Its reads then took under a second at the median from 24 s into the storm, while its saves waited minutes, so the backlog is the regular writer's. It is most likely losing its turn to new devices,
+in a process that is nearly full. That, and the bursts of 10 to 25 s on the next busiest files after the revocation, have not been examined.
 
 ### Groups of the real size
 
