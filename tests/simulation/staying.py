@@ -9,6 +9,7 @@ import contextlib
 from typing import NamedTuple
 from unittest import mock
 
+from tenfold.client.write.author import Author
 from tenfold.errors import TenfoldError
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
@@ -37,7 +38,14 @@ class StayWatch:
         self._shown = []
         self._excused = set()
         """The ids of the versions to which an exception applied."""
-        decide = Survey.decide
+        self._signed = {}
+        """What devices have signed, by id. One that the next in line overtook is its parent, yet on no server."""
+        decide, sign = Survey.decide, Author.sign
+
+        def signed(*arguments, **options):
+            header, *rest = sign(*arguments, **options)
+            self._signed[header.id] = header
+            return header, *rest
 
         async def watched(survey, *arguments, **options):
             start_s, down = world.clock(), self._down()
@@ -49,6 +57,7 @@ class StayWatch:
             return header
 
         world.patches.enter_context(mock.patch.object(Survey, "decide", watched))
+        world.patches.enter_context(mock.patch.object(Author, "sign", signed))
 
     def _down(self):
         return {server for server in self._world.servers if not server.up}
@@ -75,22 +84,28 @@ class StayWatch:
         floors = {holding.floor for holding in history.holdings}
         saved = [header for header in world.headers.values() if version_of(header.version) in floors]
         lines = {header.id: set(self._ancestors(header)) for header in saved}
+        ends = sorted((header for header in saved if header.deleted), key=lambda header: header.version)
         for shown in (shown for shown in self._shown if shown.header.id not in self._excused):
             header, what = shown.header, f"{short(version_of(shown.header.version))}, shown at {shown.end_s:.4f}"
+            # Deletions above a final one only repeat it, and may pass each other by: see `deletion.py`.
+            line = set(self._ancestors(header)) if header.deleted else ()
+            final = next((end for end in ends if end.id in line), header)
             for later in saved:
-                if later.index == header.index and later.version > header.version and header.id not in lines[later.id]:
+                kept = final if later.deleted else header
+                if later.index == header.index and later.version > kept.version and kept.id not in lines[later.id]:
                     yield Violation("shown and dropped", f"{short(version_of(later.version))} lacks {what}")
                     return
             for second in self._shown:
                 follows = second.header.index == header.index and second.start_s > shown.end_s
-                if follows and second.heard >= QUORUM and second.header.version < header.version:
+                kept = final if second.header.deleted else header
+                if follows and second.heard >= QUORUM and second.header.version < kept.version:
                     yield Violation("shown and dropped", f"a read at {second.start_s:.4f} went below {what}")
                     return
 
     def _ancestors(self, header):
         while header:
             yield header.parent
-            header = self._world.headers.get(header.parent)
+            header = self._signed.get(header.parent) or self._world.headers.get(header.parent)
 
 
 class FalseOverload:
