@@ -63,3 +63,9 @@ A wrong guess: that a closed loop of edits would show the checkpoints' gain. A s
 | Upload, 3 times the ciphers and hashes | 5.6 and 6.1, against 6.2 for 0.3.0 | In one profile 41% was the kernel getting new pages for its cache, 23% the interpreter, and 13% ciphers and hashes |
 | Download, 2.5 times | 4.1 and 4.5, against 4.9 and 5.2 | 41% is the interpreter, at about 400 calls for each fetch, most of them in the transport and in serving. 22% is the kernel |
 | A save's time | The store still makes about 90 of a server's 226 calls | No function has a tenth of the store's time |
+
+## A cost that the audit found
+
+Large saves had forced a checkpoint, and so had made the catalog large at once. Without that, a store in its first minute had a catalog of three cells, and the audit's
+ten flipped bits in each mirror destroyed it on eight servers of ten. They started empty, although their logs had everything. Replaying a log without a catalog was considered, and
+needs a proof that the lost catalog had no rows. Instead, the first label of a generation now has eight spares, which costs a new store 16 kB.

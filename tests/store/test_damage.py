@@ -516,3 +516,18 @@ def test_a_large_map_outlives_the_loss_of_a_piece_wherever_that_is_stored():
         assert not await machine.run(unsound_chunks(await machine.start(), file))
 
     simulate(scenario)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_young_store_keeps_its_log_through_ten_flipped_bits_in_each_mirror_of_its_catalog(seed):
+    async def scenario(machine):
+        files = await saved_files(machine, count=2)
+        machine.kill()
+        mirrors = {name: len(file.data) for name, file in machine.drive.files.items() if name.startswith("catalog")}
+        flip(machine, [(name, machine.random.randrange(size)) for name, size in mirrors.items() for _ in range(10)])
+        store = await machine.start()
+        assert not store.fresh and store.get_meta(b"joined")
+        for file in files:
+            await machine.run(file.check(store, file.head.header.id))
+
+    simulate(scenario, seed)

@@ -15,6 +15,8 @@ from tenfold.store.volume import READ_BYTES, Volume
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
 SPARES = 1
 """A row may fill many cells, and costs its whole file. With a spare, no one cell can lose it, even in both mirrors."""
+_FIRST_LABEL_SPARES = 8
+"""A young store has only its first label. Without spares, a few bad cells would cost it everything in the log."""
 
 
 def _names(generation: int) -> tuple[str, str]:
@@ -118,6 +120,7 @@ class Catalog:
         volume, generation = self._volume, max(self._sizes)
         offset, oldest = self._sizes[generation], generation if self.copied is None else self._oldest or generation
         label = Label(offset, change, meta, (log_start, oldest), spares=SPARES)
+        label.own_spares = 0 if offset else _FIRST_LABEL_SPARES
         data = frames.encode(self.number + 1, label, rows, _sector(generation, offset))
         for name in _names(generation):
             await volume.put(name, offset, data)

@@ -28,6 +28,8 @@ class Label(msgspec.Struct, array_like=True, gc=False):
     sizes: list[int] = []
     spares: int = 0
     """How many spare cells the items have for each stripe."""
+    own_spares: int = 0
+    """The same for each copy of the label."""
 
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -40,7 +42,9 @@ def encode(number: int, label: Label, items: list[tuple[bytes, bytes]], sector: 
     head, mirror = _encode(label), b""
     for part, text in (_LABEL, head), (_ITEMS, b"".join([item for _, item in items])), (_LABEL, head):
         start = sector + len(mirror) // cells.CELL_BYTES
-        mirror += cells.encode(number << _PART_BITS | part, text, start, label.spares if part == _ITEMS else 0)
+        mirror += cells.encode(
+            number << _PART_BITS | part, text, start, label.spares if part == _ITEMS else label.own_spares
+        )
     return mirror
 
 
@@ -87,7 +91,8 @@ class Frame:
         return all(part in self._texts and self._texts[part].mend() for part in (_LABEL, _ITEMS))
 
     def mirror_bytes(self, label: Label) -> int:
-        return 2 * cells.encoded_bytes(self._texts[_LABEL].length) + cells.encoded_bytes(sum(label.sizes), label.spares)
+        label_bytes = cells.encoded_bytes(self._texts[_LABEL].length, label.own_spares)
+        return 2 * label_bytes + cells.encoded_bytes(sum(label.sizes), label.spares)
 
     def items(self, label: Label) -> Iterator[tuple[bytes, bytes | None]]:
         """By storage index. None for an item that is lost."""
