@@ -49,8 +49,38 @@ Three minutes after its revocation, one group in twenty still had a holder half 
 In the second run it was one in forty-five by then, which is no proof. The counts of `sampled_not_renewed` in both runs were too high, since the sampler did not yet poll.
 
 The busiest file fell behind in both. In the first, its new devices piled up, each checking the roster, and its machine never finished, so that run's figures lack 11% of the operations.
-In the second they were bounded. Its reads then took under a second at the median from 24 s into the storm, while its saves waited minutes, so the backlog is the regular writer's. It is most likely losing its turn to new devices,
-in a process that is nearly full. That, and the bursts of 10 to 25 s on the next busiest files after the revocation, have not been examined.
+In the second they were bounded. Its reads then took under a second at the median from 24 s into the storm, while its saves waited minutes, so the backlog is the regular writer's. The bursts of 10 to 25 s on the next busiest files after the revocation have not been examined.
+
+### The busiest file
+
+**A full batch was slower, for each edit, than a smaller one.** A batch ended at 256 edits or 512 KiB. But an edit at a random offset often touches two chunks, so such a batch could change more than the 256
+that one `Write` carries. It then went as a large upload, in which each run of chunks is a `Part`: well over a hundred for each holder, and at most 32 at a time. That took 1.1 to 1.9 s, where a `Write` of
+nearly as much mostly took under 0.5, and no batch may follow a large upload. By then the next batch was full too.
+
+Now a batch also ends at 256 chunks, going by its edits' hints. And a chunk that is written whole and then in part counts once, where it counted twice. `tests/simulation/test_backlog.py` counts the parts: 2,010 for 200 edits before, and none now.
+
+The simulator ran the real transport, with no reordering and 1% loss each way. Four holders were 28 ms away, three 50, two 100 and one 250. One writer made 156 saves a second of the load's sizes to a file of 8 MiB,
+and three new devices a second made one each. The writer's median wait in seconds, on two seeds:
+
+| | Before | After |
+|---|---|---|
+| Calm, for 12 s | 0.46 on both seeds | 0.46 on the first; the second was not measured |
+| Cut off from 1 to 11 s: saves begun at 0 to 4 s | 11.6, 13.2 | 11.4, 11.2 |
+| At 12 to 16 s | 20.7, 19.4 | 8.9, 7.7 |
+| At 20 to 24 s, when the load ended | 24.2, 24.3, and growing | 5.3, 4.3, and shrinking |
+| The longest wait of a new device in that run | 3.0, 3.9 | 0.6, 0.7 |
+
+The limit alone gave about a third of the gain. That was measured without the real transport, with 16 s of load: a median of 25.0 s before, 21.3 with the limit, and 15.1 with both changes.
+
+**The first guess, that the writer loses its turn to new devices, was mostly wrong.** It starts over about once in two batches, before and after, and without any new device the backlog hardly shrank either (without the real transport).
+Fetching 128 runs at once instead of 64 gained nothing.
+
+What is left:
+
+- The run on 900 servers has not been repeated. Simulated processors take no time and that writer's process was nearly full, so its 3.4 s in the calm are not explained, and it may still fall behind.
+- The margin is small: a backlog shrinks by about 0.3 s each second. A full batch still fetches most of its chunks after its claim. Edits of over 128 KiB and appends have no place in their hints, so they can still tip a batch into parts.
+- **Reordered packets count as lost** (`is_last` in `net/pieces.py`). With the simulator's default jitter of 0.5 ms, which reorders, the window for replies (`net/downlink.py`) stays at its least, 16 KiB.
+  A batch's fetch then takes 3 to 6 s, and 8 s of this load wait 33 s at the median, with or without the change. No reordering was set for the 900 servers.
 
 ### Groups of the real size
 

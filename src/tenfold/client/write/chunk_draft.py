@@ -90,6 +90,8 @@ class ChunkDraft:
         if len(data) == CHUNK_BYTES:
             self.whole[chunk] = data
             self.patches.pop(chunk, None)
+        elif old := self.whole.get(chunk):
+            self.whole[chunk] = b"".join([old[:within], data, old[within + len(data) :]])
         else:
             self.patches[chunk] = (*self.patches.get(chunk, ()), (within, data))
 

@@ -51,6 +51,12 @@ class Edit(Struct, eq=False):
         return bool(self.fetching and not self.fetching.done())
 
     @property
+    def chunks(self) -> range:
+        """Those of its hint, if their place is known."""
+        first, count = self.hint
+        return range(0) if first is None else range(first, first + count)
+
+    @property
     def may_follow(self) -> bool:
         return self.size <= SMALL_BYTES and not self.creates
 

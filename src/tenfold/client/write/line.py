@@ -19,6 +19,7 @@ from tenfold.client.local.source import WINDOW_BYTES
 from tenfold.client.write.edits import Edit, Results
 from tenfold.errors import OutcomeUnknownError
 from tenfold.protocol.file.saving import Attempts
+from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS
 
 MAX_IN_FLIGHT = 4
 """Unconfirmed versions of one session. It must stay below `twins.SPAN`."""
@@ -73,16 +74,19 @@ class Line:
     def begin(self) -> Batch | None:
         """Move the next edits from the queue into the line, if any may go."""
         edits: list[Edit] = []
-        size = 0
+        size, touched = 0, set[int]()
         while self.queue and len(edits) < _MAX_BATCH and self.has_room_for(edit := self.queue[0]):
             if edits and (edit.alone or edits[0].alone or size + edit.size > WINDOW_BYTES // 2):
                 break
+            if edits and len(touched) + len(edit.chunks) > MAX_RUN_CHUNKS:
+                break  # It would no longer fit one message, and each run of chunks would be sent as a part of its own.
             if edits and self.batches and edit.is_fetching:
                 break  # It would hold the others up, and can follow them.
             self.queue.popleft()
             if edit.is_wanted:
                 edits.append(edit)
                 size += edit.size
+                touched.update(edit.chunks)
         if not edits:
             return None
         self.batches.append(Batch(edits))
