@@ -160,6 +160,8 @@ async def power_fails_while_two_hold_an_unsaved_version(world):
         server.start()
     await asyncio.sleep(15)
     assert await read_from(world, file, holders) == b"v2"
+    await (await world.device(timeout_s=5).open(file.cap)).append(b"!")
+    assert await read_from(world, file, holders) == b"v2!"
 
 
 async def _unsaved_version_on_a(world):
