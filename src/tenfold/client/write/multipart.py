@@ -17,7 +17,18 @@ from tenfold.format.tree import Node
 from tenfold.peers import timing
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import WRITE_QUORUM
-from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Commit, Done, Look, Message, Part, Refused, Report, Resumed
+from tenfold.protocol.wire.messages import (
+    MAX_RUN_CHUNKS,
+    Commit,
+    Done,
+    Look,
+    Message,
+    Part,
+    Refused,
+    Report,
+    Resumed,
+    encode,
+)
 
 _PARTS_IN_FLIGHT = 4
 _LEAST_PART_CHUNKS = 32
@@ -153,12 +164,9 @@ class MultipartUpload(Upload):
             reply = await link.ask(Part(commit.header, commit.share, first, b"", proof), timeout_s, about=index)
             if not isinstance(reply, Refused) or reply.reason == Reason.STALE:
                 return reply
-        records = await spool.records(slot, count, commit.share)
-        part, yields_until = (
-            Part(commit.header, commit.share, first, records, proof),
-            self._yields_until.get(commit.share, 0.0),
-        )
-        reply = await link.ask(part, timeout_s, about=index, yields_until=yields_until)
+        # Encoded at once, so that the records are not in memory twice while it waits.
+        part = encode(Part(commit.header, commit.share, first, await spool.records(slot, count, commit.share), proof))
+        reply = await link.ask(part, timeout_s, about=index, yields_until=self._yields_until.get(commit.share, 0.0))
         if isinstance(reply, Done):
             self._delivered.add((key, slot))
         return reply
