@@ -81,6 +81,7 @@ What is left:
 - The margin is small: a backlog shrinks by about 0.3 s each second. A full batch still fetches most of its chunks after its claim. Edits of over 128 KiB and appends have no place in their hints, so they can still tip a batch into parts.
 - **Reordered packets count as lost** (`is_last` in `net/pieces.py`). With the simulator's default jitter of 0.5 ms, which reorders, the window for replies (`net/downlink.py`) stays at its least, 16 KiB.
   A batch's fetch then takes 3 to 6 s, and 8 s of this load wait 33 s at the median, with or without the change. No reordering was set for the 900 servers.
+  Since then, pieces that come within half a round trip of the last count as overtaken. In a test with that jitter the window had fallen to 19 kB, and now keeps its 197.
 
 ### Groups of the real size
 

@@ -66,3 +66,18 @@ async def test_two_suppliers_that_trickle_hold_no_read_up(world, size):
         server.set_line(100, 0.1)
     async with asyncio.timeout(2):
         assert await read_all(device, files) == contents
+
+
+@simulated(packets=True)
+async def test_replies_whose_packets_overtake_each_other_do_not_close_the_window(world):
+    ([file], [content]), device = await saved(world, 1, 2_000_000), world.device()
+    window, places = device.host.downlink.small, range(4000, len(content), 3 * 4096)
+    first_bytes = window.size_bytes
+    assert world.network.jitter_s
+
+    async def read_places():
+        async with (await device.grid.open(str(file.cap))).snapshot() as snapshot:
+            return await asyncio.gather(*(snapshot.read(at, 200) for at in places))
+
+    assert await device.run(read_places()) == [content[at : at + 200] for at in places]
+    assert window.size_bytes >= first_bytes

@@ -378,6 +378,8 @@ class Call:
             request.reply = Incoming(piece.length)
         if (body := request.reply.add(piece)) is not None:
             request.probes = is_blind
+            if request.lost_units and self.heard_at < request.missed_at + self._known.round_trip.least_s / 2:
+                request.lost_units = 0  # They came sooner than they could have been sent again, so they were overtaken.
             self._finish(request, body, self.heard_at)
             return
         request.arrived, request.heard_at = True, self.heard_at
@@ -386,6 +388,7 @@ class Call:
             self._expect(request)
         if path is request.path and is_last(piece):
             too_long = piece.length > MAX_DATAGRAM_MESSAGE_BYTES
+            request.missed_at = request.missed_at if request.lost_units else self.heard_at
             request.lost_units += (lost := 0 if too_long else request.reply.lacking_units)
             if self._may_resend(request, lost, too_long=too_long) and path.carrier:
                 path.carrier.send(self._seal(HAVE, request, unit_set(request.reply.have)))

@@ -58,6 +58,8 @@ class Request(Outgoing, eq=False, kw_only=True):
     reply: Incoming | None = None
     lost_units: int = 0
     """Of the reply."""
+    missed_at: float = 0.0
+    """When the first of those was found missing."""
     heard_at: float = 0.0
     """When the last piece of an unfinished reply came."""
 

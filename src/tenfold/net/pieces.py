@@ -93,5 +93,5 @@ class Incoming:
 
 
 def is_last(piece: Packet) -> bool:
-    """Pieces leave in order, so whatever is missing when the last one comes has been lost."""
+    """Pieces leave in order, so whatever is missing when the last one comes has been lost or overtaken."""
     return piece.first * UNIT_BYTES + len(piece.body) == piece.length
