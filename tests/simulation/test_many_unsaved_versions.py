@@ -2,9 +2,14 @@
 
 import asyncio
 
+import pytest
+
+from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.refusal import Reason
+from tenfold.protocol.file import accept
 from tenfold.protocol.wire import messages
-from tenfold.protocol.wire.messages import Pin, Refused
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Pin, Refused
+from tests.history.convergence import eventually
 from tests.simulation.by_hand import Hand
 from tests.simulation.storms import StormWatch
 from tests.simulation.taps import kind_of
@@ -37,3 +42,32 @@ async def test_repair_does_not_search_anew_for_each_version_that_it_cannot_get(w
     await asyncio.sleep(15)
     world.network.taps.remove(withhold)
     assert len(pins) < VERSIONS
+
+
+@pytest.mark.parametrize("holders", [1, 6])
+@simulated(seeds=range(3))
+async def test_unsaved_versions_do_not_hold_up_the_filling_of_the_newest(world, holders):
+    file = await world.device().create(world.random.randbytes(8 * CHUNK_BYTES))
+    await asyncio.sleep(5)
+    hand, index = Hand(world, file), file.cap.index
+    server = hand.holders[0]
+    saved = (await server.state(index)).head
+    drafts = [hand.sign(saved, world.random.randbytes(saved.size), saved.sequence + 20 * n) for n in range(1, 7)]
+    for draft in drafts:
+        await asyncio.gather(*(hand.send(draft, at) for at in hand.holders[: 6 if draft is drafts[-1] else holders]))
+    between = {draft.header.id for draft in drafts[1:-2]}
+    slow = world.hold(GetHashes, Fetch, Pin, sources=[server], where=lambda request: request.version in between)
+
+    def rotted(state):
+        for draft in drafts:
+            state = accept.with_rot(state, draft.header.id, 0, [(2, 3)])
+        return state
+
+    await server.run(server.server.shares.learn(index, rotted))
+
+    async def lacks():
+        return (await server.state(index)).copy(drafts[-1].header.id, 0).missing
+
+    assert await lacks()
+    assert not await eventually(lacks, 5)
+    slow.release()

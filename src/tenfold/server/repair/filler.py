@@ -65,12 +65,14 @@ class Filler:
         return None
 
     async def merge(self, job: Job, inquiry: Inquiry) -> None:
-        """Fill copies from each other. This is never put off, since readers cannot get at the older ones' records."""
+        """Fill copies from each other. This waits for no turn, since readers cannot get at the older ones' records."""
         state = self._store.head(job.index)
-        versions = [copy.header.id for copy in state.copies if copy.share == job.share]
+        copies = accept.to_fill(state, job.share)
+        later = self._postponed(inquiry, copies)
+        versions = [copy.header.id for copy in state.copies if copy.share == job.share and copy.header.id not in later]
         if versions == job.merged:
             return  # What has been fetched since has gone into every copy.
-        for copy in reversed(accept.to_fill(state, job.share)):
+        for copy in [copy for copy in reversed(copies) if copy.header.id not in later]:
             if copy.header.version < self._store.head(job.index).floor():
                 continue  # It has been superseded meanwhile, so nobody may have its hashes.
             await self.pull(job, inquiry, Patch(self._shares), lambda _: False).merge(inquiry.fetcher(copy.header))
@@ -92,7 +94,9 @@ class Filler:
 
         with closing(Patch(self._shares)) as patch:
             pull = self.pull(job, inquiry, patch, is_needed)
-            for header in [copy.header for copy in reversed(self._to_fill(job))]:
+            copies = self._to_fill(job)
+            later = self._postponed(inquiry, copies)
+            for header in sorted((copy.header for copy in reversed(copies)), key=lambda header: header.id in later):
                 others = [listed[version] for version in sorted(listed, reverse=True) if version != header.version]
                 try:
                     with condemning(self._store, header):
@@ -112,6 +116,14 @@ class Filler:
             )
             job.rank = min(job.rank, danger.rank(job.index, job.share, max(live, NEEDED_SHARES), ()))
         return Pull(self._shares, self._transfers, patch, job.index, job.share, _Turn(self._jobs, job, is_needed))
+
+    def _postponed(self, inquiry: Inquiry, copies: list[Copy]) -> set[bytes]:
+        """Each version costs round trips, and a writer that kept trying leaves many. So of those that others list, the
+        oldest and the two newest go first. The rest are compared when they are filled."""
+        listed = {held.id for answer in inquiry.heard if answer.server != self._peers.key for held, _ in answer.copies}
+        own = [copy.header.id for copy in copies]
+        wanted = [version for version in own if version in listed] or own
+        return set(own).difference(wanted[:2], wanted[-1:])
 
     def _to_fill(self, job: Job) -> list[Copy]:
         copies = [] if job.changes_only else accept.to_fill(self._store.head(job.index), job.share)
