@@ -17,7 +17,7 @@ CALM_S = 40.0
 """How long each step may take: the time that a repair is allowed."""
 
 
-def places_of_newest(states, rotten=None, read=None):
+def places_of_newest(states, rotten=None, read=None, without=()):
     """The newest version of which every chunk is recoverable, and each (server, share number) that has all of it.
 
     `rotten` has the chunks that are no help, by (server, version, share number). Until its server knows of them, such
@@ -26,7 +26,7 @@ def places_of_newest(states, rotten=None, read=None):
     places = defaultdict(dict)
     for server, state in states.items():
         for copy in state.copies:
-            if not (read and are_twins(read, copy.header)):
+            if not (copy.header.version in without or (read and are_twins(read, copy.header))):
                 places[copy.header.version][server, copy.share] = chunks_in(copy.missing)
 
     def is_recoverable(version):
@@ -41,6 +41,16 @@ def places_of_newest(states, rotten=None, read=None):
 
     version = max(filter(is_recoverable, places), default=None)
     return version, [place for place, missing in places.get(version, {}).items() if not missing]
+
+
+def _left_out(states, held, read):
+    """For each version that must have ten shares, those to leave out so that it is the newest.
+
+    A read that passes over all twins does not show which has won. Then the winner is due, and so is what was read.
+    """
+    above = {header.version for header in held if read and header.version > read.version}
+    lost = {version for version in above if all(version in state.twin_votes().lost for state in states.values())}
+    return [lost, above] if lost and not any(are_twins(read, header) for header in held) else [()]
 
 
 def _is_past(state, version):
@@ -83,9 +93,12 @@ async def converge(file, look, rotten=None, limit_s=CALM_S):
             if any(are_twins(*pair) for pair in itertools.combinations(held, 2)):
                 with contextlib.suppress(TenfoldError):
                     read = Header.parse((await file.stat()).header)
-            version, places = places_of_newest(states, rotten, read)
-            servers = {at for at, _ in places} | {at for at, state in states.items() if _is_past(state, version)}
-            if len({share for _, share in places}) == TOTAL_SHARES and len(servers) >= on_servers:
+            for without in _left_out(states, held, read):
+                version, places = places_of_newest(states, rotten, read, without)
+                servers = {at for at, _ in places} | {at for at, state in states.items() if _is_past(state, version)}
+                if len({share for _, share in places}) < TOTAL_SHARES or len(servers) < on_servers:
+                    break
+            else:
                 return None
             held = {
                 at: [(short(version_of(copy.header.version)), copy.share, *copy.missing) for copy in state.copies]

@@ -288,6 +288,34 @@ async def test_repair_follows_readers_back_to_the_lower_twin_when_a_lie_ends(wor
     assert sum(copy.header.version == lost for state in states.values() for copy in state.copies) == 10
 
 
+@pytest.mark.parametrize("higher", [False, True])
+@simulated(seeds=range(3))
+async def test_the_saved_version_gets_ten_shares_beneath_twins_that_readers_pass_over(world, higher):
+    """Three holders miss a save and take a twin. The seven that have the save get both twins late."""
+    world.history.siblings = True
+    file = await world.device().create(b"_")
+    await asyncio.sleep(1)
+    hand = Hand(world, file)
+    seven, three = hand.holders[:7], hand.holders[7:]
+    starved = world.hold(Look, sources=hand.holders)
+    world.hold(Write, sources=[file.device], targets=three)
+    await file.append(b"A")
+    file.device.kill()
+    saved = (await seven[0].state(file.cap.index)).head
+    assert all([await hand.claim(server, saved.sequence + 1000) for server in seven])
+    drafts = [hand.sign(saved, data, saved=saved.version) for data in (b"B", b"C")]
+    first, second = sorted(drafts, key=lambda draft: draft.header.id, reverse=higher)
+    for draft, servers in (first, three + seven[:4]), (second, seven[4:]):
+        for server in servers:
+            await hand.send(draft, server)
+    starved.release()
+    await asyncio.sleep(30)
+    assert await (await world.device().open(file.cap)).read() == b"_A"
+    states = await world.states(file.cap.index)
+    for header in saved, first.header:
+        assert sum(copy.header == header for state in states.values() for copy in state.copies) == 10
+
+
 @pytest.mark.parametrize(("first", "higher", "notice"), [(7, True, False), (7, False, False), (7, False, True)])
 @simulated()
 async def test_a_twin_that_cannot_have_been_saved_is_no_conflict(world, first, higher, notice):

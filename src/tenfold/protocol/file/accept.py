@@ -4,7 +4,7 @@ Every statement passed in has been verified, and every share proved by `format/v
 the next state and leaves the old one alone. Whether the owner has room is for `server/limits/quota.py` to say.
 
 1. A share is kept only if it is newer than any ever held, or is the same again. A twin that has won counts as newer
-   than those that it has beaten.
+   than those that it has beaten. The saved version also fits beneath twins that follow it, which readers may pass over.
 2. An older version is dropped only once a newer one is shown to be saved, by its writer's signature or by seven
    acknowledgements, and this server's copy of that one has every chunk that the older copy has.
 3. A claim is granted only above every number already promised. A claim or version n promises the next few too.
@@ -27,7 +27,7 @@ from tenfold.format.statements import NO_ID, NO_VERSION, Claim, Header, Notice, 
 from tenfold.format.tree import Span
 from tenfold.protocol.file import grants
 from tenfold.protocol.file.state import Copy, FileState
-from tenfold.protocol.file.twins import Votes, are_twins, has_twin, twinned
+from tenfold.protocol.file.twins import SPAN, Votes, are_twins, has_twin, twinned
 from tenfold.protocol.membership.view import Standing
 
 PROMISED = 16
@@ -39,7 +39,13 @@ MAX_GAPS = 2048
 
 
 def is_stale(state: FileState, header: Header) -> bool:
-    return header.version < state.high and not _outranks(state, header)
+    return header.version < state.high and not (_outranks(state, header) or underlies_twins(state, header))
+
+
+def underlies_twins(state: FileState, header: Header) -> bool:
+    """Whether this is the saved version, and twins that have been judged follow it closely."""
+    is_close = state.high.sequence < header.sequence + SPAN
+    return header.version == state.floor() and is_close and bool(state.twin_votes().lost)
 
 
 def _outranks(state: FileState, header: Header) -> bool:

@@ -160,6 +160,9 @@ class Mender:
                 return
             if sound:
                 break
+        saved = recovery.saved_header(heard)
+        if saved and accept.underlies_twins(state, saved) and await self._is_target(inquiry, saved):
+            await self._secure(job, inquiry, saved)  # Readers return it if seven got the twins late.
         if failures:
             raise failures.pop(0)
         self._check_current(job, inquiry, await self._store.load(job.index))
