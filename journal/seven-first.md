@@ -25,8 +25,21 @@ Streams took equal turns, so all ten shares of a large save finished together, a
 | 128 KiB, the field's lines and disks | 181 | 295, 291, 300 | 259, 276, 279 | 455, 305, 286 | 230, 223, 234 |
 | 1 MiB | 1,106 | 1,779, 1,766, 1,775 | 1,743, 1,750, 1,744 | 1,316, 1,313, 1,323 | 1,410, 1,399, 1,762 |
 
-A small save straight after 1 MiB takes 101 ms against 93, since the line is still busy. The second of two large saves gains less than the first, and unevenly. The cause was not found;
-the likeliest is that the pace is steered down by the last one or two streams of the save before.
+A small save straight after 1 MiB takes 101 ms against 93, since the line is still busy. The second of two large saves gains less than the first, and unevenly. I guessed that the pace was
+steered down by the last streams of the save before. It was the opposite.
+
+## What it cost the neighbours
+
+`bench.field neighbour` had a small save's p99 at 0.26 and 1.4 s beside large ones, where 0.3.0 had 0.11 and 0.12. A log of the pace showed it at 16 to 49 MB/s on a line of 2.5. The pace
+takes the best of four peers' echoes from the last half second. A save now ends with three peers, so the fourth echo was an old one that showed no queue, and the rate grew until the router overflowed.
+Now only an echo from the last round trip can raise the rate. Lowering it still takes four.
+
+| Small saves' p99 in ms, with `--seconds 24` | Seed 54 | 55 | 57 | 59 | 61 | 63 |
+|---|---|---|---|---|---|---|
+| Before | 151 | 1,398 | 286 | 262 | 2,256 | 986 |
+| After | 117 | 589 | 112 | 120 | 136 | 140 |
+
+Two of the machines had other work during the first runs. The second save of 1 MiB now takes 1,243 ms. Seed 55 is not explained. Nor is one large save that took 36 s before the change, and did not in four repeats of its seed.
 
 ## Holders that restart
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tenfold.net.pace import FIRST_BYTES_S, Flight, Pace
 from tenfold.net.packets import OVERHEAD_BYTES
 from tenfold.net.pieces import units_in
 from tenfold.net.uplink import SERVER_UNITS
@@ -114,3 +115,13 @@ async def test_a_servers_small_replies_do_not_starve_its_large_ones(wire):
         assert await asyncio.wait_for(ask(wire, links[0], 400_000), 60) < 8
         await asyncio.sleep(3)
     chattering.cancel()
+
+
+def test_an_old_echo_from_a_fourth_peer_does_not_raise_the_rate():
+    """The end of a large save goes to three holders only."""
+    pace = Pace()
+    pace.echoed(Flight(0.0, 10_000, 10_000, False), 0.04, 0.04, "finished")
+    for n in range(100):
+        sent_at = 0.05 + n * 0.004
+        pace.echoed(Flight(sent_at, 10_000, 10_000 * (n + 2), True), sent_at + 0.04 + 0.05, 0.04, n % 3)
+    assert pace.bytes_s <= FIRST_BYTES_S

@@ -142,11 +142,14 @@ class Pace:
         queue_s = min(echo.queue_s for echo in self._echoes.values())
         trip_s = max(_LEAST_TRIP_S, sum(echo.trip_s for echo in self._echoes.values()) / len(self._echoes))
         passed_s = min(passed_s, trip_s + queue_s)
-        self._clear_s = self._clear_s + passed_s if queue_s < TARGET_S / 2 else 0.0
+        # Only fresh echoes can raise the rate. While three peers alone are sent to, the fourth's is from before.
+        since = now - max(trip_s, _JITTER_S)
+        fresh_s = min(echo.queue_s for echo in self._echoes.values() if echo.heard_at > since)
+        self._clear_s = self._clear_s + passed_s if fresh_s < TARGET_S / 2 else 0.0
         # The longer the line has been clear, the likelier it is to be much faster.
         wanted_s = TARGET_S + min(max(0.0, self._clear_s - 2 * trip_s) / 4, trip_s / 2)
         rounds = _GAIN * passed_s / (trip_s + queue_s)
-        steered = self.bytes_s * ((trip_s + wanted_s) / (trip_s + queue_s)) ** rounds
+        steered = self.bytes_s * ((trip_s + wanted_s) / (trip_s + max(queue_s, min(fresh_s, wanted_s)))) ** rounds
         if steered > self.bytes_s and self.bytes_s < _THIN_BYTES_S:
             steered = min(steered, max(self.bytes_s, _AHEAD * sent_bytes_s))
         self.bytes_s = max(min(steered, MOST_BYTES_S), LEAST_BYTES_S)
