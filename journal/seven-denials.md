@@ -129,5 +129,8 @@ everywhere. The other seven caught up before all had answered, so each adopted a
 later the doubts were refuted and forgotten, and the next writer got seven denials. I first suspected replies that had left before their sync, which was wrong.
 
 The rule "four knew it in time" had assumed that a holder never forgets. Counting only shares would have left such a file unreadable until the doubts were
-refuted. So a holder now reports as late each doubt that its slot has never had a share of, which is the very answer that refutes one. A stand-in's doubt
+refuted. So a holder now reports each doubt that its slot has never had a share of, which is the very answer that refutes one. A stand-in's doubt
 counts only after the wait of 3 s, and only if its latest answer still has it.
+
+At first it reported them in the list of late versions, and that could lose a confirmed edit. Repair takes a twin that seven got late as lost for good, but a holder that has only a doubt may still
+acknowledge it. A script lost such a twin on six seeds of six. They now have a list of their own, which only readers use.

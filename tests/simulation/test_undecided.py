@@ -6,7 +6,7 @@ import pytest
 
 from tenfold.errors import ConflictError
 from tenfold.protocol.wire.group_messages import AskHistory
-from tenfold.protocol.wire.messages import Look, Write
+from tenfold.protocol.wire.messages import Fetch, GetHashes, Look, Pin, Write
 from tests.simulation.by_hand import Hand
 from tests.simulation.machines import outcome
 from tests.simulation.staying import FalseOverload, read_afresh, sleep_and_die
@@ -123,3 +123,36 @@ async def test_a_read_waits_for_holders_that_are_back_although_their_links_are_s
     await reader.device.run(fail_dials())
     world.network.heal()
     assert await reader.read() == b"_"
+
+
+@simulated(converges=False, seeds=range(2))
+async def test_a_twin_that_seven_only_doubt_is_not_judged_lost_and_can_still_be_saved(world):
+    world.history.siblings = True
+    file = await world.device().create(b"_")
+    await asyncio.sleep(5)
+    hand = Hand(world, file)
+    holders, base = hand.holders, (await hand.holders[0].state(file.cap.index)).head
+    contents = {hand.sign(base, content, saved=base.version): content for content in (b"B" * 60000, b"C" * 60000)}
+    lower, higher = sorted(contents, key=lambda draft: draft.header.id)
+    unjudged = world.hold(Look, sources=holders)
+    rules = [world.hold(AskHistory), world.hold(Fetch, Pin, GetHashes, sources=holders)]
+    for draft, servers in (higher, holders[:3]), (lower, holders[7:]):
+        for server in servers:
+            await hand.send(draft, server)
+    for server in holders:
+        server.kill(power=True)
+    for returning in holders[:7], holders[7:]:
+        for server in returning:
+            server.start()
+        await asyncio.sleep(5)
+    rules += [world.hold(Look, sources=holders, targets=holders[:3]), world.hold(Look, sources=holders[:3])]
+    unjudged.lift()
+    await asyncio.sleep(40)
+    assert all([(await hand.send(higher, server)).acknowledged for server in holders[:7]])
+    holders[0].kill()
+    for rule in rules:
+        rule.release()
+    assert await read_afresh(world, file.cap) == contents[higher]
+    await asyncio.sleep(5)
+    await (await world.device().open(file.cap)).append(b"!")
+    assert await read_afresh(world, file.cap) == contents[higher] + b"!"

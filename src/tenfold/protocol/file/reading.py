@@ -71,8 +71,10 @@ class Answer(msgspec.Struct, gc=False):
     again: bool = False
     """The server had answered before. This answer may be from after later saves."""
     late: Collection[bytes] = ()
-    """The ids of the versions that it heard of only after it had granted a higher claim, or only from its fellows."""
+    """The ids of the versions that it heard of only after it had granted a higher claim."""
     votes: twins.Votes = twins.NO_VOTES
+    unheld: Collection[bytes] = ()
+    """The ids of those that it has only heard of from its fellows."""
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -89,7 +91,8 @@ class Answer(msgspec.Struct, gc=False):
         floor = max(floors, default=NO_VERSION)
         stamp, slot, late = report.standing.stamp, report.standing.slot, report.late
         votes = report.votes or twins.votes_by_order([header for header, _ in copies])
-        return cls(server, counts, copies, known, floor, claimed, report.receipt, stamp, slot, late=late, votes=votes)
+        told = copies, known, floor, claimed, report.receipt
+        return cls(server, counts, *told, stamp, slot, late=late, votes=votes, unheld=report.unheld)
 
     def echoed(self, own: Report, server: bytes, report: Report) -> "Answer | None":
         """Another server's answer, if its report has the same statements as this one's `own`, with one copy."""
@@ -101,7 +104,8 @@ class Answer(msgspec.Struct, gc=False):
             ):
                 standing, votes = report.standing, report.votes or twins.NO_VOTES
                 told = [(self.copies[0][0], share)], self.known, self.floor, self.claimed, report.receipt
-                return Answer(server, self.counts, *told, standing.stamp, standing.slot, False, report.late, votes)
+                stamp, slot = standing.stamp, standing.slot
+                return Answer(server, self.counts, *told, stamp, slot, False, report.late, votes, report.unheld)
         return None
 
     def own_copies(self) -> list[Header]:
@@ -218,7 +222,7 @@ def _choose(
         """Nothing is left below a floor that was forced, so the version with its number has to do."""
         if writing or version.sequence == floor.sequence:
             return set()
-        return {answer.server for answer in answers if answer.counts and version.id in answer.late}
+        return {answer.server for answer in answers if answer.counts and version.id in (*answer.late, *answer.unheld)}
 
     # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
     least = _least_acceptable(first, witnesses, floor, () if more else unconfirmed, late, stands)

@@ -209,6 +209,8 @@ class Report(Message):
     """If it has met twins."""
     late: list[Hash] = msgspec.field(default_factory=list)
     """The ids of the versions that it heard of only after it had granted a higher claim: see `grants.py`."""
+    unheld: list[Hash] = msgspec.field(default_factory=list)
+    """The ids of its doubts that its slot never had a share of. Unlike late ones, it may yet acknowledge them."""
 
 
 class Refused(Message):

@@ -66,7 +66,7 @@ class Reads:
             standing = self._standing(index, grants.WITH_VIEW)
             report.late = grants.late(state.grant, state.headers(), state.floor(), standing)
         if state.doubts:
-            report.late = sorted({*report.late, *doubts.never_held(self._store, state)})
+            report.unheld = doubts.never_held(self._store, state)
         wanted = request.count and (granted or isinstance(request, Look))
         if wanted and state.copies and state.copies[-1].header.id != request.have:
             head = state.copies[-1]
