@@ -10,7 +10,7 @@ from wsgiref.types import WSGIEnvironment
 from wsgidav.dav_provider import DAVProvider
 
 from tenfold.client.api.blocking import Grid, GridPath
-from tenfold.client.api.usage import Usage
+from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.path import Info
@@ -46,7 +46,7 @@ class Served(DAVProvider):  # type: ignore[misc]
         """Finder asks all the time, and it takes every server. So an answer lasts ten times as long as it took."""
         started_at = time.monotonic()
         if not self._usage or started_at > self._usage[0]:
-            usage = self.grid.usage()
+            usage = self.grid.thread.run(lambda: own_usage(self.grid.twin.peers))
             self._usage = started_at + 10 * (time.monotonic() - started_at), usage
         return self._usage[1]
 
