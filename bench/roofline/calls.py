@@ -19,13 +19,11 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
+from compare import command
+
 import tenfold
 
 CHUNK, CHUNKS, FILES, PLACES = 4096, 4096, 4, 16
-
-
-def command(*arguments):
-    subprocess.run([sys.executable, "-m", "tenfold", *map(str, arguments)], stdout=subprocess.DEVNULL, check=True)
 
 
 def serve(folder, output):

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import fsspec
-from calls import command
+from compare import command
 
 import tenfold
 

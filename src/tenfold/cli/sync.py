@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import logging
 import os
 import sys
 import time
@@ -73,7 +72,6 @@ async def _sync(grid: Grid, arguments: argparse.Namespace) -> int:
     def announce() -> None:
         print(f"Syncing {top}. Ctrl-C stops.", flush=True)
 
-    logging.basicConfig(format="tenfold: %(message)s")
     place, top = grid.path(arguments.place), arguments.folder.resolve()
     if top.exists() and not top.is_dir():
         raise BadInputError(f"{top} is not a folder")

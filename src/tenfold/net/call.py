@@ -93,8 +93,7 @@ class Call:
             return
         calls.join(self._keys.session, self)
         carriers.start()
-        has_datagrams = carriers.datagrams.carrier or carriers.is_resolving
-        if self._known.needs_stream or calls.losses.are_heavy or not has_datagrams:
+        if self._known.needs_stream or calls.losses.are_heavy or not carriers.has_datagrams:
             carriers.dial()
         calls.wake(self, self._began_at + self._known.round_trip.probe_s)
 
@@ -127,7 +126,7 @@ class Call:
         carriers, length, reply_bytes = self._carriers, len(request.body), request.reply_bytes
         if (
             self._known.needs_stream
-            or not (carriers.datagrams.carrier or carriers.is_resolving)
+            or not carriers.has_datagrams
             or max(length, reply_bytes) > MAX_DATAGRAM_MESSAGE_BYTES
             or self._weight + weight > (_SHORT_WINDOW_BYTES if length <= UNIT_BYTES else _DATAGRAM_WINDOW_BYTES)
             or (length > UNIT_BYTES and self._uplink.has_backlog())

@@ -61,7 +61,6 @@ class Carriers:
         self.datagrams, self.stream = Path(session), Path(session)
         self.stream_answers = False
         self.endpoint: Endpoint | None = None
-        self.is_resolving = False
         self._session, self._ways, self._calls, self._uplink = session, ways, calls, calls.uplink
         self._wanted_since = math.inf
         """Since when a stream has been wanted, while none has answered."""
@@ -69,6 +68,10 @@ class Carriers:
         self._dialling: asyncio.Task[None] | None = None
         self._resolving: asyncio.Future[Endpoint] | None = None
         self._closed = self._is_connecting = False
+
+    @property
+    def has_datagrams(self) -> bool:
+        return bool(self.datagrams.carrier or self._resolving)
 
     @property
     def has_stream(self) -> bool:
@@ -79,7 +82,7 @@ class Carriers:
         if isinstance(endpoint, Endpoint):
             self._aim(endpoint)
         elif endpoint:
-            self._resolving, self.is_resolving = asyncio.ensure_future(endpoint), True
+            self._resolving = asyncio.ensure_future(endpoint)
             self._resolving.add_done_callback(self._on_resolved)
 
     def dial(self) -> None:
@@ -120,7 +123,7 @@ class Carriers:
                 task.cancel()
 
     def _on_resolved(self, resolving: asyncio.Future[Endpoint]) -> None:
-        self._resolving, self.is_resolving = None, False
+        self._resolving = None
         if resolving.cancelled() or resolving.exception():
             self._session.on_unreachable(only_stream=False)
         elif not self._closed:

@@ -120,7 +120,7 @@ class Log:
     @property
     def room_bytes(self) -> int:
         """How much more fits in its file without that growing."""
-        return self.sizes[self._file] - self._offset - self._open_bytes - FRAME_OVERHEAD_BYTES
+        return self.sizes[self._file] - self.end_after(0)
 
     def append(self, index: bytes, item: bytes, records: bytes, size: int) -> int:
         """Returns the number of the frame that will hold it."""

@@ -92,13 +92,6 @@ class Store:
             file = self._files.exhume(index, await self._parts.graves.find(index))
         return file.state
 
-    def loaded(self, index: bytes) -> FileState | None:
-        """The same, or None if that would suspend."""
-        self._volume.check()
-        file = self._files.get(index)
-        file.known = file.known or not self._parts.graves.plots
-        return file.state if file.known else None
-
     def head(self, index: bytes) -> FileState:
         """For a passing look."""
         file = self._files.cached(index)

@@ -89,7 +89,7 @@ async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Ent
 
 
 async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) -> Entry:
-    stamped, token = await _stamp(source, name, new_token(source.session))
+    stamped, token = await _stamp(source, name)
     entry = stamped.without_caps().but(name=new_name, mover=0, token=token, owned=stamped.kind is Kind.FILE)
 
     async def add(rows: Rows) -> None:
@@ -129,7 +129,7 @@ class Move:
 
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
-        stamped, token = await _stamp(source, self._name, new_token(source.session))
+        stamped, token = await _stamp(source, self._name)
         entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
 
         async def add(rows: Rows) -> tuple[Moved, Entry | None]:
@@ -197,7 +197,9 @@ class Move:
             await register.confirm()
 
 
-async def _stamp(source: Upkeep, name: str, token: int) -> tuple[Entry, int]:
+async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
+    token = new_token(source.session)
+
     async def stamp(rows: Rows) -> Entry:
         entry = await rows.found(name)
         if entry.next_cap:

@@ -48,7 +48,7 @@ def summarize(state: FileState) -> bytes:
     if state.votes:
         beaten = {header.version for header in state.headers() if has_lost(state, header)}
         held = max((version for version in complete if version not in beaten), default=NO_VERSION)
-        unjudged = bool(twinned(list(state.headers()), floor))
+        unjudged = bool(twinned(state.headers(), floor))
         flags = _VOTED | (_JUDGED if state.votes.lost else _WANTING * unjudged)
     exists = newest is not None and not newest.deleted
     current = bool(complete) and held >= floor

@@ -67,7 +67,7 @@ class Bases:
                 self._waiting -= 1
 
     def _with_empty_base(self, request: Write | Commit, header: Header, state: FileState) -> Step:
-        known = list(state.headers())
+        known = state.headers()
         if request.base_header:
             known.append(Header.expect(self._shares.peers.verified(request.base_header, header.index)))
         base = next((base for base in known if base.id == request.base), None)
