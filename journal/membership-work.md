@@ -89,3 +89,8 @@ I left them. The keeper's signature would replace only the deciding: `disk_loss.
 lines. The ranges of numbers, `since` and the substitute's log are what lets disks come back, and would stay. Servers of 0.3.0 go on
 starting eras by themselves in a mixed grid, so the old way would have to be understood beside the new one. And a member could make no file in such a
 group until someone fetched an offline key.
+
+## Not measured by themselves
+
+Fewer calls in ranking and merging (`bc32da5`), and waiting for one starting server at a time (`d75bcf7`), have only the combined figures above. Filling the newest copies first
+(`7b6b73e`) came from a schedule in which repair spent 2 to 6 s on each of eight unsaved versions. Merging listed versions first was not enough. A scripted test shows the fix, and it was not timed.

@@ -2,7 +2,7 @@
 
 ## Processor time
 
-At 33 reads a second, 0.3.0's device took 3.8 to 4.0 times as long as `bare.py`. The shorter transport and round brought that to 3.0.
+At 33 reads a second, 0.3.0's device took 3.8 to 4.0 times as long as `bare.py`. The shorter transport and round brought that to 3.0. The round's part (`9386dc8`) was not measured by itself.
 `bench/roofline/calls.py device read` then counted 1,067 Python calls, about half of them for the survey and its rule.
 
 | Change | Calls afterwards |

@@ -57,3 +57,8 @@ An upload used 0.6 of a gigabit. The pace took the best of the last four echoes,
 
 The longer filter reacts later, and at 20 and 100 Mbit/s three tests of the router's queue failed with it. So it applies only above 200 Mbit/s. What is still missing at a gigabit is
 mostly the first second, in which the rate grows from 20 Mbit/s.
+
+## An upload's memory
+
+An upload of 1 GiB peaked at 204 to 214 MiB, against 186 to 203 for 0.3.0. A part's records were held twice while it waited, and `17c1fd4` holds them once. After it, 300 MB peaked at
+139 and 132 MiB, against 138 and 137 for 0.3.0. That size was not measured the same way before, so the change has no figure of its own.

@@ -34,7 +34,7 @@ knowing of its trash, and so that expiry needs no walk.
 ## Making room
 
 The first form repeated a refused edit unless a later one had been saved. With 50 appends of 30 kB in flight that failed in each of three runs: the next append
-needed one chunk less, and fitted. Later edits now wait behind the refused one.
+needed one chunk less, and fitted. Later edits now wait behind the refused one. Saves that are refused together share one search of the trash (`40e3e93`), which was not timed by itself.
 
 ## Cost
 
