@@ -22,6 +22,7 @@ from tenfold.protocol.file import twins
 from tenfold.protocol.file.accept import PROMISED
 from tenfold.protocol.file.numbers import Numbers
 from tenfold.protocol.file.reading import WRITE_QUORUM, Verdict, forced_floor, is_spread
+from tenfold.protocol.file.saving import StandingClaim
 from tenfold.protocol.file.witnesses import Witnesses
 from tenfold.protocol.wire import messages
 from tenfold.protocol.wire.messages import MAX_TURN_MS, Message, Propose, Report, Withdraw
@@ -55,6 +56,8 @@ class Proposal(Survey):
     """A refusal then counts as a rival's doing only if seven witnesses answer."""
     displaced: tuple[Snapshot, ...] = ()
     """The twins of its base that must be kept as conflicts before a save."""
+    ancestors: tuple[Version, ...] = ()
+    """The floors that its base was chosen by."""
 
     async def displaced_by(self, base: Header, own: Container[bytes]) -> list[Header]:
         """The servers that have yet to answer may have a twin's shares, or the denials that rule it out."""
@@ -186,11 +189,13 @@ class Claims:
             raise absent_error()
         return None
 
-    async def claim_ahead(self, session: bytes) -> tuple[Snapshot | None, int]:
+    async def claim_ahead(self, session: bytes) -> StandingClaim | None:
         """The same, for an edit that may never come. Servers refuse it if another session seems to be at work."""
         proposal = self.prepare(session, NO_HINT, 0, 0, ahead=True)
         base = await self._ask(proposal)
-        return None if proposal.displaced else base, proposal.claim.sequence
+        if not base or proposal.displaced:
+            return None
+        return StandingClaim(base.header, proposal.claim.sequence, self._peers.host.wall_us(), proposal.ancestors)
 
     def begin(self) -> bool:
         """A save begins. Whether the last one's turn has gone to a rival, and so its standing claim too."""
@@ -246,10 +251,12 @@ class Claims:
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Overtaken
+        proposal.ancestors = proposal.floor, proposal.choice.floor
         if not header:
             return None
         if not proposal.is_settled(header):
-            finder.note_saved(forced_floor(list(proposal.answers.values()), header))
+            finder.note_saved(forced := forced_floor(list(proposal.answers.values()), header))
+            proposal.ancestors += (forced,)
         if proposal.choice.floor < header.version:
             lost = await proposal.displaced_by(header, self.unconfirmed)
             fetchers = (Fetcher(self._peers, twin, proposal.sources(twin)) for twin in lost)

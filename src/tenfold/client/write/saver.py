@@ -24,7 +24,7 @@ from tenfold.client.write.upload import Delivery, SmallUpload, Upload, wire_byte
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import chunk_count
 from tenfold.format.crypto import Signer
-from tenfold.format.statements import NO_ID, SESSION_BYTES, Header
+from tenfold.format.statements import NO_ID, NO_VERSION, SESSION_BYTES, Header, Version
 from tenfold.net import budget
 from tenfold.peers import timing
 from tenfold.peers.admission import Leave
@@ -33,7 +33,7 @@ from tenfold.peers.patience import Patience
 from tenfold.peers.round import wait_for_room
 from tenfold.protocol.file import twins
 from tenfold.protocol.file.reading import READ_QUORUM, WRITE_QUORUM
-from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step
+from tenfold.protocol.file.saving import NEXT, Event, Session, StandingClaim, Step, descends_from
 from tenfold.protocol.membership.eras import least_sequence
 from tenfold.protocol.wire.group_messages import Reopen
 from tenfold.protocol.wire.messages import Write
@@ -61,6 +61,7 @@ class _Attempt(Struct, eq=False):
     standing: StandingClaim | None
     """With one, no server was asked for the base, so it may be out of date."""
     started_at: float
+    ancestors: tuple[Version, ...] = ()
     results: Results = field(default_factory=list)
     displaced: tuple[Snapshot, ...] = ()
     upload: Upload | None = None
@@ -69,6 +70,9 @@ class _Attempt(Struct, eq=False):
     @property
     def base_header(self) -> Header | None:
         return self.base.header if self.base else None
+
+    def descends_from(self, floor: Version) -> bool:
+        return descends_from(floor, self.base_header, self.ancestors)
 
 
 class _Save(Struct, eq=False):
@@ -125,9 +129,7 @@ class Saver:
         async def claim(session: Session) -> None:
             try:
                 with contextlib.suppress(TenfoldError, Overtaken):
-                    base, sequence = await self._claims.claim_ahead(self._name)
-                    if base:
-                        session.claim = StandingClaim(base.header, sequence, self._host.wall_us())
+                    session.claim = await self._claims.claim_ahead(self._name) or session.claim
             finally:
                 self._put_session_back()
 
@@ -234,7 +236,7 @@ class Saver:
                 await edit.fetching
         if base and self._is_better_to_claim(save, base):
             return Event.NO_CLAIM
-        save.attempt = _Attempt(base, claim.sequence, claim, self._host.now())
+        save.attempt = _Attempt(base, claim.sequence, claim, self._host.now(), claim.ancestors)
         return Event.DONE
 
     def _is_better_to_claim(self, save: _Save, base: Snapshot) -> bool:
@@ -250,7 +252,8 @@ class Saver:
         proposal = proposal or self._claims.prepare(self._name, edit.hint, save.losses, save.work_s)
         proposal.thorough, proposal.suspects_outage = bool(save.refusal), save.suspects_outage
         base = await self._claims.claim(proposal, edit)
-        save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now(), displaced=proposal.displaced)
+        save.attempt = _Attempt(base, proposal.claim.sequence, None, self._host.now(), proposal.ancestors)
+        save.attempt.displaced = proposal.displaced
         if base:
             save.session.note_base(base.header, self._host.now())
             self._batcher.fetch_ahead(base)
@@ -265,7 +268,8 @@ class Saver:
         if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
             await self._enter_line(save, wire_bytes(chunk_count(new_bytes)))
         try:
-            earlier = batch.attempts.results_in(attempt.base_header, self._finder.floor)
+            floor = self._finder.floor if attempt.descends_from(self._finder.floor) else NO_VERSION
+            earlier = batch.attempts.results_in(attempt.base_header, floor)
             refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
             attempt.results = earlier or refused or await apply_all(batch.edits, draft)
             if all(map(itemgetter(1), attempt.results)):
@@ -321,7 +325,7 @@ class Saver:
             raise Overtaken  # The failure may only be due to a base that is out of date.
         if save.batch.attempts.open:
             return False  # It is certain not to take effect only once a version without it is saved above it.
-        if base and base.header.version > self._finder.floor:
+        if base and base.header.version not in (self._finder.floor, *save.attempt.ancestors):
             return False  # The failure may be due to a base that does not stay. Saving on it makes it stay.
         if base and base.header.version == self._finder.floor:
             # The unused claim keeps readers from seeing for themselves that the base stays.
@@ -331,12 +335,14 @@ class Saver:
     async def _write(self, save: _Save) -> Event:
         attempt, batch, session, upload = save.attempt, save.batch, save.session, save.attempt.upload
         assert upload
-        if batch.state is State.STRANDED or self._finder.floor.sequence >= attempt.sequence:
+        floor = self._finder.floor
+        if batch.state is State.STRANDED or floor.sequence >= attempt.sequence or not attempt.descends_from(floor):
             return Event.OVERTAKEN
         more = not upload.draft.slots and self._claims.keeps_turn(batch.edits[0].queued_at)
         delivery = self._send(save, upload, more=more)
         sent = self._batcher.tip = upload.successor(delivery)
-        session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us())
+        ancestors = (*attempt.ancestors[-twins.SPAN :], *([attempt.base.header.version] if attempt.base else ()))
+        session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us(), ancestors)
         # No edit follows one that is being refused: its caller may yet make room for it, and repeat it in its turn.
         if attempt.base and isinstance(upload, SmallUpload) and not (self._claims.contended or save.refusal):
             self._batcher.lead(batch)

@@ -105,7 +105,12 @@ def check_newer(state: FileState, header: Header) -> None:
 
 def is_superseded(state: FileState, header: Header) -> bool:
     """For a writer's version. The twin of a saved one can never be read, even if it is the higher."""
-    return is_stale(state, header) or _is_twin_of_saved(state, header, state.floor())
+    return is_stale(state, header) or _is_twin_of_saved(state, header, state.floor()) or _usurps(header)
+
+
+def _usurps(header: Header) -> bool:
+    """Release 0.4.0 could build on the twin of a version that it named as saved."""
+    return header.sequence == header.saved.sequence + 1 and header.saved.id not in (header.parent, NO_ID)
 
 
 def check_room(state: FileState, header: Header) -> None:

@@ -21,13 +21,14 @@ open may a caller hear that the edit was not applied. A writer whose edit is ref
 
 import enum
 import math
+from collections.abc import Container
 from typing import Generic, Self, TypeVar
 
 from msgspec import Struct, field
 from msgspec.structs import replace
 
 from tenfold.errors import OutcomeUnknownError
-from tenfold.format.statements import NO_ID, Header, Version
+from tenfold.format.statements import NO_ID, NO_VERSION, Header, Version
 from tenfold.protocol.file import editors, twins
 
 R = TypeVar("R")
@@ -73,6 +74,15 @@ NEXT: dict[Step, dict[Event, Step]] = {
 }
 
 
+def descends_from(floor: Version, base: Header | None, ancestors: Container[Version]) -> bool:
+    """Whether a version that is built on `base` is known to contain a saved one.
+
+    A lower number does not show that. A read can raise the device's floor at any time, to a version that a rival or a
+    copy of the device has saved without the base.
+    """
+    return floor in ancestors or (floor <= base.saved or floor == base.version if base else floor == NO_VERSION)
+
+
 class StandingClaim(Struct, frozen=True):
     """A number that seven holders have promised to a session, and the base that it must build on.
 
@@ -83,6 +93,8 @@ class StandingClaim(Struct, frozen=True):
     sequence: int
     current_us: int
     """When the base was last seen to be current. By the time of day, which also counts a suspension."""
+    ancestors: tuple[Version, ...] = ()
+    """The latest versions that the base is known to descend from."""
 
     def after_reading(self, current: Header, wall_us: int) -> Self | None:
         if self.base and current.version <= self.base.version:
@@ -91,11 +103,9 @@ class StandingClaim(Struct, frozen=True):
 
     def is_worth_using(self, floor: Version, wall_us: int) -> bool:
         """Any standing claim is safe to use. One that has been overtaken costs the time to hear the nearest refusal."""
-        if not self.base:
-            return not floor.sequence
-        return floor <= self.base.version and editors.can_mark_freshly(
-            self.base, abs(wall_us - self.current_us), wall_us
-        )
+        if not descends_from(floor, self.base, self.ancestors):
+            return False
+        return not self.base or editors.can_mark_freshly(self.base, abs(wall_us - self.current_us), wall_us)
 
 
 class Session(Struct):
@@ -141,13 +151,16 @@ class Attempts(Generic[R]):
         self.open.append((sequence, mark))
 
     def results_in(self, base: Header | None, floor: Version) -> R | None:
-        """What the edits returned, if the base already contains them. If not, this closes those below the `floor`."""
+        """What the edits returned, if the base already contains them. If not, this closes those below the `floor`.
+
+        That is a saved version from which the base descends.
+        """
         if not (base and self.open):
             return None
         if listed := [tag for tag in self.results if tag in base.editors]:
             return self.results[listed[-1]]
         if any(base.forgotten >= mark for _, mark in self.open):
             raise OutcomeUnknownError("the edit was sent, but too many others have followed to tell if it took effect")
-        if floor.id != NO_ID and floor <= base.version:  # Then the base descends from that saved version.
+        if floor.id != NO_ID and floor <= base.version:
             self.open = [(sequence, mark) for sequence, mark in self.open if sequence >= floor.sequence]
         return None
