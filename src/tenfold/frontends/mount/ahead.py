@@ -44,6 +44,14 @@ class Sighting(NamedTuple, Generic[V]):
     value: V
 
 
+Subject = tuple[Cap, Cap, str] | Cap
+
+
+def subject(cap: Cap, directory: Cap, key: str) -> Subject:
+    """What a size was heard of. A file's counts only for the name that it had: a temporary file may have been empty."""
+    return cap if cap.directory else (cap, directory, key)
+
+
 class _Recent(Generic[K, V]):
     """A map that forgets."""
 
@@ -110,7 +118,7 @@ class Ahead:
     def __init__(self, grid: Grid) -> None:
         self.entries: _Recent[tuple[Cap, str], Entry | None] = _Recent()
         """By directory and key. None marks a name that has changed since, so that no older answer can stand."""
-        self.stats: _Recent[Cap, Stat] = _Recent()
+        self.stats: _Recent[Subject, Stat] = _Recent()
         self.changed: _Recent[Cap, None] = _Recent()
         """Files with several names that this mount has changed. What was heard of them before is out of date."""
         self._grid = grid
@@ -170,10 +178,12 @@ class Ahead:
             for entry in await self._to_come(place, sweep.files_left):
                 if entry.cap and entry.cap.directory:
                     jobs += [self._enter(Place(entry.cap, "", []), sweep, for_files=for_files)] if entry.owned else []
-                elif entry.cap and sweep.files_left and not self._is_known(entry.cap):
-                    sweep.files_left -= 1
-                    self._asked.note(entry.cap, now(), None)
-                    jobs.append(self._measure(entry.cap))
+                elif entry.cap and sweep.files_left:
+                    named = subject(entry.cap, place.directory, fold(entry.name))
+                    if not (self._asked.get(entry.cap) or self.stats.get(named)):
+                        sweep.files_left -= 1
+                        self._asked.note(entry.cap, now(), None)
+                        jobs.append(self._measure(entry.cap, named))
         await asyncio.gather(*jobs)
 
     async def _to_come(self, place: Place, files: int) -> list[Entry]:
@@ -193,13 +203,10 @@ class Ahead:
         at = bisect_right(entries, place.key, key=lambda entry: fold(entry.name))
         return entries[at:] + [entry for entry in entries[:at] if not (entry.cap and self._passed.get(entry.cap))]
 
-    def _is_known(self, file: Cap) -> bool:
-        return bool(self._asked.get(file) or self.stats.get(file))
-
-    async def _measure(self, cap: Cap) -> None:
+    async def _measure(self, cap: Cap, named: Subject) -> None:
         asked_at = now()
         with contextlib.suppress(TenfoldError):
-            self.stats.note(cap, asked_at, await self._grid.file(cap).stat())
+            self.stats.note(named, asked_at, await self._grid.file(cap).stat())
 
     def _note_entries(self, directory: Cap, asked_at: float, entries: list[Entry]) -> None:
         for entry in entries:

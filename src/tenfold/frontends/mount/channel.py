@@ -29,12 +29,20 @@ Reply = bytes | memoryview | None
 Handler = Callable[[Request], Awaitable[Reply]]
 
 
+def process_of(thread: int) -> int:
+    """0 if that cannot be told."""
+    return int(_status(thread, b"Tgid"))
+
+
 def _is_dying(thread: int) -> bool:
     """The kernel turns every fatal signal into SIGKILL. A program that lives on must hear how its save ends."""
+    return bool(int(_status(thread, b"SigPnd"), 16) >> signal.SIGKILL - 1 & 1)
+
+
+def _status(thread: int, field: bytes) -> bytes:
     with contextlib.suppress(OSError):
-        pending = Path(f"/proc/{thread}/status").read_bytes().partition(b"SigPnd:")[2].split()[0]
-        return bool(int(pending, 16) >> signal.SIGKILL - 1 & 1)
-    return False
+        return Path(f"/proc/{thread}/status").read_bytes().partition(b"\n%s:" % field)[2].split()[0]
+    return b"0"
 
 
 class Channel:
@@ -66,9 +74,11 @@ class Channel:
             await asyncio.gather(*self._running.values(), return_exceptions=True)
             loop.remove_reader(self._descriptor)
 
-    async def invalidate(self, node: int) -> None:
+    async def invalidate(self, node: int, offset: int = 0, length: int = 0) -> None:
         """Empties the kernel's cache of a file. It first sends us any dirty pages, so this cannot wait on the loop."""
-        body = kernel.INVALIDATE_INODE.pack(node, 0, 0)
+        if self._leaving:  # Nothing would take those pages.
+            return
+        body = kernel.INVALIDATE_INODE.pack(node, offset, length)
         try:
             await asyncio.to_thread(self._send, 0, kernel.NOTIFY_INVALIDATE_INODE, body)
         except OSError as error:

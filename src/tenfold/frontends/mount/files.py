@@ -11,19 +11,20 @@ import errno
 import itertools
 import os
 from collections.abc import AsyncIterator, Coroutine
-from typing import Any
+from typing import Any, NamedTuple
 
 from tenfold.base.waiting import abandon
 from tenfold.client.directory.entry import State
 from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import TenfoldError
+from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.frontends.mount.clock import now
 from tenfold.frontends.mount.errors import FAILURES, errno_of, log, os_error
 from tenfold.frontends.mount.handles import Handle, OpenFile
 from tenfold.frontends.mount.node import Node
 from tenfold.frontends.mount.nodes import Nodes
 from tenfold.frontends.mount.open_files import OpenFiles
+from tenfold.frontends.mount.pages import Pages
 from tenfold.frontends.mount.view import View, extends
 
 IDLE_SAVE_S = 5.0
@@ -32,8 +33,17 @@ _RETRY_S = 10.0
 """How long the kernel is given to repeat an open."""
 
 
+class _Retry(NamedTuple):
+    """An open that was sent back."""
+
+    key: str
+    began_at: float
+    sent_at: float
+
+
 class Files:
-    def __init__(self, nodes: Nodes) -> None:
+    def __init__(self, nodes: Nodes, pages: Pages) -> None:
+        self.pages = pages
         self.handles: dict[int, Handle] = {}
         self.leased: set[OpenFile] = set()
         self.unreported_losses = 0
@@ -41,8 +51,8 @@ class Files:
         self._grid = nodes.grid
         self.opened = OpenFiles(nodes)
         self._ids = itertools.count(1)
-        self._retries: dict[int, tuple[Node, float]] = {}
-        """The threads whose open was sent back, each with the node that it will come back for."""
+        self._retries: dict[int, _Retry] = {}
+        """By the thread."""
         self._background: set[asyncio.Task[None]] = set()
 
     # ---- Opening ----
@@ -51,7 +61,7 @@ class Files:
         """Without a `caller` to send back, the handle may be on a new node."""
         if flags & (os.O_ACCMODE | os.O_TRUNC) and not node.writable:
             raise os_error(errno.EROFS)
-        repeated = caller is not None and self._comes_back(caller, node)
+        began_at, repeated = now(), caller is not None and self._comes_back(caller, node)
         checked, node.checked_for = caller and node.checked_for == caller and not node.is_due, 0
         async with self.opened.using(node) as shared, shared.turn:
             if await _is_unmade(node, shared):
@@ -62,12 +72,12 @@ class Files:
                 if not snapshot or snapshot.header.deleted:
                     snapshot = await self._newest(node, shared, flags, None if repeated or node.removed else caller)
                 if node.view.shows(snapshot) if node.view else repeated or node.stat == snapshot.stat:
-                    node.view = node.view or View(self._grid, shared.file, snapshot)
+                    node.view = node.view or self._view_of(shared, snapshot)
                 else:
                     node = await self._succeed(node, shared, snapshot)
                     if caller is not None:
-                        raise self._send_back(caller, node)
-                    node.view = View(self._grid, shared.file, await shared.current())
+                        raise self._send_back(caller, node, began_at)
+                    node.view = self._view_of(shared, await shared.current())
             return self._add_handle(node, shared, flags)
 
     async def open_new(self, node: Node, flags: int) -> Handle:
@@ -75,6 +85,11 @@ class Files:
             base = None if shared.make else shared.file.latest or await shared.current()
             node.view = View(self._grid, shared.file, base, shared.make)
             return self._add_handle(node, shared, flags)
+
+    def _view_of(self, shared: OpenFile, snapshot: Snapshot) -> View:
+        """A process that holds an `fcntl` lock need not take it again for each descriptor that it opens."""
+        locked = shared.locked_view
+        return locked if locked and locked.shows(snapshot) else View(self._grid, shared.file, snapshot)
 
     def _add_handle(self, node: Node, shared: OpenFile, flags: int) -> Handle:
         view = node.view
@@ -90,15 +105,18 @@ class Files:
         return handle
 
     async def _newest(self, node: Node, shared: OpenFile, flags: int, caller: int | None) -> Snapshot:
-        """With a `caller`, this checks at the same time that the name still leads to the node."""
+        """With a `caller`, this checks at the same time that the path still leads to the node."""
         unread = not flags & (os.O_WRONLY | os.O_TRUNC) and node.cached_version != node.stat.version
         size = node.stat.size * unread
-        if caller is None or not node.parent:
+        if caller is None or not (parent := node.parent):
             return await shared.current(size)
-        asking = asyncio.create_task(shared.current(size))
+        began_at, asking = now(), asyncio.create_task(shared.current(size))
         try:
-            if (named := await self._nodes.find(node.parent, node.entry.name)) is not node:
-                raise self._send_back(caller, node) if named else os_error(errno.ESTALE)
+            named, moved = await asyncio.gather(
+                self._nodes.find(parent, node.entry.name), self._nodes.has_moved(parent, caller)
+            )
+            if moved or named is not node:
+                raise self._send_back(caller, node, began_at) if named or moved else os_error(errno.ESTALE)
             return await asking
         finally:
             abandon([asking])
@@ -111,43 +129,75 @@ class Files:
                 return self._nodes.successor(old, old.view.saved)
         return self._nodes.successor(old, snapshot.stat)
 
-    def _send_back(self, caller: int | None, node: Node) -> OSError:
-        self._retries = {thread: retry for thread, retry in self._retries.items() if now() - retry[1] < _RETRY_S}
-        self._retries[caller or 0] = node, now()
+    def _send_back(self, caller: int | None, node: Node, began_at: float) -> OSError:
+        self._retries = {thread: retry for thread, retry in self._retries.items() if now() - retry.sent_at < _RETRY_S}
+        self._retries[caller or 0] = _Retry(node.key, began_at, now())
         return os_error(errno.ESTALE)
 
     def _comes_back(self, caller: int, node: Node) -> bool:
         """The kernel repeats an open only once, so the second must succeed however busy the other devices are."""
-        first, sent_at = self._retries.pop(caller, (None, 0.0))
-        same_name = first and (first.parent, first.key) == (node.parent, node.key)
-        return bool(same_name and now() - sent_at < _RETRY_S)
+        retry = self._retries.pop(caller, None)
+        return bool(retry and retry.key == node.key and now() - retry.sent_at < _RETRY_S)
 
-    async def follow(self, node: Node) -> None:
-        """Lets those who only read see what other devices have appended, as `tail -f` expects."""
+    def note_lookup(self, caller: int, folder: Node) -> None:
+        """A repeated open trusts its lookups, so they must not believe what was heard before the open began."""
+        if caller in self._retries:
+            folder.doubted_at = max(folder.doubted_at, self._retries[caller].began_at)
+
+    def note_missing(self, caller: int) -> None:
+        """A lookup has found nothing, so an open that was sent back is not coming."""
+        self._retries.pop(caller, None)
+
+    async def refresh(self, node: Node, *, by_name: bool, may_grow: bool) -> Node:
+        """Looks for other devices' changes to an open file. Returns the node that its name leads to afterwards.
+
+        Those who only read see what was appended, as `tail -f` expects. After any other change they keep their version,
+        and the name goes to a new node.
+        """
         if not (view := node.view) or not node.is_due:
-            return
+            return node
         async with self.opened.using(node) as shared:
 
             def only_read() -> bool:
-                return node.view is view and not any(handle.writes for handle in shared.handles if handle.view is view)
+                return may_grow and not any(handle.writes for handle in shared.handles if handle.view is view)
 
-            if only_read() and view.is_plain and (base := view.base):
-                node.measured_at = now()
-                with contextlib.suppress(TenfoldError):
-                    newer = await shared.current()
-                    if await extends(newer, base) and only_read() and view.base is base and not shared.turn.locked():
-                        view.move_to(newer)
+            def is_at_rest() -> bool:
+                saved = view.failure or not view.changed_ns
+                return bool(saved) and node.view is view and view.saved is before and not shared.turn.locked()
+
+            before, base, asked_at = view.saved, view.base, now()
+            if not ((by_name or only_read()) and is_at_rest()):
+                return node
+            try:
+                newer = await shared.current()
+                grown = base and view.is_plain and only_read() and await extends(newer, base)
+            except TenfoldError as error:
+                if by_name and not isinstance(error, NotFoundError):
+                    raise
+                node.measured_at = asked_at
+                return node
+            if is_at_rest():
+                node.measured_at = asked_at
+                if grown and only_read():
+                    view.move_to(newer)
+                elif node.attached and not view.shows(newer):
+                    self._nodes.successor(node, newer.stat).incomplete = bool(view.failure)
+        return node.parent.children.get(node.key, node) if node.parent else node
 
     # ---- Changing and saving ----
 
-    async def change(self, handle: Handle, offset: int | None, data: memoryview | None) -> None:
+    async def change(
+        self, handle: Handle, offset: int | None, data: memoryview | None, *, mapped: bool = False
+    ) -> None:
         """Writes at an offset, appends without one, and truncates without data."""
-        shared, view = handle.shared, handle.view
-        async with shared.turn:
-            first = not view.changed_ns
+        async with (shared := handle.shared).turn:
+            view = handle.view
+            first, start = not view.changed_ns, view.size if offset is None else min(offset, view.size)
             view.truncate(offset or 0) if data is None else view.write(offset, data)
             if first or not shared.timer:
                 self._save_later(shared, APPEND_SAVE_S)
+        length = len(data) if data and start == offset else 0
+        await self.pages.note_change(handle, start, length, wait=not mapped)
 
     async def save(self, handle: Handle) -> None:
         async with handle.shared.turn:
@@ -156,6 +206,12 @@ class Files:
             except FAILURES:
                 handle.view.reported_ns = handle.view.changed_ns
                 raise
+
+    async def save_all_of(self, node: Node) -> None:
+        """With what has been written to mappings."""
+        if node.view and any(handle.writes and handle.node is node for handle in self.handles.values()):
+            await self.pages.drop([node])
+        await self.save_node(node)
 
     async def save_node(self, node: Node) -> None:
         if node.view and (node.view.changed_ns or node.view.failure):
@@ -177,17 +233,19 @@ class Files:
 
     async def _save(self, node: Node, view: View, shared: OpenFile) -> None:
         view.check()
-        if not view.changed_ns or shared.unlinked:
+        if not view.changed_ns or shared.discards(node):
             return
         try:
             async with self.guarded(node.parent):
-                await view.save()
+                await view.save(locked=shared in self.leased)
         except FAILURES as error:
             if errno_of(error) == errno.ESTALE:
                 view.failure = error
             log.warning("cannot save %r: %s", self._name(node), error)
             raise os_error(errno_of(error)) from None
-        node.note(view.saved)
+        named = node.parent and node.parent.children.get(node.key)
+        for one in (named, node) if named and named.entry.names_same(node.entry) else (node,):
+            one.note(view.saved)
         self._nodes.note_changed(node.entry)
         node.incomplete, node.measured_at = False, now()
         shared.newest = view.base if view.is_plain else None
@@ -206,22 +264,25 @@ class Files:
                 if view.unreported and (view.appends_only or abs(idle_s) >= IDLE_SAVE_S):
                     with contextlib.suppress(*FAILURES):
                         await self._save(node, view, shared)
-                if view.unreported and not (view.failure or shared.unlinked):
+                if view.unreported and not (view.failure or shared.discards(node)):
                     self._save_later(shared, APPEND_SAVE_S)
 
     # ---- Closing ----
 
     async def close(self, handle: Handle) -> None:
         """Nobody hears the answer to this. Only a mapping, or a failed save, leaves anything to do."""
-        node, view, shared = handle.node, handle.view, handle.shared
+        node, shared = handle.node, handle.shared
         async with shared.turn:
+            view = handle.view
             others = [other for other in shared.handles if other.view is view and other is not handle]
-            if handle.writes and view.changed_ns and not any(other.writes for other in others) and not shared.unlinked:
+            last_writer = handle.writes and not any(other.writes for other in others)
+            if last_writer and view.changed_ns and not shared.discards(node):
                 await self._last_save(handle)
             del self.handles[handle.id]
             shared.handles.remove(handle)
             if not others:
                 view.close()
+            if not any(other.node is node for other in others):
                 node.view, node.cached_version = None, view.saved.version if view.is_plain else ""
                 node.note(view.saved)
         self.opened.leave(shared)

@@ -25,7 +25,7 @@ class OpenFile:
     turn: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Held to change or save a view."""
     unlinked: bool = False
-    """Nobody can open this content again, so changes to it are not saved."""
+    """This device has removed or replaced it, and it is not in the trash. Nobody can open this content again."""
     newest: Snapshot | None = None
     """The version that the holder of the lease last read or saved, if that is known."""
     ranges: Ranges = field(default_factory=Ranges)
@@ -40,6 +40,26 @@ class OpenFile:
             await self.make(b"")
         return await current(self.file, size)
 
+    @property
+    def locked_view(self) -> View | None:
+        """All who hold locks under the lease share one view."""
+        holding = {lock.handle for lock in self.ranges.locks} if self.lease else set()
+        return next((handle.view for handle in self.handles if handle.id in holding), None)
+
+    def nodes_on(self, view: View) -> list[Node]:
+        return list(dict.fromkeys(handle.node for handle in self.handles if handle.view is view))
+
+    def merge(self, view: View, into: View) -> None:
+        """Those who had the first view, which has no unsaved changes, go on with the second."""
+        for handle in self.handles:
+            if handle.view is view:
+                handle.view = handle.node.view = into
+        view.close()
+
+    def discards(self, node: Node) -> bool:
+        """Whether changes through this node go with the file, as those to a removed file do on a local disk."""
+        return self.unlinked and node.removed
+
 
 @dataclass(eq=False, slots=True)
 class Handle:
@@ -49,3 +69,5 @@ class Handle:
     shared: OpenFile
     writes: bool
     ahead: ReadAhead | None = None
+    process: int = 0
+    """The one that opened it."""

@@ -16,6 +16,7 @@ from tenfold.client.directory.rows import Presence, presence
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.errors import BygoneError, ConflictError, NotFoundError, TenfoldError
+from tenfold.format.sections import Tag
 from tenfold.frontends.mount.clock import now
 
 TERM_S = 15.0
@@ -25,6 +26,8 @@ _RENEW_S = 3.0
 _FORMAT = b"TFL\x01"
 _TOKEN_BYTES = len(_FORMAT) + 16
 _MOST_TOKENS = 64
+_OVERDRAFT: dict[int, bytes] = {Tag.OVERDRAFT: b"\1"}
+"""A lease counts against whoever first locked the file, whose full quota must not keep anyone from locking it."""
 
 
 class _Taken(Exception):
@@ -48,8 +51,9 @@ class Lease:
         """When it was last taken, nobody had had it since this device gave it back."""
         self.given_back: Stat | None = None
         self._awaited = awaited
-        self._grid = grid
         self._host = grid.peers.host
+        self.index = guarded.content_cap.index
+        """That of the one file whose locks it covers."""
         self._guarded = guarded
         self._file = grid.file(lease_cap(guarded.content_cap.write_cap()))
         self.token = self._new_token()
@@ -88,7 +92,7 @@ class Lease:
             try:
                 took_over = await self._file.edit(take)
             except NotFoundError:
-                await self._grid.create(cap=self._file.cap.write_cap())
+                await self._file.create(b"", None, new_key=False, sections=_OVERDRAFT)
                 took_over = await self._file.edit(take)
         except _Taken as taken:
             self.rivals, self.given_back = taken.tokens, None
@@ -136,6 +140,7 @@ class Lease:
         return _FORMAT + self._host.random.randbytes(_TOKEN_BYTES - len(_FORMAT))
 
     async def _write(self, draft: Draft) -> None:
+        draft.sections |= _OVERDRAFT
         await draft.truncate(0)
         await draft.write(0, b"".join([self.token, *self._awaited()][:_MOST_TOKENS]))
 

@@ -3,6 +3,7 @@
 Among one device's programs they are the usual ones. Between devices, any lock needs the file's lease, so even two
 shared locks exclude each other: programs such as SQLite share memory as well as files, and that cannot cross.
 Taking a lock brings the file up to date, and everything in its folder is saved before the lease goes back.
+All who hold locks under a lease share one view, even if they opened different versions.
 """
 
 import asyncio
@@ -38,7 +39,7 @@ class Locking:
         self.companions = Companions(channel)
         self._nodes = nodes
         self._files = files
-        self._channel = channel
+        self._pages = files.pages
         self._lingering: dict[OpenFile, asyncio.TimerHandle] = {}
         self._changed = asyncio.Event()
         self._waits = Waits(files.leased)
@@ -63,7 +64,7 @@ class Locking:
                 if shared.ranges.in_the_way(lock):
                     continue
                 # An interrupted wait must not cut a save short.
-                if await asyncio.shield(self._prepare(handle)):
+                if await asyncio.shield(self._prepare(handle, lock)):
                     if shared.lease and not shared.lease.held:
                         continue
                     shared.ranges.set(lock)
@@ -94,16 +95,19 @@ class Locking:
         if shared.lease_turn.locked() or (shared.lease and not shared.ranges.locks):
             await self._give_back(shared, handle.node.parent)
 
-    async def _prepare(self, handle: Handle) -> bool:
+    async def _prepare(self, handle: Handle, lock: Lock) -> bool:
         """Gets the lease, if another device could be using the file, and shows the handle what it left."""
         shared, node = handle.shared, handle.node
-        if shared.lease and shared.lease.lost:
+        if shared.lease and (shared.lease.lost or shared.lease.index != handle.view.index):
             await self._give_back(shared, node.parent)
         async with shared.lease_turn:
             handle.view.check()
-            if not shared.lease and node.writable and not shared.unlinked:
+            if shared.lease and shared.lease.index != handle.view.index and not shared.lease.held:
+                shared.lease = None
+            if not shared.lease and node.writable and not shared.discards(node):
                 shared.lease = Lease(self._nodes.grid, handle.view.file, partial(self._waits.awaited_by, shared))
-            lease = shared.lease
+            if (lease := shared.lease) and lease.index != handle.view.index:
+                raise os_error(errno.ESTALE)  # Another file has taken this one's place.
             first = not lease.held if lease else not shared.ranges.locks
             try:
                 if lease and first and not await self._take(handle, lease):
@@ -113,8 +117,10 @@ class Locking:
                 elif first and node.parent:
                     node.parent.doubted_at = now()
                 # A version must not change under a lock, even for a device that writes without one.
-                if not any(self._files.handles[lock.handle].view is handle.view for lock in shared.ranges.locks):
-                    await self._catch_up(handle, ask=not lease)
+                if not any(self._files.handles[held.handle].view is handle.view for held in shared.ranges.locks):
+                    await self._catch_up(handle, ask=not lease or bool(shared.ranges.locks))
+                if lease:
+                    await self._share_view(handle, lock)
             finally:
                 self._note_change(handle)
             return True
@@ -145,6 +151,8 @@ class Locking:
         async def find_version() -> None:
             async with shared.turn:
                 shared.newest = await shared.current()
+                if handle.view.shows(shared.newest):
+                    handle.node.measured_at = now()
 
         async def find_name() -> None:
             if folder:
@@ -156,7 +164,7 @@ class Locking:
 
     async def _catch_up(self, handle: Handle, *, ask: bool) -> None:
         shared, view = handle.shared, handle.view
-        if shared.unlinked:
+        if shared.discards(handle.node):
             return
         for other in list(shared.handles):
             if other.view is not view and not other.view.failure:
@@ -167,14 +175,36 @@ class Locking:
                 shared.newest = await shared.current()
             if view.shows(shared.newest):
                 return
-        await self._channel.invalidate(handle.node.id)  # This brings in what was written to a mapping.
+            if shared.lease and shared.newest.header.index != view.index:
+                raise os_error(errno.ESTALE)
+        await self._pages.drop(shared.nodes_on(view))
         await self._files.save(handle)
         async with shared.turn:
             newest = shared.newest or await shared.current()
             if view.changed_ns:
                 raise os_error(errno.ESTALE)
             view.move_to(newest)
-        await self._channel.invalidate(handle.node.id)
+        await self._pages.drop(shared.nodes_on(view))
+
+    async def _share_view(self, handle: Handle, lock: Lock) -> None:
+        """Joins the view of those who hold locks already. An `fcntl` lock covers all of its process's descriptors."""
+        shared, process = handle.shared, 0 if lock.flock else lock.process
+        target = shared.locked_view or handle.view
+        covered = [handle, *(other for other in shared.handles if process and other.process == process)]
+        for view in dict.fromkeys(other.view for other in covered if other.view is not target):
+            for node in shared.nodes_on(view):
+                with contextlib.suppress(*FAILURES):
+                    await self._files.save_all_of(node)
+            async with shared.turn:
+                # The locked view is out of date if somebody has saved without a lock.
+                current = shared.discards(handle.node) or target.shows(shared.newest or await shared.current())
+                if current and target.index == view.index and shared.nodes_on(target) and not view.changed_ns:
+                    shared.merge(view, into=target)
+                elif view is handle.view:
+                    raise os_error(errno.ESTALE)
+        if len(nodes := shared.nodes_on(target)) > 1:
+            await self._pages.drop(nodes)
+        await self._pages.settle()
 
     def _note_change(self, handle: Handle) -> None:
         self._changed.set()
@@ -196,7 +226,7 @@ class Locking:
                 return
             for handle in [handle for handle in self._files.handles.values() if handle.node.lies_in(folder)]:
                 try:
-                    await self._files.save_node(handle.node)
+                    await self._files.save_all_of(handle.node)
                 except FAILURES as error:
                     handle.view.failure = handle.view.failure or error  # Later, it could undo another device's work.
             if not shared.ranges.locks:

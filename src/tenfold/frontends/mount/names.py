@@ -53,7 +53,7 @@ class Names:
     async def link(self, source: Node, parent: Node, name: str) -> Node:
         if not source.parent or source.removed:
             raise os_error(errno.ENOENT)
-        await self._files.save_node(source)
+        await self._files.save_all_of(source)
         async with self._changing((source.parent, source.key), (parent, name)):
             home = self._nodes.directory(source.parent)
             entry = await self._nodes.directory(parent).link(name, home, source.entry.name)
@@ -83,7 +83,7 @@ class Names:
             )
             self._drop(parent, name)
         self._nodes.note_changed(entry)
-        self._files.opened.free(entry)
+        await self._files.opened.free(entry)
 
     async def rename(
         self, parent: Node, name: str, new_parent: Node, new_name: str, caller: int, *, replace: bool
@@ -93,7 +93,7 @@ class Names:
         if old and old.entry.name != new_name:
             raise os_error(errno.EEXIST)  # The two names differ only in their Unicode form, and one would be lost.
         if node:
-            await self._files.save_node(node)
+            await self._files.save_all_of(node)
             if node.incomplete and replace and old:
                 raise os_error(errno.EIO)
         async with self._changing((parent, name), (new_parent, new_name)):
@@ -119,7 +119,7 @@ class Names:
             share = GridPath(self._nodes.grid, self._nodes.root.cap, self._path(parent).names[:depth])
             log.warning("%s", still_shared(str(share), str(self._path(new_parent) / new_name)))
         self._nodes.note_changed(displaced)
-        self._files.opened.free(displaced)
+        await self._files.opened.free(displaced)
 
     # ---- Attributes ----
 
@@ -128,7 +128,7 @@ class Names:
         if mtime_ns is None and mode in (None, node.entry.mode):
             return
         if mtime_ns is not None:
-            await self._files.save_node(node)
+            await self._files.save_all_of(node)
             await self._nodes.measure(node)
         stat = node.view.saved if node.view else node.stat
         if not (parent := node.parent) or node.removed:

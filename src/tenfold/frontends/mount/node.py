@@ -46,6 +46,10 @@ class Node:
     lookups: int = 0
     checked_for: int = 0
     """The thread whose lookup has just asked the grid. An open always follows a lookup, and need not ask again."""
+    told_at: float = NEVER
+    """When a lookup last gave it to the kernel."""
+    turned_back: set[int] = field(default_factory=set)
+    """The threads that were made to look their path up again, once this directory had lost its name."""
     named_at: float = NEVER
     measured_at: float = NEVER
     counted_at: float = NEVER

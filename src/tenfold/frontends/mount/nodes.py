@@ -16,12 +16,15 @@ from tenfold.client.directory.register import Register
 from tenfold.client.read.snapshot import Stat
 from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.frontends.mount.ahead import FRESH_S, Ahead, Place
+from tenfold.frontends.mount.ahead import FRESH_S, Ahead, Place, Subject, subject
 from tenfold.frontends.mount.clock import NEVER, now
 from tenfold.frontends.mount.errors import FAILURES, os_error
 from tenfold.frontends.mount.kernel import ROOT_ID
 from tenfold.frontends.mount.node import BEHIND_LINK, Node, inode_number
 from tenfold.frontends.mount.view import NOTHING
+
+_WALK_S = 10.0
+"""How long after a lookup the kernel may still be on its way through the directory that it was given."""
 
 
 class Nodes:
@@ -43,7 +46,7 @@ class Nodes:
         return self._known[node_id]
 
     def tell_kernel(self, node: Node) -> None:
-        node.lookups += 1
+        node.lookups, node.told_at = node.lookups + 1, now()
         self._known[node.id] = node
 
     def forget(self, node_id: int, lookups: int) -> None:
@@ -53,7 +56,7 @@ class Nodes:
             del self._known[node_id]
             # The kernel forgets a node at once if it finds it in the place of another, and then asks again.
             if node.entry.cap and node.stat.version:
-                self.ahead.stats.note(node.entry.cap, node.measured_at, node.stat)
+                self.ahead.stats.note(_subject(node), node.measured_at, node.stat)
             if not node.view:
                 node.detach()
 
@@ -100,7 +103,14 @@ class Nodes:
             if node.stat is NOTHING and node.kind is not Kind.SYMLINK and not node.view:
                 node = None  # Its file is gone, and so most likely is the name.
         if not node:
-            node, measured = await asyncio.gather(self.find(parent, name), self._measure_quietly(known))
+            on_the_way = known and known.kind is Kind.DIRECTORY
+            node, measured, moved = await asyncio.gather(
+                self.find(parent, name),
+                self._measure_quietly(known),
+                self.has_moved(parent, 0 if on_the_way else caller),
+            )
+            if moved:
+                raise os_error(errno.ESTALE)
             checked = bool(node and (await self._measure_in_walk(node) or (measured and node is known)))
         if node:
             node.checked_for, parent.last_used = caller * checked, name
@@ -136,6 +146,33 @@ class Nodes:
                 parent.children.pop(key, None)
                 self.outdate(parent, name)
             return parent.children.get(key)
+
+    async def has_moved(self, folder: Node, caller: int) -> bool:
+        """Asks the grid whether the directories down to this one still have their names.
+
+        If not, the request should fail with ESTALE, so that the kernel looks the whole path up again. A program that
+        works inside a directory that has moved then comes back to it, so no thread is told twice.
+        """
+
+        async def has_moved(above: Node, parent: Node) -> bool:
+            if above.attached:
+                with contextlib.suppress(NotFoundError):
+                    if (entry := await self.directory(parent).get(above.entry.name)) and entry.names_same(above.entry):
+                        return False
+                with contextlib.suppress(OSError):
+                    await self.find(parent, above.key)
+            elif now() - above.told_at > _WALK_S or caller in above.turned_back:
+                return False
+            if not above.attached:
+                above.turned_back.add(caller)
+            return not above.attached
+
+        steps = [has_moved(above, above.parent) for above in folder.upwards() if above.parent and caller]
+        return any(await asyncio.gather(*steps))
+
+    async def check_path(self, folder: Node, caller: int) -> None:
+        if await self.has_moved(folder, caller):
+            raise os_error(errno.ESTALE)
 
     async def listing(self, folder: Node) -> list[tuple[str, Kind, int]]:
         """Asks the grid. Each name comes with the kind and the inode number that programs are shown."""
@@ -218,7 +255,7 @@ class Nodes:
             self._refreshing.start((node, "time"), _quietly(partial(self._ask_about, node)))
         if node.kind is Kind.SYMLINK or node.view or not node.is_due:
             return False
-        seen = self.ahead.stats.get(node.cap)
+        seen = self.ahead.stats.get(_subject(node))
         if seen and node.believes(seen.at) and not (node.entry.register or node.is_outdated(seen.value)):
             node.note(seen.value)
             node.measured_at, node.names = seen.at, 1
@@ -257,6 +294,10 @@ class Nodes:
         removed = {row.token for row in held if row.state is State.HELD}
         tokens = {*await Register(self.grid, entry).tokens()} - removed
         return len(tokens) if entry.token in removed else max(1, len(tokens))
+
+
+def _subject(node: Node) -> Subject:
+    return subject(node.cap, (node.parent or node).cap, node.key)
 
 
 def _trail(folder: Node, key: str) -> Iterator[Place]:

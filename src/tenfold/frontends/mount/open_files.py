@@ -6,7 +6,9 @@ from collections.abc import AsyncIterator
 from functools import partial
 
 from tenfold.client.directory.entry import Entry, State
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.handles import OpenFile
 from tenfold.frontends.mount.node import Node
@@ -24,8 +26,9 @@ class OpenFiles:
     @contextlib.asynccontextmanager
     async def using(self, node: Node) -> AsyncIterator[OpenFile]:
         key = node.cap.index
-        shared = (self._nameless.get(key) if node.removed else None) or self._open.get(key)
-        shared = shared or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
+        shared = self._nameless.get(key)
+        if not (shared and (node.removed or any(handle.node is node for handle in shared.handles))):
+            shared = self._open.get(key) or self._open.setdefault(key, OpenFile(key, self._grid.file(node.cap)))
         if node.writable:
             shared.file = self._grid.file(node.cap)
             if node.parent and node.entry.state is State.NEW:
@@ -50,16 +53,25 @@ class OpenFiles:
         """Its file, or one that it has replaced."""
         return any(cap.index in self._open or cap.index in self._nameless for cap in entry.caps)
 
-    def free(self, entry: Entry | None) -> None:
+    async def free(self, entry: Entry | None) -> None:
         """Lets the file of an entry that was removed go, as soon as it is not open."""
         if not (entry and entry.cap):
             return
-        if (
-            entry.sole_name
-            and entry.cap.index not in self._nameless
-            and (shared := self._open.pop(entry.cap.index, None))
-        ):
-            self._nameless[shared.key], shared.unlinked = shared, True
+        key = entry.cap.index
+        ended = entry.counted and key in self._open and await self._has_ended(entry, entry.cap)
+        if ended and key not in self._nameless and (shared := self._open.pop(key, None)):
+            self._nameless[key], shared.unlinked = shared, True
             for handle in shared.handles:
-                handle.node.removed = True
+                # A link keeps its name, which from now on leads to whatever the cap does.
+                handle.node.removed |= handle.node.entry.counted
+                handle.node.detach()
         self._grid.chores.release(entry.cap, self.is_open)
+
+    async def _has_ended(self, entry: Entry, cap: Cap) -> bool:
+        """Whether the content is kept only until it is closed here, or has given way to a pointer."""
+        for hold in self._grid.chores.holds.values():
+            if hold.row.cap == cap and hold.row.state is State.HELD:
+                return entry.sole_name or bool(hold.row.replaced_at)
+        with contextlib.suppress(TenfoldError):
+            return bool((await self._grid.file(cap).own_header()).section(Tag.SUCCESSOR))
+        return False

@@ -7,11 +7,12 @@ import stat
 from fcntl import F_UNLCK
 from functools import partial
 
+from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import FILE_TYPES, MODE_BITS, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, clean_name
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.frontends.mount import kernel
-from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request
+from tenfold.frontends.mount.channel import Channel, Handler, Reply, Request, process_of
 from tenfold.frontends.mount.errors import os_error
 from tenfold.frontends.mount.files import Files
 from tenfold.frontends.mount.handles import Handle
@@ -20,6 +21,7 @@ from tenfold.frontends.mount.locking import Locking
 from tenfold.frontends.mount.names import Names
 from tenfold.frontends.mount.node import BEHIND_LINK, KERNEL_S, Node
 from tenfold.frontends.mount.nodes import Nodes
+from tenfold.frontends.mount.pages import Pages
 from tenfold.frontends.mount.ranges import Lock
 from tenfold.frontends.mount.space import Space
 from tenfold.frontends.mount.spellings import Spellings, has_two_forms
@@ -45,7 +47,7 @@ def _cached_ns(node: Node) -> int:
 
 class Operations:
     def __init__(self, nodes: Nodes, channel: Channel) -> None:
-        self.files = Files(nodes)
+        self.files = Files(nodes, Pages(channel))
         self.space = Space(nodes.grid.peers)
         self._nodes = nodes
         self._channel = channel
@@ -67,17 +69,19 @@ class Operations:
         folder, (name,) = self._nodes[request.node], _texts(request.body)
         clean_name(name.removeprefix(BEHIND_LINK) or name)
         self._spellings.note_lookup(request.caller, folder, name)
+        self.files.note_lookup(request.caller, folder)
         async with self._companions.looking(folder, name):
-            node = await self._nodes.look_up(folder, name, request.caller)
+            if node := await self._nodes.look_up(folder, name, request.caller):
+                node = await self._refreshed(node, by_name=True)
         if not node:
+            self.files.note_missing(request.caller)
             raise os_error(errno.ENOENT)
         return self._entry(node)
 
     async def getattr(self, request: Request) -> Reply:
         node = self._nodes[request.node]
         await self._nodes.measure(node)
-        if node.view and not self._companions.is_frozen(node):
-            await self.files.follow(node)
+        await self._refreshed(node, by_name=False)
         return kernel.ATTRIBUTES_OUT.pack(_cached_ns(node)) + self._attributes(node)
 
     async def setattr(self, request: Request) -> Reply:
@@ -124,6 +128,7 @@ class Operations:
 
     async def unlink(self, request: Request) -> None:
         place = self._place(request, _name(request.body))  # `tar` removes a name before it unpacks the other form.
+        await self._nodes.check_path(place[0], request.caller)
         await self._names.remove(*place, request.caller)
         self._spellings.forget(*place)
 
@@ -147,6 +152,7 @@ class Operations:
     # ---- Listings ----
 
     async def opendir(self, request: Request) -> Reply:
+        await self._nodes.check_path(self._nodes[request.node], request.caller)
         self._listings[number := next(self._listing_ids)] = []
         return kernel.OPEN_OUT.pack(number, 0)
 
@@ -179,7 +185,7 @@ class Operations:
             self._spellings.check_change(request.caller, node.parent, node.entry.name)
         async with self._companions.looking(node.parent, node.entry.name):
             handle = await self.files.open(node, flags, request.caller)
-        return await self._opened(handle, flags)
+        return await self._opened(handle, flags, request.caller)
 
     async def create(self, request: Request) -> Reply:
         flags, mode = kernel.CREATE_IN.unpack_from(request.body)
@@ -188,7 +194,7 @@ class Operations:
         if is_new:
             flags |= os.O_TRUNC
         handle = await (self.files.open_new(node, flags) if is_new else self.files.open(node, flags, None))
-        opened = await self._opened(handle, flags)
+        opened = await self._opened(handle, flags, request.caller)
         return self._entry(handle.node) + opened
 
     async def read(self, request: Request) -> Reply:
@@ -201,12 +207,12 @@ class Operations:
     async def write(self, request: Request) -> Reply:
         number, offset, length, how, flags = kernel.TRANSFER_IN.unpack_from(request.body)
         handle = self.files.handles[number]
-        appends = flags & os.O_APPEND and not how & kernel.WRITE_FROM_CACHE
+        mapped = bool(how & kernel.WRITE_FROM_CACHE)
+        appends = flags & os.O_APPEND and not mapped
         if appends and offset != handle.view.size and not self._bypasses_cache(flags):
             raise os_error(errno.ESTALE)  # The kernel has already put the bytes in the wrong page.
-        await self.files.change(
-            handle, None if appends else offset, memoryview(request.body)[kernel.TRANSFER_IN.size :]
-        )
+        data = memoryview(request.body)[kernel.TRANSFER_IN.size :]
+        await self.files.change(handle, None if appends else offset, data, mapped=mapped)
         if appends and flags & os.O_DSYNC and self._bypasses_cache(flags):
             await self.files.save(handle)
         return kernel.WRITE_OUT.pack(length)
@@ -248,15 +254,20 @@ class Operations:
         """The page cache would cut an append in two at a page's edge, and another device's could land in between."""
         return bool(flags & os.O_APPEND and self._channel.features & Feature.DIRECT_IO_ALLOW_MMAP.value)
 
-    async def _opened(self, handle: Handle, flags: int) -> bytes:
-        node = handle.node
+    async def _refreshed(self, node: Node, *, by_name: bool) -> Node:
+        if not node.view:
+            return node
+        return await self.files.refresh(node, by_name=by_name, may_grow=not self._companions.is_frozen(node))
+
+    async def _opened(self, handle: Handle, flags: int, caller: int) -> bytes:
+        node, handle.process = handle.node, process_of(caller)
         if flags & os.O_TRUNC:
             try:
                 await self.files.change(handle, 0, None)
             except OSError:
                 await self.close(handle)
                 raise
-        keeps = node.cached_version == handle.view.saved.version
+        keeps = node.cached_version == handle.view.saved.version and len(handle.shared.nodes_on(handle.view)) == 1
         node.cached_version = handle.view.saved.version
         how = kernel.OPEN_DIRECT_IO * self._bypasses_cache(flags) | kernel.OPEN_KEEP_CACHE * keeps
         return kernel.OPEN_OUT.pack(handle.id, how)
@@ -265,6 +276,7 @@ class Operations:
         name, new_name = map(clean_name, _texts(request.body, start))
         source, target = (self._nodes[request.node], name), (self._nodes[parent], new_name)
         self._spellings.check_change(request.caller, *target)
+        await each({source[0], target[0]}, partial(self._nodes.check_path, caller=request.caller))
         await self._names.rename(*source, *target, request.caller, replace=replace)
         self._spellings.forget(*source)
 

@@ -6,12 +6,12 @@ of mixing with it. Appends depend on nothing, and go to the end of whatever is t
 
 import errno
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import NamedTuple
 
 from tenfold.client.api.file import File
 from tenfold.client.api.grid import Grid
-from tenfold.client.local.source import Data
+from tenfold.client.local.source import WINDOW_BYTES, Data
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.draft import Draft
@@ -29,6 +29,7 @@ from tenfold.protocol.file.editors import is_only_save
 NOTHING = Stat(0, 0, "")
 _BROUGHT_ALONG_BYTES = 64 << 10
 _PINNED_AT_ONCE_BYTES = 512 << 10
+_COMPARED_BYTES = 64 << 20
 
 Make = Callable[[Data], Awaitable[bool]]
 """Gives a file that has only just been named its first version. False if it has one already."""
@@ -132,6 +133,11 @@ class View:
         """There are changes that the programs have every reason to think will be saved."""
         return self.changed_ns not in (0, self.reported_ns)
 
+    @property
+    def index(self) -> bytes:
+        """That of the file whose content this is. Its cap may have come to lead to another."""
+        return self.base.header.index if self.base else self.file.cap.index
+
     def shows(self, snapshot: Snapshot) -> bool:
         """Whether this is that version, but for changes that are not saved yet."""
         if self.failure or not self.base:
@@ -140,7 +146,7 @@ class View:
         # Mending a file of 0.2.0 changes the root, and is the only save that keeps the time.
         mended = old.index in self._grid.peers.borrowed_keys and old.modified_us == new.modified_us
         same = old.root == new.root and old.section(Tag.EXTENTS) == new.section(Tag.EXTENTS)
-        return old.size == new.size and (same or mended)
+        return (old.index, old.size) == (new.index, new.size) and (same or mended)
 
     async def read(self, offset: int, length: int, ahead: ReadAhead | None) -> bytes | memoryview:
         """`ahead` must be of the base."""
@@ -174,13 +180,16 @@ class View:
         self._note_change(appended=size == self.size)
         self._changes.truncate(size)
 
-    async def save(self) -> None:
-        """Only a save that certainly did not happen, and for want of servers, can be tried again."""
+    async def save(self, *, locked: bool = False) -> None:
+        """Only a save that certainly did not happen, and for want of servers, can be tried again.
+
+        If the file is `locked`, not even appends go on to one that has replaced it, which the lock does not cover.
+        """
         self.check()
         if not self.changed_ns:
             return
         try:
-            self.note_saved(await self._send_first() or await self._send())
+            self.note_saved(await self._compared(await self._send_first() or await self._send(locked)))
         except FAILURES as error:
             if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
                 self.failure = error
@@ -208,7 +217,22 @@ class View:
             return Saved(made.stat, made if is_only_save(None, made.header) else None)
         return None
 
-    async def _send(self) -> Saved:
+    async def _compared(self, saved: Saved) -> Saved:
+        """Another device may have had a hand in the version without changing a byte, as by making a new file empty."""
+        newer = self.file.latest
+        if saved.exact or not (
+            newer and newer.header.index == self.index and newer.size == self.size <= _COMPARED_BYTES
+        ):
+            return saved
+        ahead = ReadAhead(self.base) if self.base else None
+        with suppress(*FAILURES), self.file.pinned(newer, brief=True):
+            for at in range(0, self.size, WINDOW_BYTES):
+                if await newer.read(at, WINDOW_BYTES) != await self.read(at, WINDOW_BYTES, ahead):
+                    return saved
+            return Saved(newer.stat, newer)
+        return saved
+
+    async def _send(self, locked: bool) -> Saved:
         changes, overtaken = self._changes, False
 
         def unchanged(draft: Draft) -> bool:
@@ -217,6 +241,8 @@ class View:
         async def append(draft: Draft) -> None:
             nonlocal overtaken
             overtaken |= not unchanged(draft)
+            if locked and draft.snapshot and draft.snapshot.header.index != self.index:
+                raise ConflictError("another device has replaced the file since it was locked here")
             if draft.size + changes.size - self._saved_size > MAX_FILE_BYTES:
                 raise os_error(errno.EFBIG)
             await changes.write_to(draft, self._saved_size, draft.size - self._saved_size)

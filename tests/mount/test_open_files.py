@@ -1,0 +1,94 @@
+"""While a file is open and its name is removed, replaced or changed, saves are sent or fail, and names are current."""
+
+import contextlib
+import errno
+import os
+
+import pytest
+
+from tests.live_grid import wait_for
+from tests.mount.mounting import needs_fuse, sh
+
+pytestmark = needs_fuse
+
+
+def test_saves_to_a_file_that_was_removed_here_reach_it_in_the_trash(here, root):
+    (root / "ledger").create(b"0")
+    with open(here / "ledger", "r+b", buffering=0) as ledger:
+        os.pwrite(ledger.fileno(), b"1", 1)
+        os.unlink(here / "ledger")
+        os.fsync(ledger.fileno())
+        (root / "ledger").restore()
+        os.pwrite(ledger.fileno(), b"2", 2)
+    assert (root / "ledger").open().read() == (here / "ledger").read_bytes() == b"012"
+
+
+def test_writes_to_a_file_that_was_replaced_here_go_with_it(here, root):
+    (root / "note").create(b"first")
+    for text in ("second", "third"):  # The first file becomes a pointer, and the second is deleted.
+        with open(here / "note", "ab", buffering=0) as old:
+            sh(f"printf {text} > new; mv new note", here.path)
+            old.write(b" and more")
+        assert (here / "note").read_text() == text
+    assert here.stop() == 0
+    assert [entry.name for entry in root.entries()] == ["note"]
+
+
+def test_a_link_that_is_open_leads_to_the_file_that_has_replaced_its_own(here, root, grid):
+    (root / "todo").create(b"old\n")
+    (root / "shortcut").link(grid.path((root / "todo").cap()))
+    with open(here / "shortcut", "rb") as viewer:
+        sh("sed -i s/old/new/ todo", here.path)
+        assert sh("cat shortcut; echo milk >> shortcut", here.path) == "new"
+        assert viewer.read() == b"old\n"
+    assert (root / "todo").open().read() == b"new\nmilk\n"
+
+
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_a_name_shows_the_new_size_while_the_old_version_is_open(here, root, mode):
+    stored = (root / "minutes").create(b"draft")
+    with open(here / "minutes", mode, buffering=0) as viewer:
+        stored.replace(b"the final text")
+        wait_for(lambda: os.fstat(viewer.fileno()) and (here / "minutes").stat().st_size == 14)
+        assert (os.fstat(viewer.fileno()).st_size, viewer.read()) == (5, b"draft")
+
+
+def test_a_file_that_was_renamed_into_place_is_never_shown_as_it_was_before(here, root):
+    for number in range(6):
+        (root / f"neighbour {number}").create(b"x")
+    (root / "doc").create(b"0")
+    for number in range(1, 6):
+        temporary = (root / "doc.tmp").create(b"half")
+        sh("cat doc; ls -l", here.path)
+        temporary.replace(text := b"the whole text %d" % number)
+        (root / "doc.tmp").rename(root / "doc")
+        assert (here / "doc").read_bytes() == text
+
+
+@pytest.mark.parametrize("first", ["open", "create", "list", "remove"])
+def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root, first):
+    for name in ("site", "new"):
+        (root / name / "sub").mkdir(parents=True)
+        (root / name / "sub/page").create(name.encode())
+    (root / "new/sub/extra").create(b"x")
+    assert (here / "site/sub/page").read_bytes() == b"site"
+    (root / "site").rename(root / "old")
+    (root / "new").rename(root / "site")
+    if first == "open":
+        assert (here / "site/sub/page").read_bytes() == b"new"
+    elif first == "list":
+        assert sorted(os.listdir(here / "site/sub")) == ["extra", "page"]
+    else:
+        (here / "site/sub/comment").write_bytes(b"x") if first == "create" else os.unlink(here / "site/sub/page")
+    assert [entry.name for entry in (root / "old/sub").entries()] == ["page"]
+
+
+def test_a_program_goes_on_working_in_a_directory_that_another_device_has_moved(here, root):
+    (root / "work").mkdir()
+    (root / "work/a").create(b"a")
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, folder := os.open(here / "work", os.O_DIRECTORY))
+        (root / "work").rename(root / "moved")
+        assert sh("cat a; echo b > b; mv b c; ls", f"/proc/{os.getpid()}/fd/{folder}").split() == ["aa", "c"]
+    with pytest.raises(OSError, match=os.strerror(errno.ENOENT)):
+        (here / "work/a").read_bytes()
