@@ -6,8 +6,9 @@ from contextlib import asynccontextmanager
 import pytest
 
 from tenfold.errors import TenfoldError
+from tenfold.protocol.wire.messages import Fetch
 from tests.simulation.machines import outcome
-from tests.simulation.splicing import created, opened
+from tests.simulation.splicing import created, opened, random_file
 from tests.simulation.world import simulated
 
 LEDGERS = {
@@ -65,3 +66,31 @@ async def test_it_may_begin_beyond_the_end(world):
         await asyncio.sleep(1)
         await file.append(b"defg")
         assert await coming == b"fg"
+
+
+@simulated(converges=False)
+async def test_it_outlasts_an_outage_that_begins_while_it_is_fetching(world):
+    file, appended = await created(world, ROW), world.random.randbytes(1 << 20)
+    async with following(world, file, 0) as part:
+        assert await part() == ROW
+        fetches = world.hold(Fetch, sources=[world.devices[-1]])
+        coming = part()
+        await file.append(appended)
+        await world.until(lambda: fetches.caught)
+        world.isolate(world.devices[-1])
+        await asyncio.sleep(300)
+        world.calm()
+        assert await coming == appended[: -len(ROW)]
+
+
+@simulated(converges=False)
+async def test_appends_to_a_file_that_is_near_its_limit_on_chunks_do_not_end_it(world):
+    file, content = await random_file(world, 1050)
+    for step in range(15):
+        await file.splice((5 + 10 * step) * 4096, 65_536)
+    size = len(content) - 15 * 65_536
+    async with following(world, file, size - 1) as part:
+        assert await part() == content[-1:]
+        for _ in range(10):
+            await file.append(b"x" * 3000)
+            assert await part() == b"x" * 3000

@@ -171,8 +171,11 @@ class Finder:
         check_exists(snapshot.header)
         return snapshot
 
-    async def settled(self, hint: Hint = NO_HINT) -> AsyncGenerator[Snapshot]:
-        """Ever newer versions, each one an ancestor of all that can follow. Outlasts any outage."""
+    async def settled(self, hint: Hint = NO_HINT, *, resumed: bool = False) -> AsyncGenerator[Snapshot]:
+        """Ever newer versions, each one an ancestor of all that can follow.
+
+        It outlasts any outage once it has given one, or if its caller has had one and has only `resumed`.
+        """
         last = NO_VERSION
         while True:
             try:
@@ -180,9 +183,9 @@ class Finder:
             except NotFoundError:
                 raise
             except UnavailableError:
-                if last == NO_VERSION:
+                if last == NO_VERSION and not resumed:
                     raise
-                await asyncio.sleep(_OUTAGE_PAUSE_S * self.peers.host.random.uniform(0.5, 1.5))
+                await self.pause_for_outage()
                 continue
             header = self._newest_settled(survey, snapshot.header)
             wary = True
@@ -193,6 +196,9 @@ class Finder:
                 last = header.version
                 yield snapshot if header is snapshot.header else await self.snapshot_of(survey, header)
             await self._changed(survey, wary=wary)
+
+    async def pause_for_outage(self) -> None:
+        await asyncio.sleep(_OUTAGE_PAUSE_S * self.peers.host.random.uniform(0.5, 1.5))
 
     def _newest_settled(self, survey: Survey, header: Header) -> Header | None:
         if survey.is_settled(header):

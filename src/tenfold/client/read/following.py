@@ -11,7 +11,7 @@ from typing import Self, TypeVar
 from tenfold.base.tasks import stop
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import DeletedError, NotFoundError, TenfoldError
+from tenfold.errors import DeletedError, NotFoundError, TenfoldError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
 from tenfold.format.sections import Tag
@@ -91,28 +91,43 @@ class Follower:
 
         return await self._following(current)
 
-    async def _settled(self: Self, hint: Hint = NO_HINT) -> AsyncGenerator[Snapshot]:
+    async def _settled(self: Self, hint: Hint = NO_HINT, *, resumed: bool = False) -> AsyncGenerator[Snapshot]:
         """As `Finder.settled`. A pointer and the file that it leads to are watched side by side."""
-        async with aclosing(self._finder.settled(hint)) as versions:
+        async with aclosing(self._finder.settled(hint, resumed=resumed)) as versions:
             snapshot = await anext(versions)
             while not snapshot.header.section(Tag.SUCCESSOR):
+                resumed = True
                 yield snapshot
                 snapshot = await anext(versions)
             while True:
                 successor = self._successor = self._led_to(self, snapshot.header, [])
                 turned = asyncio.ensure_future(anext(versions))
                 try:
-                    async with aclosing(successor._settled_until(turned, hint)) as later:
+                    async with aclosing(successor._settled_until(turned, hint, resumed)) as later:
                         async for snapshot in later:
+                            resumed = True
                             yield snapshot
-                    await self._current()  # Raises if the successor was deleted, and not replaced.
+                    await self._check_not_deleted(resumed)
                     snapshot = await turned
                 finally:
                     await stop([turned])
 
-    async def _settled_until(self, end: asyncio.Future[Snapshot], hint: Hint) -> AsyncGenerator[Snapshot]:
+    async def _check_not_deleted(self, outlasts_outage: bool) -> None:
+        """Raises if the successor was deleted, and not replaced."""
+        while True:
+            try:
+                await self._current()
+                return
+            except UnavailableError as error:
+                if isinstance(error, NotFoundError) or not outlasts_outage:
+                    raise
+            await self._finder.pause_for_outage()
+
+    async def _settled_until(
+        self, end: asyncio.Future[Snapshot], hint: Hint, resumed: bool
+    ) -> AsyncGenerator[Snapshot]:
         """It also ends when this file is deleted. If this one becomes a pointer too, the first is about to be moved."""
-        async with aclosing(self._finder.settled(hint)) as versions:
+        async with aclosing(self._finder.settled(hint, resumed=resumed)) as versions:
             with suppress(NotFoundError):
                 while True:
                     coming = asyncio.ensure_future(anext(versions))

@@ -112,9 +112,9 @@ class Reader(Follower):
         """The file from `offset`, then whatever is appended to it, until an edit changes or moves its end."""
         check_place(offset)
         self.cap.read_cap()
-        appended = Appended(offset)
+        appended, resumed = Appended(offset), False
         while True:
-            async with contextlib.aclosing(self._settled(LAST_CHUNK)) as snapshots:
+            async with contextlib.aclosing(self._settled(LAST_CHUNK, resumed=resumed)) as snapshots:
                 async for snapshot in snapshots:
                     try:
                         with self.pinned(snapshot, brief=True):
@@ -124,6 +124,7 @@ class Reader(Follower):
                     except FetchError:
                         self._last._finder.note_failure(snapshot)
                         break
+            resumed = True
             await asyncio.sleep(0.1)
 
     @contextlib.contextmanager

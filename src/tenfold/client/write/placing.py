@@ -183,7 +183,9 @@ class _Placer:
         if lacking := count - tree.total(spans):
             spans += self._take_free(self._nearby(offset, length), lacking)
         if lacking := count - tree.total(spans):
-            gained, unused = _divided(tree.merge(self._take_more(lacking + self._reserve)), lacking)
+            # A reserve that passed the limit would have the whole file written anew.
+            reserve = min(self._reserve, max(0, int(MAX_SPACE * chunk_count(self._size)) - self.end - lacking))
+            gained, unused = _divided(tree.merge(self._take_more(lacking + reserve)), lacking)
             spans += gained
         self._left += _filled(spans, length) if at_end or count > _SPREAD_CHUNKS else _spread(spans, length)
         self._left += [Extent(first, 0, free) for first, free in unused]
