@@ -131,7 +131,8 @@ class RecordedFile:
 
 
 def _note(call, stat):
-    call.version, call.size = (stat.sequence, stat.version), stat.size
+    saved = stat.saved_in or stat
+    call.version, call.size = (saved.sequence, saved.version), saved.size
     return stat
 
 

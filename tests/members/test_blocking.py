@@ -96,3 +96,24 @@ def test_a_program_may_end_or_fork_without_closing(shared_grid):
     done = subprocess.run([sys.executable, "-Wignore", "-c", program, shared_grid.home], capture_output=True, text=True)
     assert (done.returncode, done.stderr) == (0, "")
     assert done.stdout.startswith("b'one'\na connection does not survive a fork")
+
+
+@pytest.mark.parametrize("how", ["edit", "commit", "look"])
+def test_a_function_that_raises_stop_iteration_gives_an_error(grid, how):
+    file = grid.create(b"a")
+    with pytest.raises(RuntimeError, match="StopIteration"):
+        getattr(file, how)(lambda _: next(iter(())))
+    assert file.append(b"b").size == 2
+
+
+def test_a_function_that_edits_its_own_file_is_refused(grid):
+    file = grid.create(b"a")
+    with pytest.raises(tenfold.BadInputError, match="change the draft"):
+        file.edit(lambda _: file.append(b"b"))
+    assert file.read() == b"a"
+
+
+def test_after_upload_may_be_a_plain_function(grid):
+    file, calls = grid.create(b""), []
+    assert file.replace(b"x" * (2 << 20), after_upload=lambda: calls.append(1)).size == 2 << 20
+    assert calls

@@ -98,7 +98,8 @@ async def test_every_kind_of_edit_and_a_whole_run_again(world):
     assert await file.read() == b"= 42Ab!"
     assert [stat.offset for stat in first] == [None, None, 2, None, None, None, None]
     assert not any(stat.repeated for stat in first)
-    assert all(stat.repeated and stat == first[-1] for stat in again)
+    assert all(stat.repeated and (stat.size, stat.sequence) == (7, first[-1].sequence) for stat in again)
+    assert [stat.version for stat in again] == ["0" * 64] * 6 + [first[-1].version]
 
 
 @simulated()

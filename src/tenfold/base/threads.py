@@ -50,8 +50,11 @@ class Threads:
             del job
 
     def _do(self, work: Callable[[], Any], done: Done, loop: asyncio.AbstractEventLoop) -> None:
+        error: Exception | None
         try:
             result, error = work(), None
+        except StopIteration as stop:  # A future cannot hold one.
+            result, error = None, RuntimeError(f"a job raised {stop!r}")
         except Exception as raised:
             result, error = None, raised
         with suppress(RuntimeError):  # the loop has closed

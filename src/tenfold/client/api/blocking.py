@@ -3,6 +3,7 @@
 Any number of threads may share a connection, and it works inside a running loop, such as Jupyter's.
 """
 
+import asyncio
 import atexit
 import functools
 import os
@@ -19,6 +20,7 @@ from tenfold.client.local.source import Data
 from tenfold.client.read import snapshot
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write import draft
+from tenfold.client.write.batcher import working_for
 from tenfold.format.caps import Cap
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
@@ -168,8 +170,16 @@ class File(_Twin[file.File]):
         self, function: Callable[[B], T], wrap: Callable[[LoopThread, A], B]
     ) -> Iterator[Callable[[A], Awaitable[T]]]:
         """A blocking callback, as one that the loop can await."""
+
+        def call(twin: A, task: asyncio.Task[object] | None) -> T:
+            working_for.set(task)
+            try:
+                return function(wrap(self.thread, twin))
+            except StopIteration as stop:  # A future cannot hold one.
+                raise RuntimeError("the function raised StopIteration") from stop
+
         with ThreadPoolExecutor(1) as helper:
-            yield lambda twin: self.thread.loop.run_in_executor(helper, function, wrap(self.thread, twin))
+            yield lambda twin: self.thread.loop.run_in_executor(helper, call, twin, asyncio.current_task())
 
 
 class GridPath(_Twin[path.GridPath]):

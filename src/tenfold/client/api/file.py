@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import inspect
 from collections.abc import Awaitable, Callable
 from functools import cached_property, partial
 from pathlib import Path
@@ -22,6 +23,7 @@ from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
 from tenfold.client.write.nearby import Nearby
 from tenfold.client.write.once import AlreadyApplied, Landed, only_once
+from tenfold.client.write.order import Call
 from tenfold.client.write.replace import replace, write_changes
 from tenfold.client.write.room import MakeRoom, Room
 from tenfold.client.write.saver import Saver
@@ -66,6 +68,7 @@ class File(Reader):
         self._nearby = Nearby(finder)
         self._calls = asyncio.Lock()
         """Every edit passes through it once, so that none overtakes an earlier one whose stream is being copied."""
+        self._last_call: Call | None = None
 
     def __repr__(self) -> str:
         return f"<File {self.cap!r}>"
@@ -76,7 +79,8 @@ class File(Reader):
 
     async def drain(self) -> None:
         """Wait until few edits are queued. A producer that does not await its edits calls this, to bound its memory."""
-        await self._saver.drain()
+        for file in dict.fromkeys((self, self._last)):
+            await file._saver.drain()
 
     async def write(
         self,
@@ -110,7 +114,7 @@ class File(Reader):
         check_place(offset)
         check_place(0, -1 if length is None else length)
         self.cap.write_cap()
-        with contextlib.closing(await self._in_turn(data)) as source:
+        async with await self._in_turn(data) as source:
             check_size(offset + source.size if source.size else 0)
 
             async def apply(draft: Draft) -> None:
@@ -124,7 +128,8 @@ class File(Reader):
         check_place(0, size)
         check_size(size)
         await self._in_turn()
-        return await self._change(Edit(lambda draft: draft.truncate(size), hint_for(size, 1)), if_version, once)
+        edit = Edit(lambda draft: draft.truncate(size), hint_for(size, 1), last=not size)
+        return await self._change(edit, if_version, once)
 
     async def replace(
         self,
@@ -134,7 +139,7 @@ class File(Reader):
         once: str | None = None,
         progress: Progress | None = None,
         mtime_ns: int | None = None,
-        after_upload: Callable[[], Awaitable[object]] | None = None,
+        after_upload: Callable[[], object] | None = None,
     ) -> Stat:
         """Make `data` the whole content, as one version. What the file has already, at any offset, is not sent.
 
@@ -146,14 +151,14 @@ class File(Reader):
         async def may_commit() -> bool:
             try:
                 if after_upload and not failures:
-                    await after_upload()
+                    await _called(after_upload)
             except Exception as failure:
                 failures.append(failure)
             return not failures
 
         async def apply(draft: Draft) -> None:
             if after_upload and failures:  # The last attempt was called off, perhaps only by an outage.
-                await after_upload()
+                await _called(after_upload)
                 failures.clear()
             draft.after_upload = after_upload and may_commit
             await replace(draft, source, progress)
@@ -162,7 +167,7 @@ class File(Reader):
 
         check_time(mtime_ns or 0)
         self.cap.write_cap()
-        with contextlib.closing(await self._in_turn(data)) as source:
+        async with await self._in_turn(data) as source:
             check_size(source.size)
             edit = Edit(apply, progress=progress)
             edit.alone, edit.hint, edit.size = True, hint_for(0, source.size), source.size
@@ -176,7 +181,7 @@ class File(Reader):
             await write_changes(draft, old, bytes(memoryview(function(old))))
 
         await self._in_turn()
-        return await self._change(Edit(apply, hint_for(0, None)), None, once)
+        return await self._change(Edit(apply, hint_for(0, None), last=True), None, once)
 
     async def delete(
         self,
@@ -243,9 +248,13 @@ class File(Reader):
         return await self._change(Edit(function, hint_for(*near) if near else NO_HINT, alone=True), None, once)
 
     async def replace_in(self, draft: Draft, data: Data) -> None:
-        """What `replace` does, for the function given to `commit`."""
-        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
-            await replace(draft, source, None)
+        """What `replace` does, for the function given to `commit`. That may run again, so `data` is put back."""
+        async with draft.apart() as own:
+            source = await Source.of(self._peers.host, data, self._scratch)
+            try:
+                await replace(own, source, None)
+            finally:
+                await source.close(put_back=True)
 
     async def create(
         self,
@@ -266,7 +275,7 @@ class File(Reader):
         secret = new_key and not shared
         if new_key:
             self._saver.start_new_file()
-        with contextlib.closing(await Source.of(self._peers.host, data, self._scratch)) as source:
+        async with await Source.of(self._peers.host, data, self._scratch) as source:
             check_size(source.size)
 
             async def apply(draft: Draft) -> None:
@@ -320,7 +329,7 @@ class File(Reader):
             return False
         if self._last is not self:
             return await self._last.revive(data, progress=progress)
-        with contextlib.closing(await Source.of(self._peers.host, data or b"", self._scratch)) as source:
+        async with await Source.of(self._peers.host, data or b"", self._scratch) as source:
             check_size(source.size)
 
             async def apply(draft: Draft) -> None:
@@ -398,14 +407,11 @@ class File(Reader):
             return Landed(end) if offset is None else None
 
         self.cap.write_cap()
-        source = await self._in_turn(data)
-        try:
+        async with await self._in_turn(data) as source:
             check_size((offset or 0) + source.size if source.size else 0)
             hint = LAST_CHUNK if offset is None else hint_for(offset, source.size)
             began_at = self._nearby.now()
             stat = await self._change(Edit(apply, hint, source.size, progress=progress), if_version, once)
-        finally:
-            source.close()
         self._nearby.note_saved(hint, began_at)
         return stat
 
@@ -419,18 +425,26 @@ class File(Reader):
 
     async def _save(self, edit: Edit, if_version: str | None, once: str | None = None) -> Stat:
         if if_version is not None:
-            edit.apply = _only_on(if_version, edit.apply)
+            edit.apply = _only_on(if_version := _version_in(if_version), edit.apply)
             edit.alone = True
         if once is not None:
             edit.apply = only_once(once, edit.apply)
         try:
             result, stat = await self._apply(edit)
         except AlreadyApplied as earlier:
-            return dataclasses.replace(self.last_seen or earlier.base, offset=earlier.offset, repeated=True)
+            return earlier.result(self.last_seen or earlier.base, if_version)
         return dataclasses.replace(stat, offset=result.offset) if isinstance(result, Landed) else stat
 
-    def _apply(self, edit: Edit) -> Awaitable[tuple[object, Stat]]:
-        return self._following(lambda file: file._apply_here(structs.replace(edit, done=asyncio.Future())))
+    async def _apply(self, edit: Edit) -> tuple[object, Stat]:
+        async def apply_to(file: Self) -> tuple[object, Stat]:
+            await call.go_to(file, is_successor=file is not self)
+            return await file._apply_here(structs.replace(edit, done=asyncio.Future()))
+
+        call = self._last_call = Call(self._last_call)
+        try:
+            return await self._following(apply_to)
+        finally:
+            call.end()
 
     async def _apply_here(self, edit: Edit) -> tuple[object, Stat]:
         # Making room takes edits of directories, so those must not wait for it. They have the overdraft.
@@ -453,11 +467,18 @@ class File(Reader):
             await draft.write(0, content)
 
         try:
-            return await self._save(Edit(apply), saved.version)
+            again = await self._save(Edit(apply), (saved.saved_in or saved).version)
         except ConflictError:
             return saved
         except TenfoldError as error:
             raise OutcomeUnknownError(f"the edit was saved, but part of the file has rotted: {error}") from error
+        return saved if saved.saved_in else again
+
+
+async def _called(function: Callable[[], object]) -> None:
+    """The blocking API's callers give a plain function."""
+    if inspect.isawaitable(result := function()):
+        await result
 
 
 def _only_conflicts(draft: Draft) -> dict[int, bytes]:
@@ -465,11 +486,14 @@ def _only_conflicts(draft: Draft) -> dict[int, bytes]:
     return {tag: section for tag, section in draft.sections.items() if tag == Tag.CONFLICTS}
 
 
-def _only_on(version: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:
-    wanted = version.strip().strip('"').lower() if isinstance(version, str) else ""
-    if len(wanted) != 64 or wanted.strip("0123456789abcdef"):
+def _version_in(text: str) -> str:
+    version = text.strip().strip('"').lower() if isinstance(text, str) else ""
+    if len(version) != 64 or version.strip("0123456789abcdef"):
         raise BadInputError("a version is the 64 hexadecimal digits that stat gives")
+    return version
 
+
+def _only_on(wanted: str, apply: Callable[[Draft], Awaitable[object]]) -> Callable[[Draft], Awaitable[object]]:
     def checked(draft: Draft) -> Awaitable[object]:
         base = draft.base
         # A version that only settled a failed edit stands for its parent, and for the one that last changed the file.

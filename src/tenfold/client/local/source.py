@@ -1,10 +1,16 @@
-"""The caller's bytes, in a form that can be read again if an edit has to be repeated."""
+"""The caller's bytes, in a form that can be read again if an edit has to be repeated.
+
+A call that fails may be made again with the same file object. So it puts the position back. A pipe has none, and is
+refused the second time: it would read as empty.
+"""
 
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import IO
+from typing import IO, Self
+from weakref import WeakValueDictionary
 
 from tenfold.base import system
 from tenfold.client.local.scratch import scratch_file
@@ -18,6 +24,9 @@ Progress = Callable[[int, int], None]
 """Called with the bytes done and the bytes in all."""
 
 WINDOW_BYTES = MAX_RUN_CHUNKS * CHUNK_BYTES
+
+_spent: WeakValueDictionary[int, IO[bytes]] = WeakValueDictionary()
+"""By `id`: the streams that have given bytes which could not be put back."""
 
 
 def check_size(size: int) -> None:
@@ -34,10 +43,14 @@ def windows_of(start: int, stop: int) -> Iterator[tuple[int, int]]:
 
 
 class Source:
-    def __init__(self, host: Host, content: bytes | IO[bytes], *, owned: bool = False) -> None:
+    """As a context, it leaves a file object at its end, or puts it back if the block fails."""
+
+    def __init__(self, host: Host, content: bytes | IO[bytes], put_back: Callable[[], object] | None = None) -> None:
+        """With `put_back`, the content is a copy of the caller's stream."""
         self._host = host
         self._content = content
-        self._owned = owned
+        self._put_back = put_back
+        self._closed = False
         if isinstance(content, bytes):
             self._start, self.size = 0, len(content)
         else:
@@ -51,18 +64,29 @@ class Source:
             return cls(host, bytes(data))
         if not hasattr(data, "read") or not isinstance(data.read(0), bytes):
             raise BadInputError("the data must be bytes, or a file opened in binary mode")
-        if system.can_seek(data) and _has_length(data):
+        if id(data) in _spent:
+            raise BadInputError("an earlier try has read this stream, and it cannot seek; pass bytes or a file")
+        start = data.tell() if system.can_seek(data) else None
+        if start is not None and _has_length(data):
             return cls(host, data)
-        copy = scratch_file(scratch)
+        copy, give_up = scratch_file(scratch), partial(_give_up, data)
         try:
             while part := await host.offload(partial(_read_waiting, data)):
                 await host.offload(partial(copy.write, part))
                 check_size(copy.tell())
         except BaseException:
+            give_up()
             copy.close()
             raise
+        is_empty = not copy.tell()
         copy.seek(0)
-        return cls(host, copy, owned=True)
+        return cls(host, copy, partial(data.seek, start) if start is not None else bool if is_empty else give_up)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, failure: type[BaseException] | None, *_: object) -> None:
+        await self.close(put_back=bool(failure))
 
     async def windows(self, offset: int) -> AsyncIterator[bytes]:
         """The bytes in parts that end on window boundaries, when the first byte is written at `offset`."""
@@ -82,9 +106,23 @@ class Source:
             await write(offset, window)
             offset += len(window)
 
-    def close(self) -> None:
-        if self._owned and not isinstance(self._content, bytes):
+    async def close(self, *, put_back: bool) -> None:
+        def leave(file: IO[bytes]) -> None:
+            with self._seeking, suppress(OSError, ValueError):  # The caller may have closed it.
+                file.seek(self._start + (0 if put_back else self.size))
+
+        self._closed = True
+        if isinstance(self._content, bytes):
+            return
+        if self._put_back:
             self._content.close()
+            with suppress(OSError, ValueError):
+                if put_back:
+                    self._put_back()
+        elif self._seeking.locked():  # A read of a cancelled call is still running.
+            await self._host.offload(partial(leave, self._content))
+        else:
+            leave(self._content)
 
     def read(self, at: int, length: int) -> bytes:
         """This blocks, unless the content is in memory."""
@@ -92,6 +130,8 @@ class Source:
             return self._content[at : at + length]
         part = b""
         with self._seeking:
+            if self._closed:
+                raise BadInputError("the call that was given this input has ended")
             self._content.seek(self._start + at)
             while len(part) < length:
                 more = self._content.read(length - len(part))
@@ -99,6 +139,11 @@ class Source:
                     raise BadInputError("the input became shorter while it was being read")
                 part += more
         return part
+
+
+def _give_up(stream: IO[bytes]) -> None:
+    with suppress(TypeError):  # Only a class with slots has no weak references.
+        _spent[id(stream)] = stream
 
 
 def _read_waiting(stream: IO[bytes]) -> bytes:

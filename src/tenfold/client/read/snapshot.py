@@ -36,6 +36,8 @@ class Stat:
     """From an append: where its bytes landed."""
     repeated: bool = field(default=False, compare=False)
     """From an edit with `once`: an earlier call had applied it."""
+    saved_in: "Stat | None" = field(default=None, repr=False, compare=False)
+    """From an edit that another device built on before it was confirmed: the later version that confirmed both."""
 
     @property
     def conflicts(self) -> int:

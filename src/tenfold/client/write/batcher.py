@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
 
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Snapshot, Stat
@@ -15,9 +16,12 @@ from tenfold.peers.gathering import EDITED_CHUNKS
 
 _MAX_FETCHING = 64
 
+working_for: ContextVar[asyncio.Task[object] | None] = ContextVar("working_for", default=None)
+"""In the thread of a blocking edit's function: the task that waits for it."""
+
 
 class Batcher:
-    """`save_batch` settles each of a batch's edits, or raises."""
+    """`save_batch` settles each of a batch's edits, or raises. It leaves several that were refused together."""
 
     def __init__(self, finder: Finder, save_batch: Callable[[Batch], Awaitable[None]]) -> None:
         self.line = Line()
@@ -38,7 +42,7 @@ class Batcher:
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
         line = self.line
-        if asyncio.current_task() in self._tasks.values():
+        if (working_for.get() or asyncio.current_task()) in self._tasks.values():
             raise BadInputError("inside an edit, change the draft and not the file")
         edit.queued_at = self._now()
         line.queue.append(edit)
@@ -55,8 +59,9 @@ class Batcher:
         try:
             return await edit.done
         except asyncio.CancelledError:
+            edit.stop()
             for batch, task in self._tasks.items():
-                if task and edit in batch.edits and not batch.is_wanted:
+                if task and edit in (*batch.edits, *batch.later) and not batch.is_wanted:
                     task.cancel()
             self.advance()
             raise
@@ -145,13 +150,18 @@ class Batcher:
             return self.advance()
         self._tasks[batch] = asyncio.current_task()
         try:
-            await self._save_batch(batch)
-        except Exception as error:
-            if batch.is_wanted:
-                self._fail(batch, error)
+            while True:
+                try:
+                    await self._save_batch(batch)
+                except Exception as error:
+                    if batch.is_wanted:
+                        self._fail(batch, error)
+                if not batch.go_on():
+                    break
+                await asyncio.sleep(0)  # The caller of a refused edit may hold the next ones back, to make room.
         finally:
             self._window.leave(operation)
-            for edit in batch.edits:
+            for edit in (*batch.edits, *batch.later):
                 edit.done.cancel()
             del self._tasks[batch]
             self.line.end(batch)
@@ -168,4 +178,6 @@ class Batcher:
             for edit in failed.edits:
                 edit.settle(failure)
         if outage:
+            for edit in batch.later:
+                edit.settle(error)
             self.refuse_queued(error, self._finder.peers.timeout_s)

@@ -5,7 +5,7 @@ not been cut off or emptied, zeros. Partial writes lie on top as patches, so tha
 """
 
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from tenfold.client.read.places import fetch_chunks
 from tenfold.client.read.snapshot import Snapshot
@@ -105,26 +105,30 @@ class ChunkDraft:
                 self.whole.pop(at, None)
                 self.patches.pop(at, None)
 
-    async def _content(self, numbers: Iterable[int]) -> dict[int, bytes]:
-        """The chunks with these numbers, as they now read."""
+    async def _content(self, numbers: Sequence[int]) -> dict[int, bytes]:
+        """The chunks with these numbers, as they read when it is called, whatever is written while it waits."""
         found: dict[int, bytes] = {}
+        spooled: dict[int, int] = {}
         lacking: set[int] = set()
+        patches = {at: self.patches[at] for at in numbers if at in self.patches}
         for at in numbers:
             if at in self.whole:
                 found[at] = self.whole[at]
             elif at < len(self.slots) and self.slots[at]:
-                found[at] = await self.spool.plaintext(at, self.slots[at], 1)
+                spooled[at] = self.slots[at]
             elif not self.snapshot or at >= self.kept_chunks or (self.emptied and tree.clip(self.emptied, at, 1)):
                 found[at] = ZEROS
             elif cached := self.snapshot.cached(at):
                 found[at] = cached
             else:
                 lacking.add(at)
+        for at, slot in spooled.items():
+            found[at] = await self.spool.plaintext(at, slot, 1)
         if lacking and self.snapshot:
             found |= await fetch_chunks(lacking, self.snapshot.chunks)
-        for at in found.keys() & self.patches.keys():
+        for at, over in patches.items():
             chunk = bytearray(found[at])
-            for within, data in self.patches[at]:
+            for within, data in over:
                 chunk[within : within + len(data)] = data
             found[at] = bytes(chunk)
         return found

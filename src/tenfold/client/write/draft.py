@@ -1,11 +1,15 @@
-"""The next version of a file, while edits are still being applied to it."""
+"""The next version of a file, while edits are still being applied to it.
+
+Calls that are made together on a draft take effect one at a time, in order. Whatever must leave no trace if it fails
+works on a copy, which the draft adopts at the end: each edit does, and each call that goes through the table.
+"""
 
 import asyncio
 from array import array
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from copy import copy
-from typing import Any
+from typing import Self
 
 from tenfold.client.local.source import check_size, windows_of
 from tenfold.client.read.places import assemble, check_understood, fetch_spans, find_stretch
@@ -13,13 +17,41 @@ from tenfold.client.read.snapshot import Snapshot, Stat, check_place, chunks_und
 from tenfold.client.write.chunk_draft import ZEROS, ChunkDraft
 from tenfold.client.write.placing import SHIFTED_CHUNKS, Plan, plan_splice
 from tenfold.client.write.spool import Spool
-from tenfold.format.chunks import CHUNK_BYTES, chunk_count
+from tenfold.errors import BadInputError
+from tenfold.format.chunks import CHUNK_BYTES, MAX_CHUNKS, chunk_count
 from tenfold.format.extents import Layout, Place, spans_under
 from tenfold.format.sections import Tag
 
 _READ_TOGETHER_BYTES = 64 << 10
 
-Mark = dict[str, Any]
+
+class _Turns:
+    """The calls on one draft."""
+
+    def __init__(self) -> None:
+        self.calls = 0
+        """Those that are running or waiting."""
+        self.ended = False
+        self._lock = asyncio.Lock()
+
+    def check(self) -> None:
+        if self.ended:
+            raise BadInputError("the draft's edit has ended; await every call on a draft inside its function")
+
+    async def __aenter__(self) -> None:
+        self.calls += 1
+        try:
+            await self._lock.acquire()
+        except BaseException:
+            self.calls -= 1
+            raise
+        if self.ended:
+            await self.__aexit__()
+            self.check()
+
+    async def __aexit__(self, *_: object) -> None:
+        self.calls -= 1
+        self._lock.release()
 
 
 class Draft(ChunkDraft):
@@ -29,11 +61,13 @@ class Draft(ChunkDraft):
     """The twins of its base that may have been saved. Unless it is a deletion, its save keeps them as conflicts."""
     after_upload: Callable[[], Awaitable[bool]] | None = None
     """A large change asks this before it has a server commit it."""
-    _busy: asyncio.Lock | None = None
+    sequence = 0
+    """The number under which it will be signed."""
 
     def __init__(self, snapshot: Snapshot | None, spool: Spool) -> None:
         self.snapshot = snapshot
         self.spool = spool
+        self._turns = _Turns()
         self.reset()
 
     @property
@@ -56,56 +90,57 @@ class Draft(ChunkDraft):
         self.checking: Awaitable[object] | None = None
         """Raises if the servers no longer have sound copies of chunks that the draft keeps on the cache's word."""
 
-    def stand_for_base(self, sequence: int) -> None:
-        """For a draft without changes: the version with this number says that it only repeats its base."""
+    def stand_for_base(self) -> None:
+        """For a draft without changes: its version says that it only repeats its base."""
+        self.modified_us = self.snapshot.header.modified_us if self.snapshot else None
         if self.snapshot and not (base := self.snapshot.header).deleted:
-            self.modified_us = base.modified_us
             number, repeated = base.last_change
-            self.sections[Tag.UNCHANGED] = sequence.to_bytes(8) + number.to_bytes(8) + repeated
+            self.sections[Tag.UNCHANGED] = self.sequence.to_bytes(8) + number.to_bytes(8) + repeated
 
-    def mark(self) -> Mark:
-        changing = {"sections": self.sections.copy(), "whole": self.whole.copy(), "patches": self.patches.copy()}
-        return vars(self) | changing | {"slots": self.slots[:]}
-
-    def undo(self, mark: Mark) -> None:
-        vars(self).update(mark)
+    @asynccontextmanager
+    async def apart(self) -> AsyncIterator[Self]:
+        """A copy whose changes become the draft's if the block succeeds. It takes no calls after the block."""
+        async with self._turns, self._adopted() as part:
+            yield part
 
     async def read(self, offset: int = 0, length: int | None = None) -> bytes:
         check_place(offset, length)
-        if not (self._busy or Tag.EXTENTS in self.sections):
-            return await self._read(offset, length)
-        async with self._in_turn():
+        if not (self._turns.calls or Tag.EXTENTS in self.sections):
+            self._turns.check()
+            return await self._read(offset, length)  # It is one step, so reads of a plain file can overlap.
+        async with self._turns:
             return await self._read(offset, length)
 
     async def write(self, offset: int, data: bytes) -> None:
         check_place(offset)
-        if not data:
+        if not (data := _bytes_of(data)):
             return
         check_size(offset + len(data))
-        if not (self._busy or Tag.EXTENTS in self.sections):
+        async with self._turns:
+            if Tag.EXTENTS in self.sections:
+                async with self._adopted() as part:
+                    return await part._write(offset, data)
             self.size = max(self.size, offset + len(data))
             self.chunks = -(-self.size // CHUNK_BYTES)
-            return await self.store(offset, data)
-        async with self._in_turn():
-            await self._write(offset, data)
+            await self.store(offset, data)
 
     async def truncate(self, size: int) -> None:
         check_place(0, size)
         check_size(size)
-        if not (self._busy or Tag.EXTENTS in self.sections):
-            return self.make_plain(size, kept_bytes=min(size, self.size))
-        async with self._in_turn():
-            if not size:
-                self.make_plain(0, kept_bytes=0)  # That works even if the table cannot be read.
+        async with self._turns:
+            if not size or Tag.EXTENTS not in self.sections:  # Emptying works even if the table cannot be read.
+                self.make_plain(size, kept_bytes=min(size, self.size))
             elif size != self.size:
-                await self._resize_range(min(size, self.size), max(0, self.size - size), max(0, size - self.size))
+                async with self._adopted() as part:
+                    await part._resize_range(min(size, self.size), max(0, self.size - size), max(0, size - self.size))
 
     async def splice(self, offset: int, length: int, data: bytes = b"") -> None:
         """Replace a range by bytes of any length. A range stops at the file's end."""
-        async with self._in_turn():
-            await self.make_room(offset, length, len(data))
+        data = _bytes_of(data)
+        async with self.apart() as part:
+            await part.make_room(offset, length, len(data))
             if data:
-                await self._write(offset, data)
+                await part._write(offset, data)
 
     async def make_room(self, offset: int, length: int, count: int) -> None:
         """The first half of a splice of so many bytes, which the caller must then write."""
@@ -136,16 +171,22 @@ class Draft(ChunkDraft):
             await self.store(chunk * CHUNK_BYTES, page)
 
     @asynccontextmanager
-    async def _in_turn(self) -> AsyncIterator[None]:
-        """A call that goes through the table takes several steps, so it runs alone, and is undone if one fails."""
-        self._busy = self._busy or asyncio.Lock()
-        async with self._busy:
-            mark = self.mark()
-            try:
-                yield
-            except BaseException:
-                self.undo(mark)
-                raise
+    async def _adopted(self) -> AsyncIterator[Self]:
+        part = self._copy()
+        try:
+            yield part
+            while part._turns.calls:  # They were begun, and not awaited.
+                async with part._turns:
+                    pass
+        finally:
+            part._turns.ended = True
+        vars(self).update(vars(part), _turns=self._turns)
+
+    def _copy(self) -> Self:
+        other = copy(self)
+        other.sections, other.whole, other.patches = self.sections.copy(), self.whole.copy(), self.patches.copy()
+        other.slots, other._turns = self.slots[:], _Turns()
+        return other
 
     @property
     def _layout(self) -> Layout:
@@ -173,13 +214,13 @@ class Draft(ChunkDraft):
 
     async def _resize_range(self, offset: int, length: int, count: int) -> None:
         """Replaces a range inside the file by zeros. The bytes around it that have to change chunks are copied."""
-        old, size, layout = copy(self), self.size - length + count, self._layout
-        old.undo(self.mark())
+        old, size, layout = self._copy(), self.size - length + count, self._layout
         room, kept_bytes = range(offset, offset + count), offset
         if Tag.EXTENTS in self.sections or self.size - offset - length > SHIFTED_CHUNKS * CHUNK_BYTES:
             stretch = await find_stretch(layout, offset - 1, offset + length + 1, self.run)
             plan = plan_splice(layout, stretch, offset, length, count)
-            if plan.is_compact:
+            # Followers take bytes that have changed chunks for an insertion, so an append may pass the limit.
+            if plan.is_compact or (offset == self.size and plan.layout.chunks <= MAX_CHUNKS):
                 await self.adopt(plan)
                 for start, fresh_bytes in plan.fresh:
                     await self._copy_around(old, range(start, start + fresh_bytes), room)
@@ -198,3 +239,8 @@ class Draft(ChunkDraft):
         for side, shift in (before, 0), (after, self.size - old.size):
             for offset, length in windows_of(side.start, side.stop):
                 await self._write(offset, await old._read(offset - shift, length))
+
+
+def _bytes_of(data: bytes) -> bytes:
+    """The length of another buffer may count wider items, and its owner may change it while the call waits."""
+    return data if isinstance(data, bytes) else memoryview(data).tobytes()

@@ -1,6 +1,7 @@
 """One call that changes a file, and applying several to a draft."""
 
 import asyncio
+import dataclasses
 from collections.abc import Awaitable, Callable
 
 from msgspec import Struct, field
@@ -16,7 +17,23 @@ from tenfold.peers.survey import NO_HINT, Hint
 SMALL_BYTES = 72 << 10
 """A larger edit waits until those ahead are confirmed, since it would have to be sent again if one of them failed."""
 
-Results = list[tuple[object, BaseException | None]]
+
+class Results(Struct):
+    """What the edits of a batch gave when they were applied to one draft."""
+
+    each: list[tuple[object, BaseException | None]] = []
+    stat: Stat | None = None
+    """The version that was made of that draft."""
+
+    @property
+    def all_failed(self) -> bool:
+        return all(failure for _, failure in self.each)
+
+    def stat_within(self, saved: Stat) -> Stat:
+        """What the callers are told. It holds no later edit, or their next `if_version` would overwrite that unseen."""
+        if not self.stat or self.stat.last_change == saved.last_change:
+            return saved
+        return dataclasses.replace(self.stat, saved_in=saved)
 
 
 class Edit(Struct, eq=False):
@@ -27,6 +44,8 @@ class Edit(Struct, eq=False):
     """About how many bytes it writes, if that is known."""
     alone: bool = False
     """It gets a version of its own."""
+    last: bool = False
+    """Its caller knows the whole content that it leaves, so no later edit shares its version."""
     creates: bool = False
     """It may find no file."""
     anew: bool = False
@@ -39,6 +58,8 @@ class Edit(Struct, eq=False):
     """Its chunks, while it waits in line."""
     checking: Awaitable[object] | None = None
     """As `Draft.checking`, from the last time that it was applied."""
+    running: asyncio.Timeout | None = None
+    """Ends `apply`, while that runs in a task that other edits need."""
     done: asyncio.Future[tuple[object, Stat]] = field(default_factory=asyncio.Future)
 
     @property
@@ -60,6 +81,11 @@ class Edit(Struct, eq=False):
     def may_follow(self) -> bool:
         return self.size <= SMALL_BYTES and not self.creates
 
+    def stop(self) -> None:
+        """Its caller has given up."""
+        if self.running and not self.running.expired():
+            self.running.reschedule(0)
+
     def settle(self, outcome: tuple[object, Stat] | BaseException) -> None:
         if not self.done.done():
             if isinstance(outcome, BaseException):
@@ -70,22 +96,29 @@ class Edit(Struct, eq=False):
 
 async def apply_all(edits: list[Edit], draft: Draft) -> Results:
     """An edit that fails leaves no trace, and does not stop the others."""
-    results: Results = []
+    results = Results()
     for edit in edits:
-        mark = draft.mark() if results else None
         try:
             if draft.snapshot:
                 check_exists(header := draft.snapshot.header)
                 if header.tags and not edit.itself:
                     check_not_replaced(header)
-            results.append((await edit.apply(draft), None))
+            async with draft.apart() as own:
+                result = await (_while_wanted(edit, own) if len(edits) > 1 else edit.apply(own))
+            results.each.append((result, None))
             edit.checking = draft.checking
         except (FetchError, asyncio.CancelledError, GeneratorExit, KeyboardInterrupt):
             raise
         except BaseException as failure:  # Even `sys.exit` may only be due to a base that is out of date.
-            if mark:
-                draft.undo(mark)
-            else:
-                draft.reset()
-            results.append((None, failure))
+            results.each.append((None, failure))
     return results
+
+
+async def _while_wanted(edit: Edit, draft: Draft) -> object:
+    if not edit.is_wanted:
+        raise TimeoutError
+    try:
+        async with asyncio.timeout(None) as edit.running:
+            return await edit.apply(draft)
+    finally:
+        edit.running = None

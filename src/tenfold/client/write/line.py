@@ -37,10 +37,24 @@ class Batch(Struct, eq=False):
     edits: list[Edit]
     state: State = State.PREPARING
     attempts: Attempts[Results] = field(default_factory=Attempts)
+    later: list[Edit] = []
+    """Those that wait while the edit before them is tried alone."""
 
     @property
     def is_wanted(self) -> bool:
-        return any(edit.is_wanted for edit in self.edits)
+        return any(edit.is_wanted for edit in (*self.edits, *self.later))
+
+    def go_on(self) -> bool:
+        """A save has ended. Whether edits are left for another, which keeps the batch's place in the line.
+
+        Edits that were refused together have no outcome yet. The first is tried alone, to find out which do not fit.
+        """
+        left = [edit for edit in (*self.edits, *self.later) if edit.is_wanted]
+        if left:
+            count = 1 if left[0] in self.edits else len(left)
+            self.edits, self.later = left[:count], left[count:]
+            self.state, self.attempts = State.PREPARING, Attempts()
+        return bool(left)
 
     def failure(self, error: Exception) -> Exception:
         """What its callers are told if it is given up now."""
@@ -76,7 +90,7 @@ class Line:
         edits: list[Edit] = []
         size, touched = 0, set[int]()
         while self.queue and len(edits) < _MAX_BATCH and self.has_room_for(edit := self.queue[0]):
-            if edits and (edit.alone or edits[0].alone or size + edit.size > WINDOW_BYTES // 2):
+            if edits and (edit.alone or edits[0].alone or edits[-1].last or size + edit.size > WINDOW_BYTES // 2):
                 break
             if edits and len(touched) + len(edit.chunks) > MAX_RUN_CHUNKS:
                 break  # It would no longer fit one message, and each run of chunks would be sent as a part of its own.
@@ -103,7 +117,7 @@ class Line:
 
     def lead(self, batch: Batch) -> None:
         """Let others follow a version that is still on its way."""
-        if batch.state is State.SENT:
+        if batch.state is State.SENT and not batch.later:
             batch.state = State.LEADING
 
     def set_back(self, batch: Batch) -> None:

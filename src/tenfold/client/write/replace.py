@@ -18,6 +18,7 @@ from tenfold.client.write.placing import SHIFTED_CHUNKS, Move, Plan, plan_moves
 from tenfold.format import tree
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
 from tenfold.format.extents import DamagedTableError
+from tenfold.format.sections import Tag
 from tenfold.format.tree import Span
 from tenfold.peers.gathering import RottenError
 from tenfold.peers.survey import MAX_HINT_CHUNKS
@@ -33,7 +34,9 @@ _KEPT_SPACE = 1.25
 
 async def replace(draft: Draft, source: Source, progress: Progress | None) -> None:
     """If the old content turns out to be rotten, none of it is kept."""
+    sections = {tag: section for tag, section in draft.sections.items() if tag != Tag.EXTENTS}
     draft.reset()
+    draft.sections |= sections  # Earlier edits of the same save have their counts there.
     try:
         if draft.snapshot and draft.size and source.size:
             return await _reuse(draft, draft.snapshot, source, progress)

@@ -4,7 +4,6 @@ import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from operator import itemgetter
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -62,7 +61,7 @@ class _Attempt(Struct, eq=False):
     """With one, no server was asked for the base, so it may be out of date."""
     started_at: float
     ancestors: tuple[Version, ...] = ()
-    results: Results = field(default_factory=list)
+    results: Results = field(default_factory=Results)
     displaced: tuple[Snapshot, ...] = ()
     upload: Upload | None = None
     stat: Stat = Stat(0, 0, "")
@@ -181,7 +180,9 @@ class Saver:
         )
         try:
             await self._take_steps(save)
-            for edit, (result, failure) in zip(batch.edits, save.attempt.results, strict=True):
+            if len(batch.edits) > 1 and save.refusal and save.attempt.results.each[0][1] is save.refusal:
+                return
+            for edit, (result, failure) in zip(batch.edits, save.attempt.results.each, strict=True):
                 edit.settle(failure or (result, save.attempt.stat))
         finally:
             save.leave()
@@ -263,6 +264,7 @@ class Saver:
         attempt, batch = save.attempt, save.batch
         base, draft = attempt.base, Draft(attempt.base, save.spool)
         draft.displaced, follows = attempt.displaced, not self._line.is_first(batch)
+        draft.sequence = attempt.sequence
         save.spool.build_on(self._author.signer.seed, base.header.id if base else NO_ID)
         # A new file's size is known, so it waits for the line before its content is read into memory.
         if new_bytes := batch.edits[0].size if batch.edits[0].creates and not base else 0:
@@ -270,14 +272,12 @@ class Saver:
         try:
             floor = self._finder.floor if attempt.descends_from(self._finder.floor) else NO_VERSION
             earlier = batch.attempts.results_in(attempt.base_header, floor)
-            refused: Results = [(None, save.refusal)] * len(batch.edits) if save.refusal else []
+            refused = Results([(None, save.refusal)] * len(batch.edits)) if save.refusal else None
             attempt.results = earlier or refused or await apply_all(batch.edits, draft)
-            if all(map(itemgetter(1), attempt.results)):
-                if self._may_end_unsaved(save):
-                    return Event.NO_CHANGE
-                draft.stand_for_base(attempt.sequence)
-            elif earlier and base:
-                draft.modified_us = base.header.modified_us  # It has the edits already, with their time.
+            if attempt.results.all_failed and self._may_end_unsaved(save):
+                return Event.NO_CHANGE
+            if earlier or attempt.results.all_failed:
+                draft.stand_for_base()
             for twin in () if draft.deleted else attempt.displaced:
                 await self._keep_twin(save, twin, draft)
             if base and draft.kept_chunks and self._highest_failed > self._finder.floor.sequence:
@@ -341,6 +341,7 @@ class Saver:
         more = not upload.draft.slots and self._claims.keeps_turn(batch.edits[0].queued_at)
         delivery = self._send(save, upload, more=more)
         sent = self._batcher.tip = upload.successor(delivery)
+        attempt.results.stat = attempt.results.stat or sent.stat
         ancestors = (*attempt.ancestors[-twins.SPAN :], *([attempt.base.header.version] if attempt.base else ()))
         session.claim = StandingClaim(sent.header, attempt.sequence + 1, self._host.wall_us(), ancestors)
         # No edit follows one that is being refused: its caller may yet make room for it, and repeat it in its turn.
@@ -354,7 +355,7 @@ class Saver:
         self._announcer.saved(self._author.signer, sent.header)
         self._claims.saved(kept_turn=more, contended=delivery.contended)
         self._finder.note_own(sent)
-        attempt.stat = sent.stat
+        attempt.stat = attempt.results.stat_within(sent.stat)
         return Event.DONE
 
     def _send(self, save: _Save, upload: Upload, *, more: bool) -> Delivery:

@@ -126,8 +126,12 @@ class Spool:
 
     async def _drain(self, keep: int) -> None:
         while len(self._sealing) > keep:
-            await self._sealing[0]  # A failure stays at the front, so nothing that follows can overlook it.
-            self._sealing.popleft()
+            # Several may wait for one task. A failure stays at the front, so nothing that follows can overlook it.
+            if (first := self._sealing[0]).done():
+                first.result()
+                self._sealing.popleft()
+            else:
+                await asyncio.wait([first])
 
     async def _seal(self, first: int, slot: int, plaintext: bytes) -> None:
         leaves = await self._host.offload(partial(self._write, first, slot, plaintext))

@@ -1,0 +1,77 @@
+"""Each edit is told its own outcome, and a version that holds nothing which came after it."""
+
+import asyncio
+
+import pytest
+
+from tenfold.errors import ConflictError, RefusedError
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.protocol.wire.messages import Stored
+from tests.operations.test_quotas import set_quota
+from tests.simulation.splicing import created, opened
+from tests.simulation.world import simulated
+
+
+@pytest.mark.parametrize("rival", [b"", b" rival"])
+@simulated()
+async def test_a_save_that_a_rival_built_on_returns_its_own_version(world, rival):
+    file = await created(world, b"old")
+    unheard = world.hold(Stored, targets=[file.device])
+    saving = file.replace(b"mine")
+    await asyncio.sleep(0.5)
+    if rival:
+        await (await opened(world, file.cap)).append(rival)
+    unheard.lift()
+    stat = await saving
+    assert stat.size == 4
+    for version in stat.version, stat.last_change:
+        if rival:
+            with pytest.raises(ConflictError):
+                await file.replace(b"mine again", if_version=version)
+    if not rival:
+        await file.replace(b"mine again", if_version=stat.version)
+    assert await file.read() == b"mine" + (rival or b" again")
+
+
+@simulated()
+async def test_the_version_of_an_update_holds_no_later_edit_of_the_same_program(world):
+    file = await created(world, b"")
+    _, updated, _ = await asyncio.gather(file.append(b"a"), file.update(bytes.upper), file.append(b"b"))
+    with pytest.raises(ConflictError):
+        await file.replace(b"A, edited", if_version=updated.version)
+
+
+@pytest.mark.parametrize("how", ["replace", "append"])
+@simulated()
+async def test_a_repeat_names_a_version_only_if_nothing_has_followed_the_edit(world, how):
+    file = await created(world, b"")
+    before = await file.stat()
+
+    def call():
+        return getattr(file, how)(b"mine", if_version=before.version, once="editor:1")
+
+    assert await call() == await call()
+    await (await opened(world, file.cap)).write(0, b"M")
+    repeat = await call()
+    assert repeat.repeated
+    with pytest.raises(ConflictError):
+        await file.replace(b"mine again", if_version=repeat.version)
+
+
+@simulated()
+async def test_an_edit_that_does_not_fit_is_refused_alone(world):
+    file = await created(world, bytes(10))
+    await file.append(b"1", once="till:1")
+    await set_quota(world, 0)
+    results = await asyncio.gather(
+        file.write(0, b"a"),
+        file.append(b"1", once="till:1"),
+        file.write(1, b"b"),
+        file.append(bytes(2 * CHUNK_BYTES), once="till:2"),
+        file.write(1, b"c"),
+        file.append(bytes(2 * CHUNK_BYTES)),
+        return_exceptions=True,
+    )
+    told = [type(result) if isinstance(result, Exception) else result.repeated for result in results]
+    assert told == [False, True, False, RefusedError, False, RefusedError]
+    assert await file.read() == b"ac" + bytes(8) + b"1"
