@@ -134,9 +134,9 @@ class Drive:
                 file.data = file.data.replace(inside, bytes([inside[0] ^ 1]) + inside[1:])
             return
         for _ in range(100 if files else 0):
-            data = self.random.choice(files).data
+            data = (file := self.random.choice(files)).data
             at = self.random.randrange(len(data))
-            if data[at]:
+            if data[at] and file is not self.files.get("ballast"):
                 data[at] ^= 1 << self.random.randrange(8)
                 return
 

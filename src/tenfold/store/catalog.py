@@ -10,7 +10,7 @@ from functools import partial
 
 from tenfold.store import cells, frames
 from tenfold.store.frames import Frame, Label
-from tenfold.store.volume import READ_BYTES, Volume
+from tenfold.store.volume import READ_BYTES, Volume, unreadable
 
 CATALOG_NAME = re.compile(r"catalog-([0-9a-f]{12})-[ab]")
 SPARES = 1
@@ -45,6 +45,8 @@ class Catalog:
         """No frame that is needed has been lost, or has lost its label."""
         self.worn = False
         """A mirror is damaged, and a new generation would mend it."""
+        self.blocked = False
+        """A mirror ends in a bad sector, to which nothing can be appended. The next frame must begin a generation."""
 
     @property
     def size(self) -> int:
@@ -81,9 +83,16 @@ class Catalog:
         size, frame, mended = self._sizes[generation], None, False
         for offset in range(0, size, READ_BYTES):
             length, sector = min(READ_BYTES, size - offset), _sector(generation, offset)
-            found = list(cells.scan(await self._volume.read(first, offset, length), sector))
-            spare_data = await self._volume.read(second, offset, length) if None in found else b""
+            data, failed = await self._volume.try_read(first, offset, length)
+            found = list(cells.scan(data, sector))
+            spare_data, spare_failed = (
+                await self._volume.try_read(second, offset, length) if None in found else (b"", [])
+            )
             spares = list(cells.scan(spare_data, sector)) or found
+            for block in *failed, *spare_failed:
+                inside = slice((at := (block - offset) // cells.CELL_BYTES), at + cells.BLOCK_BYTES // cells.CELL_BYTES)
+                if (None, None) in zip(found[inside], spares[inside], strict=True):
+                    raise unreadable(first, second)
             for cell, spare in zip(found, spares, strict=True):
                 if sound := cell or spare:
                     if frame and frame.number != frames.number_of(sound):
@@ -98,7 +107,11 @@ class Catalog:
     async def _vouch(self, generation: int, label: Label, frame: Frame) -> None:
         """Write the last frame again: it may be in one mirror only, or only in the page cache. Drop what follows it."""
         volume, end = self._volume, self._sizes[generation]
+        start = label.offset - label.offset % cells.BLOCK_BYTES
         for name in _names(generation):
+            if (await volume.try_read(name, start, end - start))[1]:  # To write a part of a block, Linux reads it.
+                self.blocked = True
+                continue
             if volume.size(name) > end:
                 await volume.write(partial(volume.disk.truncate, name, end))
             if frame.whole:
@@ -112,7 +125,7 @@ class Catalog:
     def begin_generation(self) -> None:
         """The next frame must then have every meta value."""
         self._sizes[self.number + 1] = 0
-        self.copied, self.worn = b"", False
+        self.copied, self.worn, self.blocked = b"", False, False
 
     async def append(
         self, change: int, log_start: int, meta: dict[bytes, bytes | None], rows: list[tuple[bytes, bytes]]

@@ -4,6 +4,7 @@ Saves go on meanwhile, so a row may be newer than the point at which the log was
 and recovery skips what the row already has.
 """
 
+from collections.abc import Iterable
 from functools import partial
 
 import msgspec
@@ -15,6 +16,7 @@ from tenfold.store.files import EMPTY_STATE, FILE_BYTES, File
 from tenfold.store.heads import Row
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.manifest import MANIFEST_NAMES
+from tenfold.store.packs import Pack
 from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
 
@@ -45,6 +47,8 @@ async def checkpoint(parts: Parts, *, renew: bool = False) -> None:
         await packs.pace()
     for pack in [pack for pack in packs.unsynced if pack.live]:
         await packs.flush(pack, sync=True)
+    if not parts.volume.blocking:  # The log still has what went into a pack that is gone.
+        await parts.volume.write(partial(_check_packs, parts, [pack for pack in packs.all.values() if pack.written]))
     await log.reach(log_start - 1)  # Recovery takes a log without that frame for a damaged one.
     _copy_rows(parts, rows)
     await catalog.append(log.change, log_start, meta, list(rows.items()))
@@ -105,7 +109,13 @@ def _copy_rows(parts: Parts, rows: dict[bytes, bytes]) -> None:
                 break
 
 
-def check_names(parts: Parts) -> None:
+def _check_packs(parts: Parts, packs: list[Pack]) -> None:
+    names = set(parts.volume.disk.names())
+    parts.packs.check_kept(pack for pack in packs if pack.name not in names)
+
+
+def check_names(parts: Parts, packs: Iterable[Pack] = ()) -> None:
     """Writes to a deleted file succeed, and are gone with the process."""
+    parts.packs.check_kept(packs)
     if not all(map(parts.volume.size, (*MANIFEST_NAMES, *LOG_NAMES))):
         raise ForgottenError("files have been removed from the data folder")

@@ -1,15 +1,20 @@
 """Giving back space and memory: emptying largely dead packs, folding nodes into maps, and burying dead rows."""
 
 import itertools
+import logging
 import math
 from functools import partial
 
 from tenfold.store.checkpoint import LAST_INDEX
+from tenfold.store.errors import UnreadableError
 from tenfold.store.graves import Burial
 from tenfold.store.packs import LEAST_WASTE, MIN_PACK_BYTES, Pack
 from tenfold.store.parts import Parts
 from tenfold.store.regions import regions_of
 
+logger = logging.getLogger("tenfold.store")
+
+UNREADABLE_REST_S = 600.0
 MIN_DEAD_BYTES = 128 << 10
 FILLING_PARTS = 64
 """A pack that is still being filled is left alone while less than one such part of the store is dead in it."""
@@ -42,6 +47,7 @@ def choose(parts: Parts, *, idle: bool = False, busy: bool = False, cramped: boo
         if pack.dead > max(0 if cramped else MIN_DEAD_BYTES, pack.size * fraction)
         and (pack not in unripe or pack.dead > packs.size // FILLING_PARTS)
         and pack.number not in staging
+        and pack.rests_until <= parts.volume.now()
         and pack.logged_for <= parts.files.written
         and (pack.live or pack in packs.filling.values())
     ]
@@ -92,7 +98,12 @@ async def _empty(parts: Parts, batch: list[Pack]) -> None:
             await parts.packs.prefetch(pack)
     for index in users:
         for region in regions_of(parts.files.get(index)):
-            await parts.regions.move(index, region, victims)
+            try:
+                await parts.regions.move(index, region, victims)
+            except UnreadableError:
+                logger.warning("a share of file %s cannot be read, so its pack stays for now", index.hex()[:16])
+                for pack in batch:
+                    pack.rests_until = parts.volume.now() + UNREADABLE_REST_S
             await parts.regions.fold(index, region, only_if_due=True)
             parts.files.touch(parts.files.get(index))
             await parts.packs.pace()

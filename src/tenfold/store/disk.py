@@ -19,6 +19,7 @@ T = TypeVar("T")
 
 MAX_OPEN_FILES = 128
 MAX_THREADS = 1
+SPARE_INODES = 2
 MAX_PIECES = os.sysconf("SC_IOV_MAX")
 COPIED_PIECE_BYTES = 8 << 10
 """Pieces that are smaller on average are joined before they are written."""
@@ -49,7 +50,8 @@ class Disk(Protocol):
     def names(self) -> list[str]:
         """The files, sorted."""
 
-    def size(self, name: str) -> int: ...
+    def size(self, name: str) -> int:
+        """Raises PermissionError for a file that this process could not use."""
 
     def read(self, name: str, offset: int, length: int) -> bytes:
         """Short at the end of the file. A missing file raises FileNotFoundError."""
@@ -158,7 +160,10 @@ class FolderDisk:
         return sorted(os.listdir(self._folder))
 
     def size(self, name: str) -> int:
-        return os.stat(name, dir_fd=self._folder).st_size
+        found = os.stat(name, dir_fd=self._folder)
+        if found.st_uid != os.geteuid() or found.st_mode & 0o600 != 0o600:
+            self._descriptor(name)  # Better now than when a share is wanted.
+        return found.st_size
 
     def read(self, name: str, offset: int, length: int) -> bytes:
         descriptor = self._descriptor(name)
@@ -231,7 +236,8 @@ class FolderDisk:
 
     def free_bytes(self) -> int:
         space = os.fstatvfs(self._folder)
-        return space.f_bavail * space.f_frsize
+        # New data needs new packs. The last inodes are kept for what is already accepted, and for the catalog.
+        return 0 if space.f_files and space.f_favail < SPARE_INODES else space.f_bavail * space.f_frsize
 
     def random(self, length: int) -> bytes:
         return os.urandom(length)

@@ -20,6 +20,10 @@ class DamagedError(TenfoldError):
         """The chunks that this costs, as (first, count)."""
 
 
+class UnreadableError(Exception):
+    """Background work could not read what it would replace. That may pass, so it leaves the bytes where they are."""
+
+
 class DiskFullError(RefusedError):
     """The disk, or the part of it that the volunteer gave, is full. Nothing was changed."""
 

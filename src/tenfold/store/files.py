@@ -236,6 +236,11 @@ class Files:
         self._hold(file)
         return True
 
+    def touch_pinned(self) -> None:
+        """A short pin is not worth writing a row for, until the store is about to close."""
+        for file in self._pinned:
+            self.touch(file)
+
     @property
     def expiring(self) -> bool:
         return bool(self.superseded or self._pinned)

@@ -7,6 +7,7 @@ indexes, in order. Only a few numbers for each plot stay in memory. A row in mem
 A plot never changes. Adding graves writes a new one, and one checkpoint then records that and drops their rows.
 """
 
+import asyncio
 import bisect
 import re
 import struct
@@ -22,13 +23,14 @@ from tenfold.store import cells
 from tenfold.store.cells import CELL_BYTES, PAYLOAD_BYTES, Text
 from tenfold.store.errors import ForgottenError
 from tenfold.store.heads import summary_in
-from tenfold.store.volume import Volume
+from tenfold.store.volume import RETRY_S, Volume, unreadable
 
 PLOT = b"\0plot/"
 """Starts the meta key of a plot."""
 PLOT_NAME = re.compile(r"graves-([0-9a-f]{9})")
 PLOT_GRAVES = 1024
 SPARES = 8
+READ_TRIES = 60
 _ENTRY = struct.Struct(f"<{HASH_BYTES}s{SUMMARY_BYTES + 1}pII")
 """A storage index, its summary, and where its row starts and stops."""
 _LIST, _ROWS = range(2)
@@ -126,7 +128,7 @@ class Graves:
         where = plot.name, plot.offset(part) + skipped, cells.encoded_bytes(stop) - skipped
         text.take(volume.disk.read_cached(*where) or await volume.read(*where), tag)
         if not text.has(start, stop):
-            text.take(await volume.read(plot.name, plot.offset(part), cells.encoded_bytes(text.length, SPARES)), tag)
+            await self._read_whole(plot, part, text)
             if plot not in self.plots:
                 return b""
             if not text.mend():
@@ -135,6 +137,17 @@ class Graves:
                 raise volume.fail(ForgottenError(f"{plot.name} has rotted"))
             self.worn.add(plot)
         return text.data(start, stop)
+
+    async def _read_whole(self, plot: Plot, part: int, text: Text) -> None:
+        """A read error is waited out, and then stops the store. Only cells that were read can show rot."""
+        volume, length = self._volume, cells.encoded_bytes(text.length, SPARES)
+        for _ in range(READ_TRIES):
+            data, failed = await volume.try_read(plot.name, plot.offset(part), length)
+            text.take(data, 2 * plot.number + part)
+            if not failed or text.mend() or plot not in self.plots:
+                return
+            await asyncio.sleep(RETRY_S)
+        raise volume.fail(unreadable(plot.name))
 
     # ---- Writing ----
 

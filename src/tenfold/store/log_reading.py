@@ -2,6 +2,8 @@
 
 After each sync a mark with the next number is written. So a bad frame with a higher number anywhere beyond it was once
 whole and has rotted, whereas a bad frame with none was torn and was never acknowledged.
+
+The mirrors make up for one block that cannot be read. More could hide whole frames, so then nothing is concluded.
 """
 
 import zlib
@@ -12,7 +14,7 @@ from tenfold.store import cells, frames
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, round_up
 from tenfold.store.frames import Frame, Label
 from tenfold.store.log import LOG_NAMES, MIN_LOG_BYTES, NUMBERS, Log, end_of
-from tenfold.store.volume import READ_BYTES, Volume
+from tenfold.store.volume import READ_BYTES, Volume, unreadable
 
 Sector = tuple[int, int]
 """A file of the log, and an offset in it."""
@@ -31,7 +33,8 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
 
     If so, they are durable on return, and the log goes on after them.
     """
-    found, last, last_sectors = await _scan(volume, log, start)
+    contents, failed = await _read_files(volume, log)
+    found, last, last_sectors = _scan(contents, start)
     whole, torn = bool(found) and min(log.sizes) >= MIN_LOG_BYTES, bool(found) and not found[last].is_mark
     replayed, following = [], start
     for number in sorted(found):
@@ -42,14 +45,22 @@ async def read_log(volume: Volume, log: Log, start: int) -> tuple[list[Replayed]
         mirror_bytes = frame.mirror_bytes(label)
         end = (end_of if has_format else _format2_end)(label.offset, record_bytes, mirror_bytes)
         whole &= end + BLOCK_BYTES <= log.sizes[file]
-        records = await volume.read(LOG_NAMES[file], label.offset + (mirror_bytes if has_format else 0), record_bytes)
-        if number < last or (frame.whole and zlib.crc32(records) == checksum):
+        at = label.offset + (mirror_bytes if has_format else 0)
+        records = bytes(contents[file][at : at + record_bytes]).ljust(record_bytes, b"\0")
+        is_unread = bool(_within(failed, file, label.offset, at + record_bytes))
+        if number < last or is_unread or (frame.whole and zlib.crc32(records) == checksum):
             whole &= number == following
             replayed.append(Replayed(label, list(frame.items(label)), records, file, end))
             following, log.checkpoint = number + 1, checkpoint
     whole &= last <= following
+    if whole:  # The next frame would begin after the last, or at the start of a file.
+        spans = [(frame.file, frame.label.offset, frame.end + 2 * BLOCK_BYTES) for frame in replayed]
+        spans += [(file, 0, 2 * BLOCK_BYTES) for file in range(len(LOG_NAMES))]
+        failed = {block for span in spans for block in _within(failed, *span)}
+    if len(failed) > (1 if whole else 0):
+        raise unreadable(*sorted({LOG_NAMES[file] for file, _ in failed}))
     if whole:
-        await _write_again(volume, replayed)
+        await _write_again(volume, contents, replayed)
         if torn and last == following:
             await volume.write(partial(_erase, volume, last_sectors, following))
         files = (replayed[0].file, replayed[-1].file) if replayed else (0, 0)
@@ -63,30 +74,42 @@ def _format2_end(offset: int, record_bytes: int, mirror_bytes: int) -> int:
     return offset + round_up(length, BLOCK_BYTES)
 
 
-async def _scan(volume: Volume, log: Log, start: int) -> tuple[dict[int, Frame], int, list[Sector]]:
+def _within(blocks: set[Sector], file: int, start: int, stop: int) -> set[Sector]:
+    return {block for block in blocks if block[0] == file and start - BLOCK_BYTES < block[1] < stop}
+
+
+async def _read_files(volume: Volume, log: Log) -> tuple[list[bytearray], set[Sector]]:
+    """Once, so that all is judged by the same bytes. With the blocks that gave an error."""
+    contents, failed = [bytearray() for _ in LOG_NAMES], set[Sector]()
+    for file, name in enumerate(LOG_NAMES):
+        for offset in range(0, log.sizes[file], READ_BYTES):
+            data, blocks = await volume.try_read(name, offset, min(READ_BYTES, log.sizes[file] - offset))
+            contents[file] += data
+            failed.update((file, block) for block in blocks)
+    return contents, failed
+
+
+def _scan(contents: list[bytearray], start: int) -> tuple[dict[int, Frame], int, list[Sector]]:
     """What there is of each frame from just before `start`; the highest number; and where that one's cells lie."""
     found: dict[int, Frame] = {}
     last, sectors = 0, list[Sector]()
-    for file, name in enumerate(LOG_NAMES):
-        for offset in range(0, log.sizes[file], READ_BYTES):
-            data = await volume.read(name, offset, min(READ_BYTES, log.sizes[file] - offset))
-            for sector, cell in enumerate(cells.scan(data)):
-                if cell and start - 1 <= (number := frames.number_of(cell)) < start + NUMBERS:
-                    (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
-                    if number > last:
-                        last, sectors = number, []
-                    if number == last:
-                        sectors.append((file, offset + sector * CELL_BYTES))
+    for file, content in enumerate(contents):
+        for sector, cell in enumerate(cells.scan(bytes(content))):
+            if cell and start - 1 <= (number := frames.number_of(cell)) < start + NUMBERS:
+                (found.get(number) or found.setdefault(number, Frame(number))).add(cell)
+                if number > last:
+                    last, sectors = number, []
+                if number == last:
+                    sectors.append((file, sector * CELL_BYTES))
     return found, last, sectors
 
 
-async def _write_again(volume: Volume, replayed: list[Replayed]) -> None:
+async def _write_again(volume: Volume, contents: list[bytearray], replayed: list[Replayed]) -> None:
     """What was read may be in the page cache only, and after a failed sync a second one would not move it."""
     for frame in replayed:
-        name, offset = LOG_NAMES[frame.file], frame.label.offset
-        await volume.write(
-            partial(volume.disk.write, name, offset, await volume.read(name, offset, frame.end - offset))
-        )
+        offset = frame.label.offset - frame.label.offset % BLOCK_BYTES
+        data = bytes(contents[frame.file][offset : frame.end])
+        await volume.write(partial(volume.disk.write, LOG_NAMES[frame.file], offset, data))
     for name in LOG_NAMES:
         await volume.write(partial(volume.sync, name))
 

@@ -5,7 +5,7 @@ import zlib
 from functools import partial
 
 from tenfold.store.errors import StoreError
-from tenfold.store.volume import Volume
+from tenfold.store.volume import Volume, unreadable
 
 FORMAT = 4
 MANIFEST_NAMES = ("manifest-0", "manifest-1")
@@ -34,8 +34,10 @@ def unwrap(data: bytes) -> tuple[int, bytes] | None:
 
 async def read_manifests(volume: Volume) -> list[tuple[int, bytes]]:
     """The format and the body of each sound copy."""
-    copies = [unwrap(await volume.read(name, 0, volume.size(name))) for name in MANIFEST_NAMES]
-    sound = [copy for copy in copies if copy]
+    reads = {name: await volume.try_read(name, 0, volume.size(name)) for name in MANIFEST_NAMES}
+    sound = [copy for data, _ in reads.values() if (copy := unwrap(data))]
+    if not sound and (failed := [name for name, (_, blocks) in reads.items() if blocks]):
+        raise unreadable(*failed)
     for version, _ in sound:
         if version > FORMAT:
             raise StoreError(f"the data folder is in format {version}, which needs a newer release of Tenfold")

@@ -4,6 +4,7 @@ from collections import OrderedDict
 
 from tenfold.store import cells, trees
 from tenfold.store.cells import BLOCK_BYTES, CELL_BYTES, Text
+from tenfold.store.errors import UnreadableError
 from tenfold.store.packs import Packs
 from tenfold.store.trees import Map, Mapped, Rooted, Tree
 
@@ -45,12 +46,16 @@ class Maps:
             self._cache.move_to_end(map_.place)
         return found[0] if found else None
 
-    async def load(self, map_: Map) -> list[Rooted]:
+    async def load(self, map_: Map, *, to_replace: bool = False) -> list[Rooted]:
+        """Whoever is `to_replace` it hears of a read error, and does not take the map for lost."""
         if cached := self.cached(map_):
             return cached
         text, size = Text(map_.length), _stored_bytes(map_)
-        sound = text.take(await self._packs.read(map_.place, size), map_.place)
+        data, was_read = await self._packs.try_read(map_.place, size)
+        sound = text.take(data, map_.place)
         if not text.mend():
+            if to_replace and not was_read:
+                raise UnreadableError
             return []
         if sound * CELL_BYTES < size or not map_.spares:
             self.worn.add(map_.place)

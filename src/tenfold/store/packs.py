@@ -11,7 +11,8 @@ from functools import partial
 from operator import itemgetter
 
 from tenfold.store.arm import Urgency, urgency, working_for
-from tenfold.store.volume import JOB_BYTES, Volume
+from tenfold.store.errors import ForgottenError, UnreadableError
+from tenfold.store.volume import BAD_SECTOR, JOB_BYTES, Volume
 
 OFFSET_BITS = 28
 MIN_PACK_BYTES = 2 << 20
@@ -37,6 +38,15 @@ def name_of(number: int) -> str:
     return f"pack-{number:09x}"
 
 
+def _size_of(volume: Volume, number: int) -> int | None:
+    try:
+        return volume.size(name_of(number))
+    except OSError as error:
+        if error.errno in BAD_SECTOR:
+            return None
+        raise
+
+
 def joined(ranges: Iterable[Range], gap_bytes: int, most_bytes: int) -> list[Range]:
     """In order, with those that overlap made into one, and also near ones while that stays short enough."""
     spans: list[Range] = []
@@ -53,12 +63,30 @@ def joined(ranges: Iterable[Range], gap_bytes: int, most_bytes: int) -> list[Ran
 
 
 class Pack:
-    __slots__ = "counted", "ends", "live", "lock", "logged_for", "name", "number", "size", "synced", "tail", "written"
+    __slots__ = (
+        "counted",
+        "ends",
+        "is_unsized",
+        "live",
+        "lock",
+        "logged_for",
+        "name",
+        "number",
+        "rests_until",
+        "size",
+        "synced",
+        "tail",
+        "written",
+    )
 
-    def __init__(self, number: int, size: int) -> None:
+    def __init__(self, number: int, size: int | None) -> None:
         self.number = number
         self.name = name_of(number)
-        self.size = self.written = self.synced = size
+        self.is_unsized = size is None
+        """Its inode could not be read at the start. Reads still try it."""
+        self.size = self.written = self.synced = size = size or 0
+        self.rests_until = 0.0
+        """After a read error, the cleaner leaves it alone for a while."""
         self.live = 0
         """The bytes that rows use. Some are counted twice, or for a while after they have died."""
         self.counted = size
@@ -92,7 +120,7 @@ class Packs:
         self._volume = volume
         self._cached = volume.disk.read_cached
         numbers = [int(match[1], 16) for name in names if (match := PACK_NAME.fullmatch(name))]
-        self.all = {number: Pack(number, volume.size(name_of(number))) for number in numbers}
+        self.all = {number: Pack(number, _size_of(volume, number)) for number in numbers}
         # A full disk has too many packs to look at each for these.
         self.unused = dict.fromkeys(self.all.values())
         """Those with nothing live."""
@@ -194,6 +222,7 @@ class Packs:
                 self.unsynced.pop(pack, None)
 
     def _write(self, pack: Pack, data: list[bytes | memoryview], sync: bool, write_back: bool) -> None:
+        self.check_kept([pack])
         if data:
             self._volume.disk.write(pack.name, pack.written, *data)
         if sync:
@@ -202,6 +231,16 @@ class Packs:
                 self._volume.sync(None)
         elif write_back:
             self._volume.write_back(pack.name)
+
+    def check_kept(self, packs: Iterable[Pack]) -> None:
+        """From inside `Volume.write`. An open file that has been removed still takes writes, and gives reads."""
+        for pack in packs:
+            if (written := pack.written) and self._volume.size(pack.name) < written and pack.number in self.all:
+                raise ForgottenError(f"{pack.name} has been removed from the data folder, or cut short")
+
+    def has(self, place: int, length: int) -> bool:
+        pack = self.all.get(place >> OFFSET_BITS)
+        return bool(pack and (place & _OFFSET_MASK) + length <= pack.size)
 
     async def pace(self) -> None:
         """Call between the appends of a long job, to bound both its memory and its turns on the event loop."""
@@ -224,18 +263,28 @@ class Packs:
         return any(number not in self.all for number in numbers if number)
 
     async def read(self, place: int, length: int) -> bytes:
-        """Zeros for whatever is not there."""
+        """Zeros for whatever is not there, or cannot be read."""
+        return (await self.try_read(place, length))[0]
+
+    async def try_read(self, place: int, length: int) -> tuple[bytes, bool]:
+        """With whether all of it was there, and could be read."""
         pack = self.all.get(place >> OFFSET_BITS)
         if pack is None:
-            return bytes(length)
-        offset = place & _OFFSET_MASK
-        stored = max(0, min(length, pack.written - offset))
+            return bytes(length), False
+        offset, failed = place & _OFFSET_MASK, None
+        stored = length if pack.is_unsized else max(0, min(length, pack.written - offset))
         data = pack.read_tail(offset, offset + length) if stored < length else b""
         if stored:
-            data = (
-                self._cached(pack.name, offset, stored) or await self._volume.read(pack.name, offset, stored)
-            ) + data
-        return data.ljust(length, b"\0")
+            if not (start := self._cached(pack.name, offset, stored)):
+                start, failed = await self._volume.try_read(pack.name, offset, stored)
+            data = start + data
+        return data.ljust(length, b"\0"), len(data) == length and not failed
+
+    async def read_to_move(self, place: int, length: int) -> bytes:
+        data, is_whole = await self.try_read(place, length)
+        if not is_whole:
+            raise UnreadableError
+        return data
 
     async def read_all(self, ranges: list[Range]) -> list[memoryview]:
         """With one read for ranges that lie close together. Place 0 stands for zeros."""

@@ -3,6 +3,8 @@
 A crash loses nothing that was durable. Rot loses a file's state only if it hits both mirrors of one cell, and that file
 is then marked as lost. If something is gone and nothing says what, the store keeps every file but drops its meta
 values. That makes it *fresh*: it vouches for nothing.
+
+A read that fails shows none of that. If the mirrors cannot make up for it, the store does not open.
 """
 
 import logging
@@ -24,8 +26,10 @@ from tenfold.store.heads import decode_row
 from tenfold.store.log import LOG_NAMES
 from tenfold.store.log_reading import Replayed, read_log
 from tenfold.store.manifest import FORMAT, MANIFEST_NAMES, read_manifests, write_manifests
+from tenfold.store.packs import PACK_NAME
 from tenfold.store.parts import LOST, Parts, Saved
-from tenfold.store.volume import Volume
+from tenfold.store.shortfall import note_shortfall
+from tenfold.store.volume import Volume, unreadable
 
 logger = logging.getLogger("tenfold.store")
 
@@ -42,7 +46,9 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
         # An older one can be read as it is. Its release must not open it once anything has been added.
         if any(1 < version < FORMAT for version in formats):
             await write_manifests(volume)
-        parts = await _open(volume, capacity_bytes, new=not formats)
+        parts = await _open(
+            volume, capacity_bytes, new=not (formats or any(map(PACK_NAME.fullmatch, volume.disk.names())))
+        )
     if formats != [FORMAT] * len(MANIFEST_NAMES) or old_names:
         await write_manifests(volume)
     for name in old_names:
@@ -50,8 +56,9 @@ async def recover(volume: Volume, capacity_bytes: int | None) -> Parts:
     for pack in [pack for pack in parts.packs.unused if pack not in parts.packs.unsynced]:
         if pack not in parts.packs.filling.values() and not parts.files.uses(pack.number):
             await parts.packs.remove(pack)
-    if not formats:
-        await volume.fill_ballast(0)
+    await volume.drop_hollow_ballast()
+    if not (formats and volume.ballast_bytes):
+        await volume.fill_ballast(parts.packs.live_bytes)
     return parts
 
 
@@ -66,6 +73,8 @@ async def _migrate(volume: Volume, capacity_bytes: int | None, manifests: list[b
     parts.heads.arrange()
     await _begin(parts)
     await old.convert(parts)
+    if failed := sorted(volume.failed_names - set(MANIFEST_NAMES)):
+        raise unreadable(*failed)
     await checkpoint(parts)
     return parts
 
@@ -84,6 +93,7 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
     for frame in frames:
         _replay(parts, frame, finished, lost, gapped)
     parts.heads.arrange()
+    is_short, mend = await note_shortfall(parts), mend or catalog.blocked
     log.synced_change = log.change
     if not whole:
         if catalog.number or not new:
@@ -92,14 +102,17 @@ async def _open(volume: Volume, capacity_bytes: int | None, *, new: bool) -> Par
         for key in [key for key in parts.meta if not key.startswith(PLOT)] + [plot.key for plot in missing_plots]:
             parts.apply_meta(key, None)
         await _begin(parts)
-    elif lost:
-        logger.error("the state of %d files is lost; this server will not vouch for them until it has it", len(lost))
+    elif lost or is_short or mend:
+        if lost:
+            logger.error(
+                "the state of %d files is lost; this server will not vouch for them until it has it", len(lost)
+            )
         for index in lost:
             parts.apply_meta(LOST + index, b"1")
         await checkpoint(parts, renew=mend)
     elif not frames:
         await log.reach(log.finish_checkpoint(catalog.number))
-    while catalog.copied is not None and (lost or not whole):
+    while catalog.copied is not None and (lost or mend or not whole):
         await checkpoint(parts)
     return parts
 

@@ -8,6 +8,7 @@ import bisect
 from collections.abc import Callable
 
 from tenfold.store import trees
+from tenfold.store.errors import UnreadableError
 from tenfold.store.files import File, Files, Version
 from tenfold.store.maps import Loaded, Maps, beneath
 from tenfold.store.packs import OFFSET_BITS, Packs, joined
@@ -108,7 +109,7 @@ class Regions:
         loaded: Loaded = {}
         while True:
             for map_ in maps:
-                loaded[map_.place] = await self._maps.load(map_)
+                loaded[map_.place] = await self._maps.load(map_, to_replace=True)
             region = Region(self._files.get(index), number)
             if not (maps := [map_ for map_ in region.unfold(loaded) if wanted(map_)]):
                 return region
@@ -132,15 +133,26 @@ class Regions:
         is_loose = nodes > ROW_NODES or any(used < map_.chunks for map_, used in maps.items())
         if not (self._is_due(nodes, maps) or (is_loose and not only_if_due)):
             return nodes + 1 if is_loose else 0
-        region = await self._unfolded(index, number, lambda map_: True, list(maps))
+        try:
+            region = await self._unfolded(index, number, lambda map_: True, list(maps))
+        except UnreadableError:
+            return 0  # The nodes stay in the row, until the map can be read or repair has replaced its chunks.
         self._maps.worn -= {map_.place for map_ in maps}
         if trees.survey(region.trees, 0)[0] > ROW_NODES // 2:
             region.fold(self._maps)
         return 0
 
     async def move(self, index: bytes, number: int, victims: set[int]) -> None:
-        """Copy what a region has in these packs to the current one, in the order in which it lay."""
+        """Copy what a region has in these packs to the current one, in the order in which it lay.
 
+        Raises UnreadableError, and leaves it all where it is, if any of that cannot be read.
+        """
+        try:
+            await self._move(index, number, victims)
+        finally:
+            self.filled = set()
+
+    async def _move(self, index: bytes, number: int, victims: set[int]) -> None:
         def is_hit(map_: Map) -> bool:
             return not victims.isdisjoint(map_.used)
 
@@ -151,7 +163,7 @@ class Regions:
         ranges = [found for tip, level in blocks for found in tip.ranges(level) if found[0] >> OFFSET_BITS in victims]
         spans, starts, moved = joined(ranges, 0, JOB_BYTES), [], []
         for place, length in spans:
-            data = await packs.read(place, length)
+            data = await packs.read_to_move(place, length)
             starts.append(place)
             moved.append(packs.append(packs.current(moved=True), data))
             self.filled.add(moved[-1] >> OFFSET_BITS)
@@ -170,5 +182,4 @@ class Regions:
         if spans:
             region = await self._unfolded(index, number, is_hit, [])
             region.put(trees.with_tips(region.trees, shift), self.filled)
-            self.filled = set()
             self._files.touch(region.file)

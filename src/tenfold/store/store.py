@@ -242,12 +242,14 @@ class Store:
 
     async def sync_staged(self, extents: Iterable[Extent]) -> None:
         """A save that uses these can then go in the log. Otherwise it has to wait for a checkpoint."""
+        packs: dict[Pack, None] = {}
         for extent in extents:
-            pack = self._parts.packs.all.get(extent.pack)
+            if pack := self._parts.packs.all.get(extent.pack):
+                packs[pack] = None
             if pack and pack.synced < extent.end:
                 with suppress(DiskFullError):
                     await self._flush(pack, sync=True)
-        self._volume.write_now(check_names, self._parts)
+        self._volume.write_now(check_names, self._parts, packs)
         self._volume.check()
 
     async def _flush(self, pack: Pack, *, sync: bool) -> None:

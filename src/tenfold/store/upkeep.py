@@ -196,7 +196,10 @@ class Upkeep:
             size = parts.packs.size
             await cleaner.clean(parts, chosen, idle=True)
         while cleaner.has_too_many_nodes(self._parts) and self._parts.free_bytes:
+            loose_nodes = parts.heads.loose_nodes
             await cleaner.fold_oldest(self._parts)
+            if parts.heads.loose_nodes >= loose_nodes:  # Their maps cannot be read.
+                break
         while cleaner.has_rows_to_bury(self._parts) and not self._parts.wanted_bytes:
             if (reached := await cleaner.bury(self._parts, self._buried_to)) is None:
                 break
@@ -232,5 +235,6 @@ class Upkeep:
         self._hurry()
         if self._task:
             await asyncio.wait([self._task])
+        parts.files.touch_pinned()
         if not parts.volume.failure and (parts.dirty_since is not None or parts.files.dirty):
             await self._checkpoint()

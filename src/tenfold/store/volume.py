@@ -1,10 +1,12 @@
 """The disk as the event loop sees it.
 
 Nothing blocks. What cannot be read reads as zeros, lack of space is waited out, and any other failure is final.
+A read error may pass, and proves nothing of the bytes. Whoever would remove or overwrite them uses `try_read`.
 """
 
 import asyncio
 import errno
+import hashlib
 import logging
 import math
 from collections.abc import Callable, Coroutine
@@ -25,6 +27,7 @@ logger = logging.getLogger("tenfold.store")
 BALLAST = "ballast"
 MIN_BALLAST_BYTES = 128 << 10
 MAX_BALLAST_BYTES = 32 << 20
+BALLAST_STEP_BYTES = 8 << 10
 JOB_BYTES = 1 << 20
 """The most that background work moves in one turn at the arm: about as long as a seek takes."""
 READ_BYTES = 4 << 20
@@ -35,11 +38,19 @@ STEPS_PER_TURN = 4
 
 NO_SPACE = (errno.ENOSPC, errno.EDQUOT)
 _NO_DESCRIPTOR = (errno.EMFILE, errno.ENFILE)
-_BAD_SECTOR = (errno.EIO, errno.EBADMSG)
+BAD_SECTOR = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+"""The last two are how ext4 and XFS report a damaged inode."""
 
 
 def ballast_for(live_bytes: int) -> int:
     return min(max(MIN_BALLAST_BYTES, live_bytes // 16), MAX_BALLAST_BYTES)
+
+
+def unreadable(*names: str) -> StoreError:
+    return StoreError(
+        f"the disk fails to read {' and '.join(names)}. Nothing has been given up, so start the server again once it"
+        " works. If the error stays, run fsck, or copy the folder with ddrescue to go on with what is left"
+    )
 
 
 def _final(error: OSError, name: str) -> Exception:
@@ -59,6 +70,8 @@ class Volume:
         self._full_at = -math.inf
         self._full: DiskFullError | None = None
         self.failure: StoreError | None = None
+        self.failed_names: set[str] = set()
+        """The files that have given a read error."""
         self.ballast_bytes = self.size(BALLAST)
         self.owed_steps = 0
         """Background work that saves have caused since it last had a turn."""
@@ -160,6 +173,10 @@ class Volume:
 
     async def read(self, name: str, offset: int, length: int) -> bytes:
         """Always `length` bytes."""
+        return (await self.try_read(name, offset, length))[0]
+
+    async def try_read(self, name: str, offset: int, length: int) -> tuple[bytes, list[int]]:
+        """With the offsets of the blocks that gave an error."""
         while True:
             try:
                 return await self._run(lambda: partial(self._read, name, offset, length))
@@ -168,19 +185,21 @@ class Volume:
                     raise self.fail(StoreError(f"cannot read {name}: {error.strerror}")) from error
                 await asyncio.sleep(RETRY_S)
 
-    def _read(self, name: str, offset: int, length: int) -> bytes:
+    def _read(self, name: str, offset: int, length: int) -> tuple[bytes, list[int]]:
         try:
-            return self.disk.read(name, offset, length).ljust(length, b"\0")
+            return self.disk.read(name, offset, length).ljust(length, b"\0"), []
         except FileNotFoundError:
-            return bytes(length)
+            return bytes(length), []
         except OSError as error:
-            if error.errno not in _BAD_SECTOR:
+            if error.errno not in BAD_SECTOR:
                 raise
-        stop = offset + length
-        edges = [offset, *range(offset - offset % BLOCK_BYTES + BLOCK_BYTES, stop, BLOCK_BYTES), stop]
+        block, stop = offset - offset % BLOCK_BYTES, offset + length
+        edges = [offset, *range(block + BLOCK_BYTES, stop, BLOCK_BYTES), stop]
         if len(edges) == 2:
-            return bytes(length)
-        return b"".join([self._read(name, start, end - start) for start, end in pairwise(edges)])
+            self.failed_names.add(name)
+            return bytes(length), [block]
+        pieces = [self._read(name, start, end - start) for start, end in pairwise(edges)]
+        return b"".join([data for data, _ in pieces]), [block for _, failed in pieces for block in failed]
 
     def sync(self, name: str | None) -> None:
         """Sync a file, or the folder, from inside `write`."""
@@ -253,13 +272,14 @@ class Volume:
 
     async def write_latest(self, prepare: Callable[[], Callable[[], object]]) -> None:
         """The same, for work that is only decided once the arm is free."""
+        step_bytes = BALLAST_STEP_BYTES
         while True:
             try:
                 return await self._try_write(prepare)
             except DiskFullError as error:
                 if self.ballast_bytes and not isinstance(error, NoDescriptorsError):
-                    self.ballast_bytes = 0
-                    await self.try_write(partial(self.remove, BALLAST))
+                    await self._give_up_ballast(step_bytes)
+                    step_bytes *= 2
                 elif self.blocking or self.closing:
                     raise self.fail(StoreError(str(error))) from error
                 else:
@@ -276,9 +296,12 @@ class Volume:
             await self.write(partial(work, start))
 
     def remove(self, name: str) -> None:
-        """From inside `write`."""
-        with suppress(FileNotFoundError):
+        """From inside `write`. A file whose inode is damaged has to stay."""
+        try:
             self.disk.remove(name)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EBADMSG, errno.EUCLEAN):
+                raise
 
     async def _wait_for_room(self, error: DiskFullError) -> None:
         if self.loop.time() > self._full_at + 2 * RETRY_S:
@@ -295,8 +318,26 @@ class Volume:
         if full := self.full:
             raise type(full)(*full.args)
 
+    async def _give_up_ballast(self, size: int) -> None:
+        """Only as much as is needed, since whatever filled the disk takes the rest."""
+        self.ballast_bytes = left = max(0, self.ballast_bytes - size)
+        with suppress(DiskFullError):
+            await self.try_write(partial(self._cut_ballast, left))
+
+    def _cut_ballast(self, size: int) -> None:
+        if 0 < size < self.size(BALLAST):
+            self.disk.truncate(BALLAST, size)
+            self.sync(BALLAST)  # Some filesystems give the blocks out again only after that.
+        elif not size:
+            self.remove(BALLAST)
+
+    async def drop_hollow_ballast(self) -> None:
+        """Releases up to 0.4.0 wrote zeros, which hold no room on a disk that compresses."""
+        if self.ballast_bytes and not any(await self.read(BALLAST, 0, 16)) and self.disk.free_bytes() > 4 * JOB_BYTES:
+            await self._give_up_ballast(self.ballast_bytes)
+
     def _write_ballast(self, offset: int, stop: int) -> None:
-        self.disk.write(BALLAST, offset, bytes(min(JOB_BYTES, stop - offset)))
+        self.disk.write(BALLAST, offset, hashlib.shake_128(offset.to_bytes(8)).digest(min(JOB_BYTES, stop - offset)))
         self.write_back(BALLAST)
         if offset + JOB_BYTES >= stop:
             self.sync(BALLAST)
@@ -312,6 +353,5 @@ class Volume:
                     if self.ballast_bytes:
                         await self.try_write(partial(self._write_ballast, offset, wanted))
         elif held > 2 * wanted:
-            self.ballast_bytes = 0
-            await self.try_write(partial(self.remove, BALLAST))
+            await self._give_up_ballast(held)
             await self.fill_ballast(live_bytes)
