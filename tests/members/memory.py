@@ -16,8 +16,19 @@ from tenfold.client.read.snapshot import Stat
 from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, UnavailableError
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
-from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.chunks import CHUNK_BYTES, chunk_count
+from tenfold.format.deed import PASS_BYTES, Pass, Role
 from tenfold.format.sections import Tag
+from tenfold.protocol.file.accounting import file_bytes
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
+
+
+def pass_of(member):
+    return Pass.parse((bytes([Role.MEMBER]) + member.encode().ljust(32)).ljust(PASS_BYTES, b"\0"))
+
+
+def charge(data):
+    return 0 if data is None else chunk_count(len(data)) * CHUNK_BYTES + file_bytes(FILE_OVERHEAD_BYTES)
 
 
 class Content:
@@ -58,6 +69,11 @@ class World:
         self.pointers = {}
         """By index, the section that makes a file a pointer."""
         self.now_s = 10**9
+        self.owners, self.quotas = {}, {}
+        """By index, the member who is charged; and by member, how many bytes they may store."""
+
+    def used_bytes(self, member):
+        return sum(charge(self.versions[index][0]) for index in self.stored if self.owners[index] == member)
 
     async def now_us(self, index):
         return self.now_s * 10**6
@@ -90,7 +106,9 @@ class MemoryFile:
 
         leads_to, index = self.grid.world.pointers.get(self.cap.index, b""), self.cap.index
         data, version = self._state()
-        return SimpleNamespace(index=index, version=version, size=len(data), section=section, modified_us=0)
+        header = SimpleNamespace(index=index, version=version, size=len(data), section=section, modified_us=0)
+        header.chunks, header.deed = chunk_count(len(data)), pass_of(self.grid.world.owners[index]).raw
+        return header
 
     def _followed(self):
         if self.cap.index not in self.grid.world.pointers:
@@ -105,6 +123,7 @@ class MemoryFile:
         return content
 
     async def _save(self, data):
+        self.grid.world.owners.setdefault(self.cap.index, self.grid.member)
         self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1
         with suppress(NotFoundError):
             self._state()
@@ -159,6 +178,9 @@ class MemoryFile:
     async def update(self, function):
         await self._save(function(await self.read()))
 
+    async def replace(self, data, progress=None):
+        await self.update(lambda _: data)
+
     async def create(self, data, progress, *, new_key, shared=False, sections=None):
         await self.grid.turn()
         if self.cap.index in self._versions:
@@ -184,21 +206,26 @@ class MemoryFile:
 class MemoryGrid:
     """One session. After `steps` halves of an operation it is cut off, for `outage` more of them."""
 
-    def __init__(self, world, steps=math.inf, outage=math.inf, secret=b"", ahead_s=0):
+    def __init__(self, world, steps=math.inf, outage=math.inf, secret=b"", ahead_s=0, member="ann"):
         self.world, self.steps, self.outage = world, steps, outage
         host = SimpleNamespace(random=world.random, wall_us=lambda: (world.now_s + ahead_s) * 10**6)
         self.peers, self.servers_clock = SimpleNamespace(host=host), world
+        self.member, self.peers.identity = member, SimpleNamespace(admission=pass_of(member))
         self.chores, self.guesses = Chores(), Guesses()
         self._files = {}
         self.aliases = Aliases(self, b"secret")
         self.secret = secret
         self.trash = MemberTrash(self)
+        self.awake = None
+        """If this is an event, the session sleeps until it is set, instead of being cut off."""
 
     async def turn(self, *, saved=False):
         for _ in range(self.world.random.choice([0, 1, 2, 8])):
             await asyncio.sleep(0)
         self.steps -= 1
-        if -self.outage <= self.steps < 0:
+        if self.awake and self.steps < 0:
+            await self.awake.wait()
+        elif -self.outage <= self.steps < 0:
             raise (OutcomeUnknownError if saved else UnavailableError)("cut off")
 
     def file(self, cap):

@@ -91,8 +91,8 @@ async def test_round_trips(world):
         "create with a time": 3,
         "rename": 1,
         "remove for good": 3,
-        "move": 8,
-        "remove": 1,
+        "move": 10,
+        "remove": 4,
     }
 
 

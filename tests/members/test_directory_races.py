@@ -183,7 +183,6 @@ async def test_racing_moves_lose_nothing(commands):
     "commands",
     [
         ["mv-f a/a.txt b/b.txt", "mv a/a.txt c/x"],
-        ["mv a/a.txt b/x", "rm a/a.txt"],
         ["ln a/a.txt b/x", "rm a/a.txt"],
         ["touch e/x", "rm e"],
         ["put e/x", "rm e"],
@@ -209,6 +208,22 @@ async def test_racing_commands_end_as_if_those_that_succeeded_had_taken_turns(co
         outcomes.add(str(await tree.names()))
         await tree.assert_all_can_be_freed()
     assert len(outcomes) > 1
+
+
+async def test_a_move_that_races_with_a_removal_takes_turns_or_keeps_its_new_name():
+    """Once there are two names, whoever removes the old one may be relying on the new one."""
+    outcomes = set()
+    for seed in range(SEEDS):
+        tree = await Tree.make(seed)
+        rest = {name: what for name, what in (await tree.names()).items() if name != "a/a.txt"}
+        runs = [tree.run(command, tree.world.random.randrange(50)) for command in ("mv a/a.txt b/x", "rm a/a.txt")]
+        (moving, _), (removing, _) = await asyncio.gather(*runs)
+        assert not isinstance(removing, OutcomeUnknownError) and bool(moving) != bool(removing)
+        has_moved = not moving or isinstance(moving, OutcomeUnknownError)
+        assert await tree.names() == rest | ({"b/x": b"a"} if has_moved else {})
+        outcomes.add(has_moved)
+        await tree.assert_all_can_be_freed()
+    assert outcomes == {False, True}
 
 
 async def test_a_finished_move_leaves_a_sole_name_and_no_register():

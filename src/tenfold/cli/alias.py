@@ -47,8 +47,8 @@ async def _add(grid: Grid, arguments: argparse.Namespace) -> None:
 
 async def _remove(grid: Grid, arguments: argparse.Namespace) -> None:
     # The cap is out before the alias goes, in case the alias was its only copy.
-    print(await grid.aliases.get(arguments.name), flush=True)
-    await grid.aliases.remove(arguments.name)
+    print(cap := await grid.aliases.get(arguments.name), flush=True)
+    await grid.aliases.remove(arguments.name, seen=cap)
 
 
 async def _list(grid: Grid, arguments: argparse.Namespace) -> None:

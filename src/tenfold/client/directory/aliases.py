@@ -9,11 +9,11 @@ from typing import TypeVar
 
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, preparing
+from tenfold.client.directory.errors import BeingUnsharedError, EntryExistsError, NoSuchEntryError, preparing
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
-from tenfold.errors import BadInputError, BygoneError, NotFoundError
+from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -55,19 +55,25 @@ class Aliases:
         """Never replaces another cap, of which the alias may be the only copy."""
         name = clean_alias(name)
 
-        def add(old: Entry | None) -> Entry:
-            if old and old.cap != cap:
+        async def add(rows: Rows) -> None:
+            if not (old := await rows.get(name)):
+                await rows.set(name, Entry.for_cap(name, cap))
+            elif old.cap != cap:
                 raise _taken(name)
-            return Entry.for_cap(name, cap)
 
-        await self._changing(lambda: self.directory.edit(lambda rows: rows.swap(name, add)))
+        await self._changing(lambda: self.directory.edit(add))
 
-    async def remove(self, name: str) -> Cap:
-        """Forgets the name, not the file, and returns its cap."""
+    async def remove(self, name: str, *, seen: Cap | None = None) -> Cap:
+        """Forgets the name, not the file, and returns its cap. With `seen`, only if that is still its cap."""
         name = clean_alias(name)
 
         async def remove(rows: Rows) -> Cap:
-            cap = _cap_of(await rows.get(name), name)
+            entry = await rows.get(name)
+            cap = _cap_of(entry, name)
+            if entry and entry.next_cap:  # Nothing else has the fresh key.
+                raise BeingUnsharedError(name)
+            if seen and cap != seen:
+                raise ConflictError(f"the alias {name!r} was changed meanwhile, so it stays")
             await rows.set(name, None)
             return cap
 

@@ -1,8 +1,8 @@
 """Which name a program has moved a file away from.
 
 vim saves `note` by moving it aside, making a new `note`, and removing the old one. When one program does both the
-move and the removal, and its session has given the name to another file, that file has replaced the old one. Otherwise,
-as with `mv` and a later `rm`, the removal is only that: nobody expects it to share another file.
+move and the removal within the time that a save takes, and its session has given the name to another file, that file
+has replaced the old one. Otherwise, as with `mv` and a later `rm`, the removal is only that.
 """
 
 from collections import OrderedDict
@@ -13,6 +13,10 @@ from tenfold.client.directory.names import fold
 from tenfold.format.caps import Cap
 
 _REMEMBERED = 64
+SAVE_US = 10 * 10**6
+LONGEST_SAVE_US = 300 * 10**6
+_US_PER_BYTE = 10
+"""The new file is given the time that it takes on a line of just under 1 Mbit/s."""
 
 Place = tuple[Hashable, Cap | None, Cap]
 """A program, a file, and the directory in which it was moved."""
@@ -21,8 +25,12 @@ Place = tuple[Hashable, Cap | None, Cap]
 @dataclass
 class Aside:
     name: str
+    moved_us: int
     heir: Cap | None = None
     """The file that this session last gave that name."""
+
+    def is_within_a_save(self, now_us: int, heir_bytes: int) -> bool:
+        return 0 <= now_us - self.moved_us <= min(SAVE_US + heir_bytes * _US_PER_BYTE, LONGEST_SAVE_US)
 
 
 class Asides:
@@ -32,9 +40,9 @@ class Asides:
     def get(self, place: Place) -> Aside | None:
         return self._asides.get(place)
 
-    def note_move(self, place: Place, name: str) -> None:
+    def note_move(self, place: Place, name: str, now_us: int) -> None:
         self._asides.pop(place, None)
-        self._asides[place] = Aside(fold(name))
+        self._asides[place] = Aside(fold(name), now_us)
         if len(self._asides) > _REMEMBERED:
             self._asides.popitem(last=False)
 

@@ -23,6 +23,7 @@ from tenfold.client.directory.errors import (
     finishing,
     preparing,
 )
+from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.pointers import hand_over, lasting_cap
@@ -32,9 +33,10 @@ from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing, trash_cap
-from tenfold.client.directory.upkeep import Upkeep
+from tenfold.client.directory.upkeep import Upkeep, drop_unmade
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
+from tenfold.client.write.draft import Draft
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
@@ -51,11 +53,17 @@ class Upload(NamedTuple):
     mtime_ns: int | None = None
     digest: bytes = b""
     progress: Progress | None = None
+    keep_cap: bool = False
+    """The caps of a file that it replaces go on to show it."""
 
 
 class _FoundDirectory(Exception):
     def __init__(self, entry: Entry) -> None:
         self.entry = entry
+
+
+class _Made(Exception):
+    pass
 
 
 class Directory(Upkeep):
@@ -68,7 +76,7 @@ class Directory(Upkeep):
 
     async def add(self, entry: Entry, *, replace: bool = False, wait: bool = False) -> None:
         freeing: list[Chore] = []
-        await self.edit(partial(_put, entry, replace), freeing=freeing)
+        await self.edit(partial(_put, entry, replace=replace), freeing=freeing)
         await _ended(freeing, wait)
 
     async def add_empty(self, name: str, kind: Kind = Kind.FILE, mode: int | None = None) -> Entry:
@@ -77,11 +85,18 @@ class Directory(Upkeep):
         return await (self.make(entry) if kind is Kind.DIRECTORY else self._add_new(entry))
 
     async def make(self, entry: Entry) -> Entry:
-        """Adds an entry that has a fresh key, and makes its file, empty."""
+        """Adds an entry that has a fresh key, and makes its file, empty.
 
-        async def take_back(rows: Rows) -> None:
-            if (now := await rows.get(entry.name)) and now.cap == entry.cap:
-                await rows.remove(now)
+        Others see the name at once, and may make the file and use it. So a failure takes back only a file that nobody
+        has made, and otherwise is none.
+        """
+
+        async def unless_made(draft: Draft) -> None:
+            if draft.snapshot:
+                raise _Made
+
+        def giving_up(now: Entry | None) -> Entry | None:
+            return now.but(until_s=1) if now and now.cap == entry.cap and now.state is State.NEW else now
 
         await self._add_new(entry)
         try:
@@ -90,9 +105,12 @@ class Directory(Upkeep):
         except NotFoundError:
             pass  # Someone has removed it already.
         except TenfoldError:
-            with finishing(f"{entry.name!r} could not be made yet, but may have its name"):
-                await self.edit(take_back)
-            raise
+            with suppress(_Made):
+                with finishing(f"{entry.name!r} could not be made yet, but may have its name"):
+                    await self.edit(lambda rows: rows.swap(entry.name, giving_up))
+                    await self.session.file(entry.write_cap).delete(missing_ok=True, itself=True, before=unless_made)
+                    await self.edit(partial(drop_unmade, entry))
+                raise
         return entry
 
     async def create(
@@ -134,12 +152,14 @@ class Directory(Upkeep):
             return entry if upload.mtime_ns is None else entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
 
         async def name_them(rows: Rows) -> None:
-            for arrival, outcome in zip(arrivals, outcomes, strict=True):
+            named.clear()
+            for upload, arrival, outcome in zip(uploads, arrivals, outcomes, strict=True):
                 if isinstance(outcome, Entry):
                     await rows.receive(arrival)
-                    await _put(outcome, replace, rows)
+                    named.append(await _put(outcome, rows, replace=replace, keep_cap=upload.keep_cap))
 
         freeing: list[Chore] = []
+        named: list[Entry] = []
         entries = [self.new_entry(upload.name, Kind.FILE, upload.mode) for upload in uploads]
         for upload in uploads:
             check_time(upload.mtime_ns or 0)
@@ -147,6 +167,8 @@ class Directory(Upkeep):
             outcomes = await each(zip(uploads, arrivals, strict=True), send, len(uploads))
             if any(isinstance(outcome, Entry) for outcome in outcomes):
                 await self.edit(name_them, freeing=freeing)
+        for entry in named:
+            await moving.await_pointers(self, entry)
         await _ended(freeing, wait)
         return outcomes
 
@@ -232,7 +254,8 @@ class Directory(Upkeep):
             if target.cap != self.cap:
                 return await moving.Move(self, name, target, new_name).run(terms, trail, freeing)
             moved = await self.edit(lambda rows: moving.move_within(rows, name, new_name, terms), freeing=freeing)
-            self._chores.asides.note_move((program, moved.entry.cap, self.cap), name)
+            if moved.entry.kind is Kind.FILE:
+                self._chores.asides.note_move((program, moved.entry.cap, self.cap), name, self._now_ns() // 1000)
             await moving.await_pointers(self, moved.entry)
             return moved
 
@@ -275,24 +298,23 @@ class Directory(Upkeep):
         """Removes the name, if it still leads to what was `seen`. A directory with another name is never entered.
 
         It goes to the trash, unless the removal is `final` or it has lived only moments.
-        If the `program` had moved the file aside, its caps go to the file that has been given its former name.
+        If the `program` has just moved the file aside, its caps go to the file that has been given its former name.
         """
 
         async def unlink(rows: Rows, *, any_kind: bool) -> tuple[Entry, Entry | None]:
             entry = await rows.found(name, seen)
             if entry.kind is Kind.DIRECTORY and not any_kind:
                 raise _FoundDirectory(entry)
+            if entry.state is State.CLOSING and not final:
+                await moving.stop_closing(self.session, entry)
             await rows.set(entry.name, None)
             rest: Entry | None = entry
-            aside = self._chores.asides.get((program, entry.cap, self.cap))
-            heir = await rows.get(aside.name) if aside and aside.heir else None
-            if aside and heir and heir.cap == aside.heir:
-                heir, entry, rest = await hand_over(rows, entry, heir)
+            heir, ends = None if final else await self._heir_of(rows, entry, program), final
+            if heir:
+                heir, entry, rest, ends = await hand_over(rows, entry, heir)
                 await rows.set(heir.name, heir := heir.but(mover=0) if heir.turning else heir)
-            else:
-                heir = None
-            if not (final or heir) and await self._is_worth_keeping(entry):
-                await rows.trash(entry)
+            if rest and not ends and await self._is_worth_keeping(entry):
+                await rows.trash(entry if rest is entry else entry.without_caps())
             elif rest:
                 await rows.discard(rest, hold=entry.kind is Kind.FILE and in_use(rest))
             return entry, heir
@@ -303,6 +325,8 @@ class Directory(Upkeep):
         try:
             if seen and seen.kind is Kind.DIRECTORY and not whole:
                 raise _FoundDirectory(seen)
+            if whole and (tree := seen or await self.get(name)):
+                await doubt_names_under(self.session, tree)
             removed, heir = await self.edit(partial(unlink, any_kind=whole), freeing=freeing)
             if heir:
                 await moving.await_pointers(self, heir)
@@ -336,6 +360,18 @@ class Directory(Upkeep):
     async def has_other_names(self, entry: Entry) -> bool:
         """Whether the entry's file would outlive it. Nothing may be removed from such a directory through this name."""
         return await has_other_names(self.session, entry)
+
+    async def _heir_of(self, rows: Rows, entry: Entry, program: Hashable) -> Entry | None:
+        """The file that has taken this one's place, if its removal ends a save. See `asides.py`."""
+        aside, now_us = self._chores.asides.get((program, entry.cap, self.cap)), self._now_ns() // 1000
+        heir = await rows.get(aside.name) if aside and aside.heir else None
+        if aside and aside.heir and heir and heir.cap == aside.heir:
+            with suppress(NotFoundError):
+                if aside.is_within_a_save(now_us, 0):
+                    return heir
+                if aside.is_within_a_save(now_us, (await self.session.file(aside.heir).stat()).size):
+                    return heir
+        return None
 
     async def _is_worth_keeping(self, entry: Entry) -> bool:
         """A directory may hold older things, however young it is."""
@@ -384,13 +420,13 @@ class Directory(Upkeep):
         if not final and self._chores.births.is_recent(entry, now_us):
             with preparing():
                 final = await presence(self.session.file(trash_cap(entry.write_cap))) is Presence.ABSENT
-        closed = closing(entry, now_us, final=final)
 
-        async def mark(rows: Rows) -> None:
+        async def mark(rows: Rows) -> Entry:
             now = await rows.found(entry.name, entry)
-            if now.register != entry.register:
+            if now.register not in (entry.register, 0):  # The move that brought it here may have dropped its register.
                 raise ConflictError(f"{entry.name!r} was moved or linked by someone else meanwhile")
             await rows.set(now.name, closing(now, now_us, final=final))
+            return now.but(state=State.NAMED, until_s=0)
 
         async def finish(rows: Rows) -> None:
             """A session of 0.3.0 may have dropped the entry already, knowing nothing of its trash."""
@@ -400,7 +436,8 @@ class Directory(Upkeep):
             await rows.keep_trash_of(closed)
 
         with preparing():
-            await self.edit(mark)
+            entry = await self.edit(mark)
+        closed = closing(entry, now_us, final=final)
         try:
             # A move counts its name and then looks for the mark, so one of the two sees the other.
             if entry.register and await self.has_other_names(entry):
@@ -446,11 +483,14 @@ class Directory(Upkeep):
         return self.session.peers.host.wall_us() * 1000
 
 
-async def _put(entry: Entry, replace: bool, rows: Rows) -> None:
-    if displaced := await rows.put(entry, replace=replace):
-        await rows.discard(displaced)
-    else:
+async def _put(entry: Entry, rows: Rows, *, replace: bool, keep_cap: bool = False) -> Entry:
+    """Gives a new entry its name, and discards what had it. Returns the entry as it is then."""
+    (entry, displaced), rest = await moving.take_name(rows, entry, Terms(replace, keep_cap, _unused))
+    if rest:
+        await rows.discard(rest)
+    if not displaced:
         rows.session.chores.births.note(entry, rows.session.peers.host.wall_us())
+    return entry
 
 
 async def _ended(chores: list[Chore], wait: bool) -> list[TenfoldError | None]:

@@ -4,7 +4,7 @@ import errno as codes
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from tenfold.errors import BadInputError, OutcomeUnknownError, TenfoldError, UnavailableError
+from tenfold.errors import BadInputError, ConflictError, OutcomeUnknownError, TenfoldError, UnavailableError
 
 
 class PathError(BadInputError, OSError):
@@ -38,6 +38,11 @@ class IntoItselfError(PathError):
 
 class NameTooLongError(PathError):
     errno = codes.ENAMETOOLONG
+
+
+class BeingUnsharedError(ConflictError):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
 
 
 class MalformedDirectoryError(TenfoldError):

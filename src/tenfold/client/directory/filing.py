@@ -15,7 +15,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, TenfoldError
 from tenfold.format.caps import WriteCap
 
 ROWS_AT_ONCE = 256
@@ -60,4 +60,23 @@ def dropped(row: Entry | None) -> Entry | None:
 async def _unless_spare(session: Session, row: Entry) -> Entry | None:
     """A file that has another name has not been lost. One from an unfinished move may yet be taken back, though."""
     needed = row.mover or row.pointers or (row.kind is Kind.DIRECTORY and row.owned)
-    return None if row.register and not needed and await Register(session, row).remove_unless_last() else row
+    if row.register and needed:
+        await Register(session, row).doubt()
+    return None if row.register and not needed and await Register(session, row).remove_if_spare() else row
+
+
+async def doubt_names_under(session: Session, top: Entry) -> None:
+    """For a tree that is about to go to the trash. A hard link in it must not make a name that is in use spare."""
+
+    async def visit(entry: Entry) -> list[Entry]:
+        with suppress(TenfoldError):  # What is out of reach must not keep the tree from being removed.
+            if entry.register:
+                await Register(session, entry).doubt()
+            if entry.kind is Kind.DIRECTORY:
+                return (await Table(session, entry.write_cap).listing()).entries
+        return []
+
+    level, entered = [top], set[Entry]()
+    while level := [one for one in level if one.counted and one not in entered]:
+        entered.update(level)
+        level = [one for below in await each(level, visit) for one in below if one.register or one.kind is top.kind]

@@ -1,14 +1,19 @@
 """Giving a file a further name, and moving it from one directory to another, which is that and a removal.
 
-No save spans two files, so a move is five:
+No save spans two files, so a move is six:
 
 1. Stamp the source with a fresh token, and give it a register (see `register.py`).
 2. Add a hidden row at the destination, so that whoever finds it abandoned takes the token out again.
 3. Count the token in the register.
-4. Turn the hidden row into the new name.
-5. Remove the source, but only if it still has the stamp. If not, someone else got in first: undo step 4.
+4. Save the source's directory, if the source still has the stamp. Whoever removes it later sees the token.
+5. Turn the hidden row into the new name.
+6. Remove the source, if it still has the stamp and the new name is still there. If it has lost the stamp, someone else
+   got in first: undo step 5. If either name is gone, the other stays.
 
-The file has a name at every moment. If the move is cut off after step 4 it has two, and both are counted.
+The file has a name at every moment. If the move is cut off after step 5 it has two, and both are counted. A name that
+step 6 drops never frees the file: if it turns out to have been the last, it goes to the trash.
+
+Only one entry ever lists a pointer, so the new name gets those of the old one after step 6.
 
 A directory must not end up under itself, which is ruled out before step 3 (see `nesting.py`). Its move also clears the
 stamps on the path to its destination, so that path still leads there afterwards, even if it goes through links.
@@ -24,11 +29,11 @@ from typing import NamedTuple
 from tenfold.client.directory import nesting
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import IntoItselfError, NoSuchEntryError, finishing, preparing
-from tenfold.client.directory.pointers import hand_over
+from tenfold.client.directory.errors import BeingUnsharedError, IntoItselfError, NoSuchEntryError, finishing, preparing
+from tenfold.client.directory.pointers import bring_along, hand_over
 from tenfold.client.directory.register import FIRST, Register
 from tenfold.client.directory.rows import Arrival, Rows
-from tenfold.client.directory.session import new_token
+from tenfold.client.directory.session import Session, new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.upkeep import Upkeep
 from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
@@ -61,7 +66,7 @@ class Moved(NamedTuple):
 async def move_within(rows: Rows, name: str, new_name: str, terms: Terms) -> Moved:
     entry = await rows.found(name)
     await rows.set(name, None)
-    moved, rest = await _take_name(rows, entry.but(name=new_name, mover=0), terms)
+    moved, rest = await take_name(rows, entry.but(name=new_name, mover=0), terms)
     if rest:
         await rows.discard(rest, hold=terms.in_use(rest))
     return moved
@@ -74,7 +79,7 @@ async def await_pointers(directory: Upkeep, entry: Entry) -> None:
             raise error
 
 
-async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
+async def take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Entry | None]:
     """Also returns what the same edit must discard."""
     old = await rows.check(entry, replace=terms.replace)
     linked = old and old.kind is Kind.FILE and old.counted and entry.counted and old.names_same(entry)
@@ -83,7 +88,7 @@ async def _take_name(rows: Rows, entry: Entry, terms: Terms) -> tuple[Moved, Ent
     if not (old and entry.counted and (terms.keep_cap or old.names_same(entry))):
         old = await rows.put(entry, replace=terms.replace)
         return Moved(entry, old), old
-    heir, displaced, rest = await hand_over(rows, old, entry.but(name=old.name))
+    heir, displaced, rest, _ = await hand_over(rows, old, entry.but(name=old.name))
     await rows.set(heir.name, heir)
     return Moved(heir, displaced), rest
 
@@ -103,7 +108,8 @@ async def link(source: Upkeep, name: str, destination: Upkeep, new_name: str) ->
             raise NoSuchEntryError(f"{name!r} does not exist")
         await rows.set(now.name, now.but(mover=0) if now.mover == token else now)
 
-    async with _unstamping(source, stamped), _counted(source, stamped, destination, entry, replace=False) as arrival:
+    counted = _counted(source, stamped, destination, entry, replace=False)
+    async with _unstamping(source, stamped), counted as (arrival, _):
         with preparing():
             await source.edit(confirm)
         await destination.edit(add)
@@ -130,38 +136,49 @@ class Move:
     async def run(self, terms: Terms, trail: Trail | None, freeing: list[Chore]) -> Moved:
         source, destination = self._source, self._destination
         stamped, token = await _stamp(source, self._name)
-        entry = stamped.but(name=self._new_name, token=token if stamped.cap else stamped.token)
+        entry = stamped.without_caps().but(name=self._new_name, token=token if stamped.cap else stamped.token)
+
+        async def confirm(rows: Rows) -> None:
+            now = await rows.found(self._name, stamped)
+            if (now.mover, now.register) != (token, stamped.register):
+                raise self._rival()
 
         async def add(rows: Rows) -> tuple[Moved, Entry | None]:
             await _receive(rows, arrival)
-            moved, rest = await _take_name(rows, entry, terms)
+            moved, rest = await take_name(rows, entry, terms)
             if not (rest and rest.counted):
                 return moved, None
             # It is expected back if the move has to be undone.
             return moved, await rows.hide(rest, State.HELD if terms.in_use(rest) else State.EXPECTED)
 
-        async def leave(rows: Rows) -> bool:
+        async def leave(rows: Rows) -> Entry | None:
+            """Returns what is left of the old name, unless that stays."""
             old = await rows.get(self._name)
-            if not (old and old.mover == token):
-                return False
-            await rows.set(old.name, None)
-            if old.counted:  # A directory's row keeps the stamp, which says that it has a name outside itself.
-                row = old.without_caps().hide(f"{token:016x}"[-8:], State.DISCARDED, 0)
-                await rows.renew(row.but(mover=token) if row.kind is Kind.DIRECTORY else row)
-            return True
+            if old and old.mover == token and _is_name_of(await _look(destination, self._new_name), stamped):
+                return await _drop(rows, old.but(turning=False), destination, self._new_name)
+            return None
 
         async with _unstamping(source, stamped):
-            if entry.kind is Kind.DIRECTORY and trail:
-                with preparing():
+            with preparing():
+                if stamped.turning and (error := await asyncio.shield(source.point(stamped))):
+                    raise error
+                if entry.kind is Kind.DIRECTORY and trail:
                     await _clear_the_way(trail, destination, stamped)
-            async with _counted(source, stamped, destination, entry, replace=terms.replace) as arrival:
+            async with _counted(source, stamped, destination, entry, replace=terms.replace) as (arrival, rivals):
+                if arrival:
+                    with preparing():
+                        await source.edit(confirm)
                 moved, held = await destination.edit(add)
         leaving: list[Chore] = []
         try:
             with finishing(f"{self._name!r} has its new name, but may still have the old one too"):
+                if rivals:  # They undo their moves only if they know of this name.
+                    await Register(destination.session, entry).confirm()
                 left = await source.edit(leave, freeing=leaving)
-                undone = not left and await destination.edit(lambda rows: _undo(rows, moved, held))
+                undone = not left and await destination.edit(partial(self._undo, stamped, moved, held))
             if left:
+                if left.pointers:
+                    moved = moved._replace(entry=await self._pass_on_pointers(left, moved.entry, leaving))
                 await await_pointers(destination, moved.entry)
                 for chore in leaving:  # Until the old name is no longer counted, the file seems to have two.
                     await asyncio.shield(chore)
@@ -172,11 +189,51 @@ class Move:
         if undone:
             if held:
                 destination.let_go(held)
-            raise ConflictError(f"{self._name!r} was moved or changed by someone else meanwhile")
+            raise self._rival()
         if not left:
             raise OutcomeUnknownError(f"someone else moved or changed {self._name!r} meanwhile; it may have both names")
         destination.session.chores.start(destination.cap, entry.name, lambda: self._finish(entry, leaving))
         return moved
+
+    def _rival(self) -> ConflictError:
+        return ConflictError(f"{self._name!r} was moved or changed by someone else meanwhile")
+
+    async def _undo(self, stamped: Entry, moved: Moved, held: Entry | None, rows: Rows) -> bool:
+        entry, displaced = moved
+        now, kept = await rows.get(entry.name), held and await rows.row(held.name)
+        if not now or now.mover != entry.mover or (held and not (kept and kept.state is held.state)):
+            return False
+        if not (_is_name_of(await _look(self._source, self._name), stamped) or await self._has_lost(stamped, entry)):
+            return False
+        await _drop(rows, now.without_caps(), self._source, self._name)
+        if held:
+            await rows.set(held.name, None)
+        if displaced:
+            await rows.set(displaced.name, displaced)
+        return True
+
+    async def _has_lost(self, stamped: Entry, entry: Entry) -> bool:
+        """Whether a rival is known to have given the file another name."""
+        known = await Register(self._source.session, entry).confirmed() if entry.register else set()
+        return bool(known - {stamped.token, entry.token})
+
+    async def _pass_on_pointers(self, row: Entry, entry: Entry, leaving: list[Chore]) -> Entry:
+        """If the new name is gone, or this is cut off, they stay with the file. See `Removal.free`."""
+
+        async def take(rows: Rows) -> Entry | None:
+            now = await rows.get(entry.name)
+            if not (now and now.names_same(entry) and now.counted):
+                return None
+            await rows.set(now.name, now := await bring_along(rows, now, row))
+            return now
+
+        taken = None
+        try:
+            with finishing(f"{self._name!r} is moved, but its cap may change"):
+                taken = await self._destination.edit(take, freeing=leaving)
+        finally:
+            leaving.append(self._source.give_up(row, pointers=not taken))
+        return taken or entry
 
     async def _finish(self, entry: Entry, leaving: list[Chore]) -> None:
         """If the new name is the only one, the register can go. Whoever adds another stamps the entry first."""
@@ -203,7 +260,7 @@ async def _stamp(source: Upkeep, name: str) -> tuple[Entry, int]:
     async def stamp(rows: Rows) -> Entry:
         entry = await rows.found(name)
         if entry.next_cap:
-            raise ConflictError(f"{name!r} is being unshared; if that was interrupted, run 'tenfold unshare' again")
+            raise BeingUnsharedError(name)
         entry = entry.but(mover=token, register=token, token=FIRST) if entry.sole_name else entry.but(mover=token)
         await rows.set(entry.name, entry)
         return entry
@@ -234,20 +291,20 @@ async def _unstamping(source: Upkeep, stamped: Entry) -> AsyncIterator[None]:
 @asynccontextmanager
 async def _counted(
     source: Upkeep, stamped: Entry, destination: Upkeep, entry: Entry, *, replace: bool
-) -> AsyncIterator[Arrival | None]:
-    """Steps 2 and 3. A symlink or a link frees nothing, so its names need no counting."""
+) -> AsyncIterator[tuple[Arrival | None, bool]]:
+    """Steps 2 and 3, which a symlink or a link does not need. Also says whether a third name is counted."""
     if not stamped.counted:
-        yield None
+        yield None, False
         return
     async with destination.expecting(entry, replace=replace) as arrival:
         with preparing():
             if stamped.kind is Kind.DIRECTORY:
                 await _rule_out_a_ring(stamped, destination)
             register, is_link = Register(destination.session, stamped), not entry.mover
-            await register.add(entry.token, new_key=stamped.register == entry.token, stays=is_link)
+            names = await register.add(entry.token, new_key=stamped.register == entry.token, stays=is_link)
             if stamped.kind is Kind.DIRECTORY:
                 await _keep_open(source, stamped)
-        yield arrival
+        yield arrival, names > 2
 
 
 async def _receive(rows: Rows, arrival: Arrival | None) -> None:
@@ -274,28 +331,45 @@ async def _rule_out_a_ring(directory: Entry, destination: Upkeep) -> None:
 
 
 async def _keep_open(source: Upkeep, directory: Entry) -> None:
-    """Whoever is removing an empty directory deletes only the version that they saw, so any save stops them."""
-    session = source.session
-    (now,), _ = await Table(session, source.cap).get_each([directory.name])
+    (now,), _ = await Table(source.session, source.cap).get_each([directory.name])
     if not (now and now.names_same(directory)) or now.state is State.CLOSING:
-        nothing = Entry.for_cap("-", WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), owned=True)
-        try:
-            await Upkeep(session, directory.write_cap).edit(lambda rows: rows.discard(nothing))
-        except NotFoundError:
-            raise NoSuchEntryError(f"{directory.name!r} does not exist") from None
+        await stop_closing(source.session, directory)
 
 
-async def _undo(rows: Rows, moved: Moved, held: Entry | None) -> bool:
-    entry, displaced = moved
-    now, kept = await rows.get(entry.name), held and await rows.row(held.name)
-    if not now or now.mover != entry.mover or (held and not (kept and kept.state is held.state)):
-        return False
-    await rows.remove(now.without_caps())
-    if held:
-        await rows.set(held.name, None)
-    if displaced:
-        await rows.set(displaced.name, displaced)
-    return True
+async def stop_closing(session: Session, directory: Entry) -> None:
+    """Whoever is removing an empty directory deletes only the version that they saw, so any save stops them."""
+    nothing = Entry.for_cap("-", WriteCap(session.peers.host.random.randbytes(KEY_BYTES)), owned=True)
+    try:
+        await Upkeep(session, directory.write_cap).edit(lambda rows: rows.discard(nothing))
+    except NotFoundError:
+        raise NoSuchEntryError(f"{directory.name!r} does not exist") from None
+
+
+async def _look(holder: Upkeep, name: str) -> Entry | None:
+    with suppress(NotFoundError):
+        return (await Table(holder.session, holder.cap).get_each([name]))[0][0]
+    return None
+
+
+def _is_name_of(found: Entry | None, entry: Entry) -> bool:
+    return bool(found and found.names_same(entry) and found.counted == entry.counted)
+
+
+async def _drop(rows: Rows, entry: Entry, holder: Upkeep, name: str) -> Entry:
+    """Gives up one end of a move for the other, which is `name` in `holder`. Returns its row.
+
+    The row keeps the stamp, which says that the file has another name. It is held while it has pointers.
+    """
+
+    async def other_is_gone() -> bool:
+        return not await _look(holder, name)
+
+    await rows.set(entry.name, None)
+    if not entry.counted:
+        return entry
+    row = entry.hide(f"{entry.mover:016x}"[-8:], State.EXPECTED if entry.pointers else State.DISCARDED, 0)
+    rows.session.chores.moved_out[row.name] = other_is_gone
+    return await rows.renew(row.but(mover=entry.mover, mode=entry.mode, turn=entry.turn))
 
 
 async def _clear_the_way(trail: Trail, destination: Upkeep, directory: Entry) -> None:

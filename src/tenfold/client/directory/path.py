@@ -235,11 +235,12 @@ class GridPath:
             raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
         if len(trail) == len(self.names):
             holder = self._directory_of(trail[-1])
+            # Another file may get the name during the upload.
+            upload = Upload(self.name, lambda: nullcontext(data), progress=progress, keep_cap=True)
             if resumable and self.grid.folder:
-                upload = Upload(self.name, lambda: nullcontext(data), progress=progress)
                 entry = await create_resumably(holder, upload, self.grid.folder)
             else:
-                entry = await holder.create(self.name, data, replace=True, progress=progress, wait=True)
+                entry = await holder.create_one(upload, replace=True, wait=True)
             return self.grid.file(entry.write_cap)
         self._file_of(trail[-1])
         file = await self._lasting(trail[-1])

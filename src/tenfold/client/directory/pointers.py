@@ -30,12 +30,14 @@ class Handover(NamedTuple):
     """The entry that loses its place, as it could be put back."""
     rest: Entry | None
     """What is left of that to discard."""
+    ends: bool
+    """The heir has replaced its file, which has no other name."""
 
 
 async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row."""
     if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted) or old.next_cap:
-        return Handover(heir, old, old)
+        return Handover(heir, old, old, False)
     # A file with another name lives on, and its own cap stays with it.
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
     replaced_at = _replaced_at(heir) | _replaced_at(old)
@@ -44,7 +46,7 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     kept = [old.write_cap] if ends and (old.given or not old.pointers) else []
     if kept and old.register:
         await _discard(rows, old.name, Register(rows.session, old).file.cap)
-        old = old.but(owned=True, register=0, token=FIRST)
+        old = old.but(owned=True, register=0, token=FIRST, mover=0)
     pointers = tuple(dict.fromkeys([*old.pointers, *kept, *heir.pointers]))
     for extra in pointers[MAX_POINTERS:]:
         await _discard(rows, old.name, extra)
@@ -52,7 +54,17 @@ async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
         heir = heir.but(pointers=pointers[:MAX_POINTERS], turn=max(old.turn, heir.turn) + 1, turning=True)
         heir = heir.but(replaced_at=(0, *(replaced_at.get(cap, 0) for cap in heir.pointers)))
     rest = old.but(name=heir.name, pointers=(), turning=heir.turning, replaced_at=(replaced_at.get(old.write_cap, 0),))
-    return Handover(heir, old, None if kept else rest if ends else rest.but(replaced_at=()))
+    return Handover(heir, old, None if kept else rest if ends else rest.but(replaced_at=()), ends)
+
+
+async def bring_along(rows: Rows, heir: Entry, former: Entry) -> Entry:
+    """Adds the pointers that the file had under its former name. The caller writes the row."""
+    if not heir.pointers:
+        return heir.but(pointers=former.pointers, turn=former.turn)
+    pointers = tuple(dict.fromkeys([*heir.pointers, *former.pointers]))
+    for extra in pointers[MAX_POINTERS:]:
+        await _discard(rows, heir.name, extra)
+    return heir.but(pointers=pointers[:MAX_POINTERS], turn=max(heir.turn, former.turn) + 1, turning=True)
 
 
 async def point(session: Session, entry: Entry, rescue: Callable[[int], Callable[[Draft], Awaitable[None]]]) -> None:

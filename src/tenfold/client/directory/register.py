@@ -7,8 +7,8 @@ The first name has the token 0, and a register that has not been made yet stands
 deleted after its file, or once its last name has become a sole name again, so a deleted one leaves nothing to do.
 A token that is removed before it was added is listed as negative, so that it cannot be added later.
 
-A move or link that is cut off leaves a token that stands for no name. So a hard link that is known to have its name is
-also listed as `~token`, and only such a name makes another one spare.
+A move or link that is cut off leaves a token that stands for no name, and a name in the trash is still counted. So a
+hard link that is known to be in use is also listed as `~token`, and only such a name makes another one spare.
 """
 
 from contextlib import suppress
@@ -27,22 +27,28 @@ from tenfold.format.crypto import tagged_hash
 FIRST = 0
 
 
+class LastName(Exception):
+    """The name is still counted, because the file has no other."""
+
+
 class Register:
     def __init__(self, session: Session, entry: Entry) -> None:
         self.file = session.file(WriteCap(tagged_hash("names", entry.write_cap.body + entry.register.to_bytes(8))))
         self._entry = entry
 
     async def tokens(self) -> list[int]:
-        try:
-            return [token for token in _decode(await self.file.read()) if token >= 0]
-        except NotFoundError as error:
-            return [] if isinstance(error, DeletedError) else [FIRST]
+        return [token for token in await self._listed() if token >= 0]
 
-    async def add(self, token: int, *, new_key: bool, stays: bool) -> None:
-        """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go."""
-        own = self._entry.token
+    async def add(self, token: int, *, new_key: bool, stays: bool) -> int:
+        """Counts a further name, provided that this entry's own still counts. That one either `stays` or is to go.
+
+        Returns how many are counted then.
+        """
+        own, count = self._entry.token, 0
 
         def with_token(tokens: list[int]) -> bytes:
+            nonlocal count
+            count = 1 + sum(one >= 0 for one in tokens)
             return msgspec.msgpack.encode([*(one for one in tokens if one != ~own), token, *[~own] * stays])
 
         def add(raw: bytes) -> bytes:
@@ -61,6 +67,7 @@ class Register:
                 await self.file.update(add)
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
+        return count
 
     async def confirm(self) -> None:
         """The entry has its name. If this fails, the file's other names only go to the trash needlessly."""
@@ -73,13 +80,34 @@ class Register:
         with suppress(TenfoldError):
             await self.file.update(confirm)
 
+    async def doubt(self) -> None:
+        """The entry is going to the trash."""
+
+        def doubt(raw: bytes) -> bytes:
+            if ~self._entry.token not in (tokens := _decode(raw)):
+                raise NotFoundError
+            return msgspec.msgpack.encode([token for token in tokens if token != ~self._entry.token])
+
+        with suppress(NotFoundError):
+            await self.file.update(doubt)
+
+    async def confirmed(self) -> set[int]:
+        """The tokens of the names that are known to be in use."""
+        tokens = await self._listed()
+        return {token for token in tokens if token >= 0 and ~token in tokens}
+
+    async def unconfirmed(self) -> set[int]:
+        """The other names' tokens, if they are in the trash or may stand for an end of an unfinished move."""
+        tokens = await self._listed()
+        return {token for token in tokens if token >= 0 and ~token not in tokens} - {self._entry.token}
+
     async def start(self, tokens: list[int]) -> None:
         """For a file that does not have its names yet."""
         raw = msgspec.msgpack.encode([*tokens, *(~token for token in tokens)])
-        if not await self.file.create(raw, None, new_key=False):
+        if not await self._create(raw):
             await self.file.update(lambda _: raw)
 
-    async def remove_unless_last(self) -> bool:
+    async def remove_if_spare(self) -> bool:
         """Stops counting this entry's name, if the file is known to have another. Returns whether so."""
 
         def remove(raw: bytes) -> bytes:
@@ -95,7 +123,7 @@ class Register:
             return False
         return True
 
-    async def remove(self) -> bool:
+    async def remove(self, *, unless_last: bool = False) -> bool:
         """Stops counting this entry's name. Returns whether the file is then to be deleted."""
 
         token = self._entry.token
@@ -103,6 +131,8 @@ class Register:
         async def remove(draft: Draft) -> bool:
             tokens = _decode(await draft.read(0, draft.size))
             left = sorted({*tokens, *([] if token in tokens else [-token])} - {token, ~token})
+            if unless_last and [one for one in tokens if one >= 0] == [token]:
+                raise LastName
             await draft.truncate(0)
             await draft.write(0, msgspec.msgpack.encode(left))
             return all(other < 0 for other in left)
@@ -114,14 +144,25 @@ class Register:
                 await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
                 return False
             except NotFoundError:
+                if token == FIRST and unless_last:
+                    raise LastName from None
                 if token == FIRST:
                     return True
             try:
                 with preparing():
-                    if await self.file.create(msgspec.msgpack.encode([FIRST, -token]), None, new_key=False):
+                    if await self._create(msgspec.msgpack.encode([FIRST, -token])):
                         return False
             except (NotFoundError, RefusedError):  # Then the token cannot be added either.
                 return False
+
+    async def _listed(self) -> list[int]:
+        try:
+            return _decode(await self.file.read())
+        except NotFoundError as error:
+            return [] if isinstance(error, DeletedError) else [FIRST]
+
+    async def _create(self, raw: bytes) -> bool:
+        return await overdrawing(lambda sections: self.file.create(raw, None, new_key=False, sections=sections))
 
 
 async def has_other_names(session: Session, entry: Entry) -> bool:

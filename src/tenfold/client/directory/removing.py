@@ -23,7 +23,8 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, NotFoundError
+from tenfold.errors import ConflictError, NotFoundError, RefusedError
+from tenfold.format import pointer
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -40,6 +41,11 @@ def lease_cap(cap: WriteCap) -> WriteCap:
     return WriteCap(tagged_hash("lease", cap.body))
 
 
+def strays_cap(cap: WriteCap) -> WriteCap:
+    """The directory that lists the pointers to this file which no entry does. They go when this one does."""
+    return WriteCap(tagged_hash("strays", cap.body), directory=True)
+
+
 def change_log_cap(cap: WriteCap) -> WriteCap:
     """The file in which the devices that sync this directory announce changes. It goes when this one does."""
     return WriteCap(tagged_hash("change-log", cap.body))
@@ -54,17 +60,25 @@ class Removal:
         self._session = session
         self._freed: set[Entry] = set()
 
-    async def free(self, row: Entry, above: frozenset[Cap] = frozenset(), before: Before = None) -> None:
-        """Deletes the pointers of a discarded row, and its file unless that has another name."""
+    async def free(
+        self, row: Entry, above: frozenset[Cap] = frozenset(), before: Before = None, *, unless_last: bool = False
+    ) -> None:
+        """Deletes the pointers of a discarded row, and its file unless that has another name.
+
+        That name may be where an unfinished move took this one. The pointers then stay, as strays of the file.
+        """
         cap = row.write_cap
         if row in self._freed or cap in above:
             return
-        for old in row.pointers:
-            await self.delete_file(old.write_cap(), missing_ok=True)
+        register = Register(self._session, row) if row.register else None
+        if row.pointers and not row.turning and register and (row.mover or await register.unconfirmed()):
+            await self._keep_strays(row)
+        else:
+            for old in row.pointers:
+                await self.delete_file(old.write_cap(), missing_ok=True)
         if await is_superseded(self._session, row):
             await self.free(row.superseded(), above)
-        register = Register(self._session, row) if row.register else None
-        if not register or await register.remove() or await self._leaves_a_ring(row):
+        if not register or await register.remove(unless_last=unless_last) or await self._leaves_a_ring(row):
             if row.next_cap:  # It has no entries of its own, only copies of those that are about to be freed.
                 await self._delete(row.next_cap, missing_ok=True)
             if row.next_cap and register:
@@ -85,7 +99,8 @@ class Removal:
         self._session.chores.new_keys.discard(cap)
         async with self._session.chores.freeing:
             delete = partial(self._delete, cap, missing_ok=missing_ok, before=before)
-            await together((job() for job in (delete, partial(self.delete_if_made, lease_cap(cap)))), 2)
+            jobs = delete, partial(self.delete_if_made, lease_cap(cap)), partial(self._delete_strays, cap)
+            await together((job() for job in jobs), len(jobs))
 
     async def delete_if_made(self, cap: WriteCap) -> None:
         if await presence(self._session.file(cap)) is not Presence.ABSENT:
@@ -142,6 +157,30 @@ class Removal:
                 freed, _, _ = await table.edit(partial(_discard, rows[start : start + BATCH_ENTRIES], freed))
                 await self._free_each(freed, above)
         raise NotEmptyError(f"{name} is not empty")
+
+    async def _keep_strays(self, row: Entry) -> None:
+        strays = [Entry.for_cap(cap.index.hex(), cap) for cap in row.pointers]
+
+        async def add(rows: Rows) -> None:
+            for stray in strays:
+                await rows.set(stray.name, stray)
+
+        with suppress(NotFoundError, RefusedError):  # Then only their space is lost.
+            await Table(self._session, strays_cap(row.write_cap)).make_and_edit(add)
+
+    async def _delete_strays(self, cap: WriteCap) -> None:
+        """One that leads elsewhere has reached an entry after all."""
+        with suppress(NotFoundError):
+            for stray in (await Table(self._session, strays_cap(cap)).listing()).entries:
+                with suppress(NotFoundError):
+                    if (
+                        pointer.successor(await self._session.file(stray.write_cap).own_header(), stray.write_cap)
+                        == cap
+                    ):
+                        await self._delete(stray.write_cap, missing_ok=True)
+                        await self.delete_if_made(lease_cap(stray.write_cap))
+                        await self._delete_strays(stray.write_cap)
+            await self._delete(strays_cap(cap), missing_ok=True)
 
     async def _leaves_a_ring(self, row: Entry) -> bool:
         """Stops counting a directory's other names if they all lie under it. One that has moved has a better name."""

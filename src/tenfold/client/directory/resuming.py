@@ -12,6 +12,7 @@ from pathlib import Path
 from tenfold.client.directory.directory import Directory, Upload
 from tenfold.client.directory.entry import HIDDEN, Entry, State, check_time
 from tenfold.client.directory.errors import preparing
+from tenfold.client.directory.moving import Terms, await_pointers, take_name
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
@@ -53,10 +54,12 @@ async def _create(directory: Directory, upload: Upload, content: Fingerprinted, 
             await rows.swap(left.name, given_up)
         return await rows.hide(fresh, State.EXPECTED)
 
-    async def name_it(rows: Rows) -> None:
+    async def name_it(rows: Rows) -> Entry:
         await rows.receive(Arrival(entry, row, file))
-        if displaced := await rows.put(entry, replace=True):
-            await rows.discard(displaced)
+        (named, _), rest = await take_name(rows, entry, Terms(True, upload.keep_cap, lambda _: False))
+        if rest:
+            await rows.discard(rest)
+        return named
 
     if ticket.fingerprint:
         await content.read_through()
@@ -72,7 +75,7 @@ async def _create(directory: Directory, upload: Upload, content: Fingerprinted, 
                 await file.replace(content.rewound(), progress=upload.progress)
         if upload.mtime_ns is not None:
             entry = entry.timed(upload.mtime_ns, file.last_seen, upload.digest)
-        await directory.edit(name_it)
+        named = await directory.edit(name_it)
     except (TenfoldError, OSError) as error:
         if isinstance(error, NotFoundError) or not isinstance(error, UnavailableError):
             directory.give_up(row)
@@ -81,6 +84,7 @@ async def _create(directory: Directory, upload: Upload, content: Fingerprinted, 
     finally:
         directory.let_go(row)
     ticket.forget()
+    await await_pointers(directory, named)
     return entry
 
 

@@ -60,6 +60,8 @@ async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Nam
     if owner_of((await session.file(cap).own_header()).deed).key != session.peers.identity.admission.key:
         raise PathError(f"{alias}: is another member's, and only they can unshare it")
     entries = await aliases.entries()
+    if not any(entry.cap == cap for entry in entries):
+        raise ConflictError(f"someone changed or removed {alias}: meanwhile")
     for other in entries:
         tree = other.cap if isinstance(other.cap, WriteCap) and other.cap.directory else cap
         if tree != cap and await way_down(session, tree, cap):

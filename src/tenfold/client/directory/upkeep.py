@@ -2,7 +2,7 @@
 
 | Row | What is left to do |
 |---|---|
-| `NEW` | Make the file, and clear the state |
+| `NEW` | Make the file, and clear the state; or drop the row, if its maker has given up and deleted the file |
 | `CLOSING`, and deleted | Drop the row |
 | `EXPECTED`, `HELD` | Its own session renews it. Once that has stopped, discard it |
 | `HELD`, with a label | File it in the trash, and then drop the row |
@@ -29,6 +29,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
 from tenfold.client.directory.mending import mended, needs_mending
+from tenfold.client.directory.register import LastName
 from tenfold.client.directory.removing import Removal, given_up
 from tenfold.client.directory.rescuing import Rescue
 from tenfold.client.directory.rows import (
@@ -186,10 +187,11 @@ class Upkeep:
             change = await mended(self.session, entry)
             await self.edit(lambda rows: rows.swap(entry.name, change))
 
-    def give_up(self, row: Entry) -> Chore:
+    def give_up(self, row: Entry, *, pointers: bool = True) -> Chore:
         """Frees the file of a row that this session holds, unless it has been given a name."""
 
         def released(now: Entry | None) -> Entry | None:
+            now = now if pointers else now and now.without_caps()
             # What a program writes to a file that it has kept open is meant to go with that file.
             return given_up(now.but(replaced_at=()) if now and now.state is State.HELD else now)
 
@@ -263,6 +265,10 @@ class Upkeep:
                 if writable and not self._chores.has(self.cap, entry.name):
                     self._chores.start(self.cap, entry.name, lambda: self.edit(lambda rows: rows.get(entry.name)))
                 return None
+            if entry.until_s and await presence(file) is Presence.DELETED:
+                if writable and not self._chores.has(self.cap, entry.name):
+                    self._chores.start(self.cap, entry.name, lambda: self.edit(partial(drop_unmade, entry)))
+                return None
             if not file.last_seen and (entry.cap in self._chores.new_keys or await presence(file) is Presence.ABSENT):
                 if not writable:
                     return entry if self._shows_unmade else None
@@ -317,7 +323,8 @@ class Upkeep:
 
     def _mark_made(self, entry: Entry) -> None:
         def made(old: Entry | None) -> Entry | None:
-            return old.but(state=State.NAMED) if old and old.cap == entry.cap and old.state is State.NEW else old
+            is_new = old and old.cap == entry.cap and old.state is State.NEW
+            return old.but(state=State.NAMED, until_s=0) if old and is_new else old
 
         self.later(entry.name, made)
 
@@ -429,7 +436,14 @@ class Upkeep:
                 await self._take_over_pointing(row)
             rescue = Rescue(self, row.name, row.replaced_at[0]) if row.replaced_at else None
             before = partial(rescue.before_deleting, row.write_cap) if rescue else None
-            await Removal(self.session).free(row, frozenset([self.cap]), before)
+            free = partial(Removal(self.session).free, row, frozenset([self.cap]), before)
+            other_is_gone = self._chores.moved_out.pop(row.name, None)
+            try:
+                await free(unless_last=bool(other_is_gone))
+            except LastName:
+                if other_is_gone and await other_is_gone():
+                    return await self.edit(partial(_trash_instead, row))
+                await free()
         except TenfoldError:
             self._chores.start(self.cap, row.name, partial(self._retry, row))
             raise
@@ -444,6 +458,19 @@ class Upkeep:
 
     def _now_s(self) -> int:
         return max(0, self.session.peers.host.wall_us() // 10**6)
+
+
+async def drop_unmade(seen: Entry, rows: Rows) -> None:
+    """For a new entry whose file is deleted, as by a maker who gave up."""
+    if (now := await rows.get(seen.name)) and now.cap == seen.cap:
+        await rows.remove(now)
+
+
+async def _trash_instead(seen: Entry, rows: Rows) -> None:
+    """A move gave this name up for another, which someone has removed since."""
+    if (row := await rows.row(seen.name)) and row.state is State.DISCARDED:
+        await rows.set(row.name, None)
+        await rows.trash(row.but(name=row.name.partition(HIDDEN)[0]))
 
 
 def _is_unfinished(entry: Entry) -> bool:

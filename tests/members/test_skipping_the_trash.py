@@ -1,0 +1,70 @@
+"""A removal goes to the trash unless it is certain that nothing is lost."""
+
+import pytest
+
+from tests.members.household import Household
+
+
+async def one_program(home, *commands):
+    """A number is a pause, in seconds."""
+    grid = home.session()
+    for command in commands:
+        if isinstance(command, int):
+            home.world.now_s += command
+        else:
+            await home.perform(grid, command)
+    await grid.chores.close()
+
+
+async def test_a_tree_that_was_set_aside_goes_to_the_trash():
+    home = await Household.make("mkdir photos", "put photos/may old")
+    await one_program(home, "mv photos 2026", "mkdir photos", "rm-r 2026")
+    await home.do("restore 2026")
+    assert await home.files() == {"2026/may": "old"}
+
+
+async def test_a_file_that_was_set_aside_a_while_ago_goes_to_the_trash_with_its_cap():
+    home = await Household.make("put report old")
+    cap = await home.cap("report")
+    await one_program(home, "mv report 2026", "put report new", 20, "rm 2026")
+    assert (await home.trash(), await home.shown(cap)) == (["2026"], "old")
+
+
+@pytest.mark.parametrize(("size", "pause_s"), [(10, 5), (3_000_000, 30)])
+async def test_a_save_by_setting_aside_keeps_the_cap_for_as_long_as_the_new_file_may_take(size, pause_s):
+    home = await Household.make("put note old")
+    cap = await home.cap("note")
+    await one_program(home, "mv note note~", f"fill note {size}", pause_s, "rm note~")
+    assert (await home.trash(), len(await home.shown(cap))) == ([], size)
+
+
+async def test_a_final_removal_of_what_was_set_aside_ends_its_cap():
+    home = await Household.make("put note old")
+    cap = await home.cap("note")
+    await one_program(home, "mv note note~", "put note new", "final note~")
+    assert await home.shown(cap) is None
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        ["mkdir old/monday", "ln ledger old/monday/ledger", "rm-r old"],
+        [
+            "mkdir old",
+            "save ledger text",
+            "ln ledger old/ledger",
+            "mv ledger spare",
+            "mv old/ledger ledger",
+            "rm spare",
+        ],
+    ],
+    ids=["in a tree", "with a pointer"],
+)
+async def test_the_last_name_in_use_goes_to_the_trash_though_another_lies_there(first):
+    home = await Household.make("put ledger text", *first, "rm ledger", "restore ledger")
+    assert await home.files() == {"ledger": "text"}
+
+
+async def test_so_does_the_last_name_of_a_directory():
+    home = await Household.make("mkdir d", "put d/f text", "ln d e", "rm-r d", "rm-r e", "restore e")
+    assert await home.files() == {"e/f": "text"}

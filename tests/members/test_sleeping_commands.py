@@ -1,0 +1,194 @@
+"""A command that fails, sleeps or dies acts on what is there now, and undoes only its own work."""
+
+import itertools
+from contextlib import suppress
+
+import pytest
+
+from tenfold.errors import ConflictError, OutcomeUnknownError, UnavailableError
+from tests.members.household import Household, at_each_step, cut_off
+
+NOTE = ["mkdir a", "mkdir b", "put a/note draft", "save a/note text"]
+
+
+@pytest.mark.parametrize("removal", [["final {}"], ["rm-r {}", "empty ."]], ids=len)
+@pytest.mark.parametrize(("removed", "kept"), ["ab", "ba"])
+async def test_a_move_that_wakes_does_not_delete_the_name_that_was_kept(removed, kept, removal):
+    async def remove_one(home):
+        if {"a/d", "b/d"} <= {*await home.entries()}:
+            await home.do(*(command.format(f"{removed}/d") for command in removal), f"put {kept}/d/f more")
+            return True
+
+    named = in_trash = 0
+    async for home, _, chose in at_each_step(["mkdir a/d", "mkdir b", "put a/d/f text"], "mv a/d b/d", remove_one):
+        if chose and not await home.files():  # It had already looked at the other name.
+            await home.do(f"restore {kept}/d")
+            in_trash += 1
+        named += bool(chose)
+        assert not chose or await home.files() == {f"{kept}/d/f": "more"}
+    assert named > in_trash
+
+
+async def test_crossing_moves_leave_a_file_and_no_dead_name():
+    first = ["mkdir a", "mkdir b", "put a/x X", "put b/y Y"]
+    for begun, others, more in itertools.product(range(3, 13, 2), range(8, 22, 2), range(2, 10, 2)):
+        home = await Household.make(*first)
+        async with home.asleep("mv-f b/y a/x", begun) as two, home.asleep("mv-f a/x b/y", others):
+            await two.advance(more)
+        assert await home.files()
+
+
+async def test_a_move_that_dies_after_its_source_was_replaced_leaves_no_name_that_shows_the_other_file():
+    for steps, more in itertools.product(range(12), range(8)):
+        home = await Household.make("mkdir a", "mkdir b", "put a/x old")
+        async with home.asleep("mv a/x b/x", steps) as sleeper:
+            await home.do("save a/x new")
+            sleeper.dies_after(more)
+        assert (await home.files()).get("b/x", "old") == "old" or "a/x" not in await home.files()
+
+
+async def test_the_two_names_of_a_move_that_died_are_independent():
+    both = 0
+    async for home in cut_off(NOTE, "mv a/note b/note"):
+        if len(await home.files()) == 2:
+            both += 1
+            await home.do("save a/note private")
+            assert await home.files() == {"a/note": "private", "b/note": "text"}
+            assert {await home.shown(cap) for cap in (await home.entries())["b/note"].caps} == {"text"}
+    assert both
+
+
+async def test_a_cap_outlives_a_move_that_died_and_the_old_name_and_ends_with_the_file():
+    for steps in itertools.count():
+        home = await Household.make(*NOTE[:2], "put a/x x", "rm a/x", "empty .", seed=steps)
+        stored = home.world.stored
+        await home.do(*NOTE[2:])
+        cap = await home.cap("a/note")
+        await home.run("mv a/note b/note", grid := home.session(steps=steps))
+        if len(await home.files()) == 2:
+            await home.do("rm a/note", "empty .")
+        home.world.now_s += 60
+        (name,) = await home.files()
+        await home.do(f"save {name} later")
+        assert await home.shown(cap) == "later"
+        await home.do(f"final {name}")
+        assert home.world.stored == stored
+        if grid.steps >= 0:
+            break
+    assert await home.shown(cap) is None
+
+
+async def test_a_move_keeps_the_cap_of_a_name_that_was_saved_by_renaming():
+    home = await Household.make(*NOTE)
+    cap = await home.cap("a/note")
+    await home.do("mv a/note b/note", "save b/note later")
+    assert (await home.cap("b/note"), await home.shown(cap)) == (cap, "later")
+
+
+def failing_to_make(home, meanwhile, **options):
+    """A session in which making a file fails, once the commands have run."""
+    grid = home.session(**options)
+    opened = grid.file
+
+    async def create(*_, **__):
+        await home.do(*meanwhile)
+        raise UnavailableError("the line has dropped")
+
+    def file(cap):
+        opened(cap).create = create
+        return opened(cap)
+
+    grid.file = file
+    return grid
+
+
+async def test_a_mkdir_that_fails_keeps_what_another_device_has_saved_in_it():
+    home = await Household.make()
+    assert await home.run("mkdir d", failing_to_make(home, ["put d/f work"])) is None
+    assert await home.files() == {"d/f": "work"}
+
+
+async def test_a_mkdir_that_dies_while_it_takes_its_name_back_leaves_no_dead_name():
+    for steps in itertools.count():
+        home = await Household.make()
+        await home.run("mkdir d", grid := failing_to_make(home, [], steps=steps))
+        assert grid.steps < 0 or await home.entries() == {}
+        await home.entries()
+        await home.do("mkdir d", "put d/f work")
+        if grid.steps >= 0:
+            break
+
+
+async def test_a_long_put_keeps_the_cap_of_a_file_that_got_the_name_meanwhile():
+    async def put(home):
+        await home.do("put film short")
+        return await home.cap("film")
+
+    async for home, error, cap in at_each_step([], "put film long", put):
+        assert not error
+        assert await home.shown(cap) == (await home.files())["film"]
+
+
+async def test_an_empty_directory_can_be_removed_just_after_its_move():
+    for seed in range(40):
+        home = await Household.make("mkdir a/d", "mkdir b", seed=seed)
+        grid = home.session()
+        await home.perform(grid, "mv a/d b/d")
+        assert await home.run("rm b/d", grid) is None
+        assert [*await home.entries()] == ["a", "b"]
+
+
+async def test_a_directory_that_two_devices_remove_at_once_can_be_restored():
+    first = ["mkdir d", "put d/f text", "rm d/f"]
+    async for home, _, _ in at_each_step(first, "rm d", lambda home: home.run("rm-r d")):
+        await home.do("restore d")
+        if not await home.files():
+            await home.do("restore d/f")
+        assert await home.files() == {"d/f": "text"}
+
+
+async def club(seed):
+    home = await Household.make(seed=seed)
+    cap = await home.session().aliases.create("club")
+    await home.do("put club:f text")
+    return home, cap
+
+
+async def shown_under(home, root):
+    grid = home.session()
+    text = await (await (grid.path(root) / "f").open()).read()
+    await grid.chores.close()
+    return text
+
+
+async def test_adding_an_alias_again_keeps_the_key_of_an_unfinished_unsharing():
+    for steps in itertools.count():
+        home, cap = await club(steps)
+        await home.run("unshare club:", grid := home.session(steps=steps))
+        with suppress(FileExistsError):
+            await home.session().aliases.add("club", cap)
+        assert await shown_under(home, "club") == b"text"
+        if grid.steps >= 0:
+            break
+
+
+async def test_an_alias_that_is_removed_during_an_unsharing_stays_or_gives_a_cap_that_works():
+    for steps in itertools.count():
+        home, _ = await club(steps)
+        async with home.asleep("unshare club:", steps) as sleeper:
+            try:
+                root = await home.session().aliases.remove("club")
+            except ConflictError:
+                root = "club"
+        assert not isinstance(sleeper.error, OutcomeUnknownError)
+        assert await shown_under(home, root) == b"text"
+        if not sleeper.slept:
+            break
+
+
+async def test_an_alias_is_not_removed_if_its_cap_has_changed_since_it_was_printed():
+    home, cap = await club(0)
+    await home.do("unshare club:")
+    with pytest.raises(ConflictError):
+        await home.session().aliases.remove("club", seen=cap)
+    assert await shown_under(home, "club") == b"text"
