@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 import tenfold
+from tenfold.frontends.sync.running import sync_once
 from tests.live_grid import TENFOLD, wait_for
 from tests.live_grid import tenfold as run
 
@@ -39,6 +40,14 @@ class Device:
 
     def once(self, code=0):
         return run("sync", self.cap, self.top, "--once", "--home", self.home, code=code).stderr.decode()
+
+    async def once_in_process(self):
+        """For a test that patches something. Gives the status."""
+        async with tenfold.connect(self.home) as grid:
+            return (await sync_once(grid, grid.path(self.cap), self.top))[0]
+
+    def shell(self, command):
+        subprocess.run(command, shell=True, cwd=self.top, check=True, timeout=60)
 
     def start(self, *options):
         with self._log.open("a") as log:

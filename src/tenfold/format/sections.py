@@ -27,6 +27,7 @@ class Tag(IntEnum):
     UNCHANGED = 131
     ONCE = 132
     CONFLICTS = 133
+    ANCESTORS = 134
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

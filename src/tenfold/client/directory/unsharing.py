@@ -19,6 +19,7 @@ from functools import partial
 from typing import NamedTuple
 
 from tenfold.client.api.conflicts import Conflicts
+from tenfold.client.directory import ancestry
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
@@ -215,6 +216,7 @@ class _Copy:
             await (self._copy_rows(version, draft) if self._cap.directory else copy_content(version, draft))
             keys = self._old.cap.read_cap().read_key, self._cap.read_cap().read_key
             draft.sections[Tag.ONCE] = rekeyed(version.header.section(Tag.ONCE), *keys)
+            draft.sections[Tag.REVIVAL] = version.header.section(Tag.REVIVAL)
             await conflicts.take_over(self._old.cap, version.header, displaced, draft)
             for cap in self._entry.pointers:
                 with suppress(NotFoundError):
@@ -239,6 +241,7 @@ class _Copy:
         for row in rows:
             await tree.set(fold(row.name), row.pack(self._cap))
         await tree.flush(draft)
+        draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
         draft.modified_us = version.header.modified_us
 
 

@@ -7,10 +7,13 @@ the same both times, the file held exactly those bytes at a moment between, what
 import hashlib
 import io
 import os
+import stat
 from typing import IO, Any
 
 BLOCK_BYTES = 1 << 20
 _HASH_BYTES = hashlib.sha256().digest_size
+_READING = os.O_RDONLY | getattr(os, "O_BINARY", 0) | getattr(os, "O_NOFOLLOW", 0)
+_NO_WAITING = getattr(os, "O_NONBLOCK", 0)
 
 
 class ChangedError(OSError):
@@ -24,9 +27,25 @@ def stamp_of(found: os.stat_result) -> str:
     return f"{found.st_size}:{found.st_mtime_ns}:{found.st_ctime_ns}:{found.st_ino}"
 
 
+def modified_ns(stamp: str) -> int:
+    return int(stamp.split(":")[1])
+
+
+def open_file(place: str, buffering: int = -1) -> IO[bytes]:
+    """For reading. Raises `ChangedError` if something else has taken its name, such as a pipe, which would block."""
+    try:
+        descriptor = os.open(place, _READING | _NO_WAITING)
+    except BlockingIOError:  # A file server has a lease on it, and is about to give that up.
+        descriptor = os.open(place, _READING)
+    if not stat.S_ISREG(os.fstat(descriptor).st_mode):
+        os.close(descriptor)
+        raise ChangedError
+    return open(descriptor, "rb", buffering=buffering)
+
+
 def digest_of(path: str, size: int) -> bytes:
     """Of the first `size` bytes, so that a file that keeps growing can be sent all the same."""
-    with open(path, "rb") as file:
+    with open_file(path) as file:
         blocks = (file.read(min(BLOCK_BYTES, size - at)) for at in range(0, size, BLOCK_BYTES))
         return b"".join(hashlib.sha256(block).digest() for block in blocks)
 

@@ -10,9 +10,11 @@ from contextlib import suppress
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.removing import lease_cap
 from tenfold.errors import NotFoundError
 from tenfold.format.caps import WriteCap
+from tenfold.frontends.sync.content import open_file
 from tenfold.frontends.sync.system import is_locked
 
 IN_USE = "it is an SQLite database in use, and waits until the program has finished with it"
@@ -24,6 +26,7 @@ _LOGS = {"-wal": (b"\x37\x7f\x06\x82", b"\x37\x7f\x06\x83"), "-journal": (bytes.
 """How each starts while the database needs it. SQLite empties or zeroes a finished one."""
 _SIDE_FILES = _LOGS | {"-shm": ((3007000).to_bytes(4, "little"), (3007000).to_bytes(4, "big"))}
 _LOCK_BYTES = range(1 << 30, (1 << 30) + 512)
+_SHM_LOCK_BYTES = range(120, 129)
 
 
 def database_of(name: str) -> str:
@@ -40,6 +43,8 @@ def is_side_file(name: str, start: bytes | None, database_start: bytes | None) -
     """By how the two start, so that `travel-journal` is an ordinary file. None stands for no file."""
     if database_start == _MAGIC or (start or b"").startswith(_SIDE_FILES[name[name.rindex("-") :]]):
         return True
+    if name.endswith("-journal") and start == bytes(len(_MAGIC)):
+        return True  # In the mode PERSIST, SQLite zeroes the header, and leaves the pages.
     return _is_blank(database_start) and _is_blank(start)
 
 
@@ -57,7 +62,7 @@ def _is_blank(start: bytes | None) -> bool:
 
 def start_of(place: str) -> bytes | None:
     if os.path.isfile(place):
-        with suppress(OSError), open(place, "rb") as file:
+        with suppress(OSError), open_file(place) as file:
             return file.read(len(_MAGIC))
     return None
 
@@ -72,9 +77,22 @@ def is_companion(place: str) -> bool:
 
 def is_unfinished(place: str) -> bool:
     """Whether this is a database that lacks a commit, or holds what is not committed."""
-    if is_locked(place, _LOCK_BYTES, by_readers=False):
-        return True
-    return any((start_of(place + ending) or b"").startswith(starts) for ending, starts in _LOGS.items())
+    return is_locked(place, _LOCK_BYTES, by_readers=False) or any(map(is_live_log, side_files_of(place)))
+
+
+def is_live_log(place: str) -> bool:
+    """Whether this side file holds something that SQLite would play into its database."""
+    return (start_of(place) or b"").startswith(_LOGS.get(place[place.rindex("-") :], ()))
+
+
+def check_no_stray_log(place: str) -> None:
+    """Before a file gets this name. A database that is gone may have left its log, or still be open."""
+    for side in side_files_of(place):
+        if is_live_log(side) or (side.endswith("-shm") and is_locked(side, _SHM_LOCK_BYTES, by_readers=True)):
+            raise PathError(
+                f"{os.path.basename(side)!r} is left from another SQLite database, and would damage this one;"
+                " close its program, and move or delete it"
+            )
 
 
 def is_in_use(place: str) -> bool:

@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from tenfold.base import system, waiting
@@ -14,16 +14,18 @@ from tenfold.client.api.grid import Grid
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, DeletedError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.frontends.sync.folder import LINGER_S, Folder
+from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
-from tenfold.frontends.sync.ignoring import is_list
+from tenfold.frontends.sync.lists_first import hold_for_lists, needs_lists
 from tenfold.frontends.sync.planner import Do, Step, plan
 from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.remote import RemoteTree, identity_of
+from tenfold.frontends.sync.replaced import LINGER_S
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.status import CHECKING, Status, describe, warnings_of, with_health, write_status
 from tenfold.frontends.sync.steps import Steps
 from tenfold.frontends.sync.sweep import Sweep
+from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, Synced
 from tenfold.frontends.sync.watching import TRUSTED_S, Watcher
 from tenfold.frontends.sync.workers import Workers, paths_of
@@ -72,7 +74,7 @@ class Engine:
         return status, code if status.problems or status.waiting else 0
 
     async def forever(self) -> None:
-        """Raises `MissingError` if the folder goes, `DeletedError` if the directory does, or `ElsewhereError`."""
+        """Raises `MissingError`, `RestoredError`, or for the directory `DeletedError` or `ElsewhereError`."""
         await self.remote.logs.start()
         await until_one_ends(
             self._watcher.run(self._on_local),
@@ -90,13 +92,12 @@ class Engine:
         tries = self._tries = Counter()
         while True:
             steps = await self._plan()
-            due = [step for step in steps if tries[step.path] < MOST_TRIES and not self._workers.has_failed(step)]
-            self._start(due)
+            self._start(steps, lambda step: tries[step.path] < MOST_TRIES and not self._workers.has_failed(step))
             self._show(steps)
             if not self._workers.is_idle:
                 await self._woken.wait()
             elif not self._dirty and self.remote.is_current:
-                await asyncio.sleep(LINGER_S if self._folder.is_lingering else 0)
+                await asyncio.sleep(LINGER_S if self._folder.replaced.is_lingering else 0)
                 await self._clear_replaced()
                 if not self._dirty:
                     return
@@ -113,13 +114,13 @@ class Engine:
                 await asyncio.sleep(RETRY_S)
                 continue
             now = system.now()
-            self._start([step for step in steps if step.do is not Do.REMOVE_REMOTE or now >= self._deleting_at])
+            self._start(steps, lambda step: step.do is not Do.REMOVE_REMOTE or system.now() >= self._deleting_at)
             self._show(steps)
             await asyncio.sleep(min(time.process_time() - began_s, RETRY_S) / 2)  # Planning must not crowd out work.
             times = [self._deleting_at, *(failure.until_s for failure in self._workers.failures.values())]
             busy = self._workers.queued > 0
             next_s = min((at for at in times if at > now), default=now + TRUSTED_S) - system.now()
-            if busy or self.remote.is_current:
+            if busy or (self.remote.is_current and not (self._dirty and self._workers.is_idle)):
                 await waiting.wait(self._woken, RETRY_S if busy else max(0, next_s))
 
     # ---- One pass ----
@@ -133,19 +134,21 @@ class Engine:
         self._folder.check_present()
         await asyncio.to_thread(self.local.scan, dirty)
         self._folder.check_present()
-        synced = self._record.synced
-        if self._record.notes.get("folder") != self._folder.identity:
-            # It has been copied or restored, with its database. What it lacks may never have arrived.
-            self._record.forget_missing(self.local.nodes)
-            self._record.note("folder", self._folder.identity)
+        self._folder.origin.forget_doubtful(self.local.nodes, self._workers.busy)
         await self.remote.refresh(self.local.rules)
+        if needs_lists(steps := self._steps()):
+            nodes = self.remote.nodes
+            await self.remote.check_lists()
+            await self.remote.refresh(self.local.rules)
+            steps = steps if self.remote.nodes is nodes and not self._workers.ended else self._steps()
         if isinstance(self.remote.failures.get(identity_of(self.remote.top)), DeletedError):
             raise DeletedError("the directory has been deleted, or its cap taken back; the folder stays as it is")
-        steps = plan(self.local.nodes, self.remote.nodes, synced, self._record.attempts)
         while notes := self._workers.free([step for step in steps if step.do in _NOTES]):
-            self._record.put({step.path: _agreement(step) for step in notes})
-            steps = plan(self.local.nodes, self.remote.nodes, synced, self._record.attempts)
-        self._record.flush()
+            await self._make_durable(notes)
+            self._record.put({step.path: _agreement(step) for step in self._workers.free(notes)})
+            steps = self._steps()
+        self._folder.origin.flush()
+        synced = self._record.synced
         missing = synced.keys() - self.local.nodes.keys() - self._workers.ended
         if missing - self._missing:
             self._deleting_at = system.now() + DELETION_S
@@ -154,10 +157,23 @@ class Engine:
         self._workers.keep_failures_of(steps)
         return steps
 
-    def _start(self, steps: list[Step]) -> None:
-        """The list of what to leave out comes first, or a new device would send what the others leave out."""
-        first = [step for step in steps if is_list(step.path) and step.do is Do.FETCH]
-        self._workers.give(self._workers.free([step for step in first if not self._workers.has_failed(step)] or steps))
+    def _steps(self) -> list[Step]:
+        return plan(self.local.nodes, self.remote.nodes, self._record.synced, self._record.attempts)
+
+    async def _make_durable(self, notes: list[Step]) -> None:
+        """What the member has written or removed may not be on the disk yet."""
+        new = (step for step in notes if step.path and _is_new_on_disk(step))
+        try:
+            await asyncio.to_thread(make_durable, [self.local.on_disk(step.path) for step in new])
+        except OSError as error:
+            raise UnwritableError(f"the folder's disk cannot be written: {error.strerror}") from None
+
+    def _start(self, steps: list[Step], is_due: Callable[[Step], bool]) -> None:
+        def is_coming(step: Step) -> bool:
+            return is_due(step) and not self._workers.has_failed(step)
+
+        allowed = hold_for_lists(steps, self.remote.nodes, self._workers.busy, is_coming)
+        self._workers.give(self._workers.free(list(filter(is_due, allowed))))
 
     def _show(self, steps: list[Step]) -> None:
         problems = {path: node.skip for path, node in self.remote.nodes.items() if node.skip not in ("", LEFT_OUT)}
@@ -217,7 +233,7 @@ class Engine:
         self._woken.set()
 
     async def _clear_replaced(self) -> None:
-        for place in await self._folder.clear_replaced():
+        for place in await self._folder.replaced.clear():
             log.warning("a program wrote to a file while it was being replaced; that version is now %r", place)
             self._on_local([TOP])
 
@@ -236,6 +252,11 @@ class Engine:
                 await self._clear_replaced()
             if self.local.exclusions.requests():
                 self._woken.set()
+
+
+def _is_new_on_disk(step: Step) -> bool:
+    now, was = step.local, step.synced.local if step.synced else None
+    return not (now and was and (now.identity, now.stamp) == (was.identity, was.stamp))
 
 
 def _agreement(step: Step) -> Synced | None:

@@ -4,7 +4,8 @@ Colleagues can change the list, and rename the directories that its lines name. 
 back. So each thing that a list leaves out is noted in a file, before any step is taken, and is known again:
 
 - by its path, however it is saved or made anew;
-- by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save;
+- by its identity, wherever it is moved, unless it takes a synced file's name, which is how programs save. The
+  identity is remembered even when another thing has taken its path, as after `sed -i.bak`;
 - by the path that it had before a directory above it was renamed.
 
 What no scan has seen yet is judged also by the list and the path that it had until this scan. That alone covers what
@@ -27,7 +28,11 @@ from tenfold.frontends.sync.record import UnwritableError
 from tenfold.frontends.sync.trees import LEFT_OUT, Local, Synced, child_of, is_within, name_of, parent_of
 
 MOST_GONE = 10_000
-"""Of the things that are no longer there and that the list still names, so many are remembered."""
+"""Of the things that are no longer there and that the list still names, so many are remembered.
+
+So are as many identities whose paths have been taken by others.
+"""
+PRIVATE = "it is the folder of a device, which has its keys"
 _FILE, _RELEASES = "left-out", "release-*"
 
 
@@ -43,6 +48,7 @@ class Exclusion(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class _Stored(msgspec.Struct):
     lists: dict[bytes, bytes] = {}
     exclusions: dict[bytes, Exclusion] = {}
+    strays: dict[str, str] = {}
 
 
 def ask_to_release(top: Path, path: str) -> None:
@@ -76,6 +82,8 @@ class Exclusions:
         self.rules = Rules({os.fsdecode(name): data for name, data in stored.lists.items()} if stored else {})
         self._noted = {os.fsdecode(path): one for path, one in stored.exclusions.items()} if stored else {}
         self._by_identity = {one.identity: path for path, one in self._noted.items() if one.identity}
+        self._strays = stored.strays if stored else {}
+        """By identity, the rules of things that have lost their paths, and may yet be found under others."""
         self._places = {was.local.identity: path for path, was in synced.items() if was.local.kind is Kind.DIRECTORY}
         """Where each directory was when it was last seen, by its identity."""
         self._places |= {one.parent: parent_of(path) for path, one in self._noted.items() if "/" in path}
@@ -95,7 +103,7 @@ class Exclusions:
 
     def kept(self) -> dict[str, str]:
         """The paths that stay out though no list says so, each with the rule that once did."""
-        return {path: self._noted[path].rule for path in self.rules.kept}
+        return {path: rule for path in self.rules.kept if (rule := self._noted[path].rule) != PRIVATE}
 
     def begin(self) -> bool:
         """Returns whether the lists have changed, or something was released, so that all must be looked at again."""
@@ -113,13 +121,19 @@ class Exclusions:
         self._unsaved = self._outdated = True
         return True
 
+    def keep_private(self, path: str, identity: str, nodes: Mapping[str, Local]) -> None:
+        """In place of `judge`. It then stays out even when the device has another folder."""
+        self._elsewhere.update({self._by_identity.get(identity, path)} - {path})
+        self._note(path, Exclusion(identity, nodes[parent_of(path)].identity, True, PRIVATE))
+
     def judge(self, path: str, is_directory: bool, identity: str, changed_ns: int, nodes: Mapping[str, Local]) -> bool:
         """Whether it is left out. `nodes` has its directory, and what the last scan made of it."""
         parent, known = parent_of(path), self._by_identity.get(identity, path)
         before = child_of(self._moved[parent], name_of(path)) if parent in self._moved else path
+        stray = self._strays.get(identity, "")
         if rule := self.rules.rule_for(path, is_directory):
             self._released.discard(path)
-            if known == path and path not in self._noted and is_temporary(path, is_directory):
+            if known == path and not stray and path not in self._noted and is_temporary(path, is_directory):
                 return True
         elif path not in self._released and not is_list(path):
             was_there = changed_ns < self._changed_ns or (path in nodes and nodes[path].skip == LEFT_OUT)
@@ -127,7 +141,10 @@ class Exclusions:
             is_shared = was and (was.local.identity == identity or (was.local.kind is Kind.FILE and not is_directory))
             names = (path,) if is_shared else (path, before, known)
             rule = next((self._noted[at].rule for at in names if at in self._noted), "")
-            rule = rule or self._rule_until_now(path, before, is_directory, was_there)
+            rule = rule or ("" if is_shared else stray) or self._rule_until_now(path, before, is_directory, was_there)
+        if stray:
+            del self._strays[identity]
+            self._unsaved = True
         self._elsewhere.update({known} - {path})
         if rule:
             self._note(path, Exclusion(identity, nodes[parent].identity, is_directory, rule))
@@ -154,13 +171,14 @@ class Exclusions:
             self.rules, self._outdated = self.rules.keeping(frozenset(self._noted.keys() - listed)), False
             for path in [path for path in self._noted if path in listed and path not in present][:-MOST_GONE]:
                 self._note(path, None)
+            self._strays = dict(list(self._strays.items())[-MOST_GONE:])
 
     def save(self) -> None:
         """Until this has worked, no step may be taken."""
         try:
             if self._unsaved:
                 lists = {os.fsencode(name): data for name, data in self.rules.lists.items() if isinstance(data, bytes)}
-                stored = _Stored(lists, {os.fsencode(path): one for path, one in self._noted.items()})
+                stored = _Stored(lists, {os.fsencode(path): one for path, one in self._noted.items()}, self._strays)
                 _write(self._file, msgspec.msgpack.encode(stored))
                 self._unsaved = False
             while self._requests:
@@ -174,6 +192,8 @@ class Exclusions:
         self._noted.pop(path, None)
         if old and self._by_identity.get(old.identity) == path:
             del self._by_identity[old.identity]
+            if new and new.identity not in ("", old.identity):
+                self._strays[old.identity] = old.rule
         if new:
             self._noted[path] = new
         if new and new.identity:

@@ -7,7 +7,6 @@ every few seconds, so a process that hangs, or cannot write even this, gives its
 import asyncio
 import enum
 import logging
-import os
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +16,7 @@ import msgspec
 from tenfold.client.api.file import File
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.system import write_in_place
 
 log = logging.getLogger(__name__)
 
@@ -102,8 +102,8 @@ class Pulse:
             if cause not in (was.cause, "", LOOKING) and self._logs:
                 log.warning("%s: %s", state, cause)
             self.health = now
-            with suppress(OSError), open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-                file.write(msgspec.json.encode(now).ljust(_FILE_BYTES))
+            with suppress(OSError):
+                write_in_place(self._path, msgspec.json.encode(now).ljust(_FILE_BYTES))
 
 
 def _state_of(error: TenfoldError) -> State:

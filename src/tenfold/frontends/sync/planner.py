@@ -103,7 +103,8 @@ def has_changed(node: Local | Remote, was: Local | Remote | None) -> bool:
 
 
 def is_revived(node: Remote, was: Remote) -> bool:
-    return node.identity == was.identity and node.revival != was.revival
+    """The copy that `unshare` makes has another identity, and keeps the mark."""
+    return node.revival != was.revival and (node.identity == was.identity or bool(node.revival))
 
 
 def _with_notice(step: Step) -> Step:

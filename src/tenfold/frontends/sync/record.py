@@ -2,11 +2,13 @@
 
 Each change is committed as it is made, so it outlasts the process. A power cut may undo those since the last `flush`.
 That is safe, as is losing the whole database: what both sides seem to have changed is compared, never deleted.
+But any change may reach the disk at once, so the files that it describes must be there first.
 """
 
+import os
 import sqlite3
 from collections.abc import Container, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -57,13 +59,19 @@ def _update(table: dict[str, _T], changes: Mapping[str, _T | None]) -> None:
             table.pop(path, None)
 
 
+def _inode(path: Path) -> int:
+    with suppress(FileNotFoundError):
+        return os.stat(path).st_ino
+    return 0
+
+
 class UnwritableError(TenfoldError):
     """The disk is full or failing, which may pass."""
 
 
 class Record:
     def __init__(self, path: Path) -> None:
-        self._path = path
+        self.path = path
         self._connection = sqlite3.connect(path, isolation_level=None)
         self._run = self._connection.execute
         self._flushed = 0
@@ -79,6 +87,16 @@ class Record:
             self.attempts: dict[str, list[Attempt]] = {}
             for path, raw in self._run("SELECT * FROM attempts ORDER BY rowid"):
                 self.attempts.setdefault(path, []).append(_decode_attempt(raw))
+        self._log = self.path.with_name(f"{self.path.name}-wal")
+        self.inode, self._log_inode = _inode(self.path), _inode(self._log)
+
+    @property
+    def is_replaced(self) -> bool:
+        return (_inode(self.path), _inode(self._log)) != (self.inode, self._log_inode)
+
+    @property
+    def is_flushed(self) -> bool:
+        return self._flushed == self._connection.total_changes
 
     def put(self, nodes: Mapping[str, Synced | None]) -> None:
         """All of these or none. None forgets a path.
@@ -147,21 +165,24 @@ class Record:
                 self.notes[key] = value
 
     def flush(self) -> None:
-        if self._flushed != self._connection.total_changes:
+        if not self.is_flushed:
             with self._explaining():
                 self._run("PRAGMA wal_checkpoint")
             self._flushed = self._connection.total_changes
 
     def close(self) -> None:
         self._connection.close()
+        with suppress(OSError):
+            if _inode(self.path) != self.inode and _inode(self._log) == self._log_inode:
+                self._log.unlink()  # It would be played into the database that has taken this one's name.
 
     @contextmanager
     def _explaining(self) -> Iterator[None]:
         try:
             yield
         except sqlite3.OperationalError as error:
-            raise UnwritableError(f"{self._path} cannot be used: {error}") from None
+            raise UnwritableError(f"{self.path} cannot be used: {error}") from None
         except (sqlite3.DatabaseError, msgspec.DecodeError, ValueError, TypeError):
             raise TenfoldError(
-                f"{self._path} is damaged. Delete it and start again: both sides are then compared, and nothing is lost"
+                f"{self.path} is damaged. Delete it and start again: both sides are then compared, and nothing is lost"
             ) from None

@@ -1,5 +1,6 @@
 """The grid's tree: each directory's entries and each file's version, read again only when there is reason to."""
 
+import asyncio
 import itertools
 from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
@@ -20,7 +21,7 @@ from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync.changes import HINT_DIGITS, ChangeLogs, log_of
 from tenfold.frontends.sync.content import ChangedError
-from tenfold.frontends.sync.ignoring import Rules
+from tenfold.frontends.sync.ignoring import IGNORE_FILE, Rules, is_list
 from tenfold.frontends.sync.share import ElsewhereError, Name, Share, names_on
 from tenfold.frontends.sync.trees import LEFT_OUT, TOP, UNKNOWN, Remote, Synced, above, child_of, name_of, parent_of
 
@@ -200,6 +201,22 @@ class RemoteTree:
             self._rules = rules
             while unlisted := self._build(rules):
                 await each(unlisted, self._look)
+
+    async def check_lists(self) -> None:
+        """Asks the grid about the lists of what to leave out, so that the next `refresh` shows them as they are."""
+        top = identity_of(self.top)
+        if top in self.failures:
+            return
+        known = next((entry for entry in self._listings[top] if entry.name == IGNORE_FILE), None)
+
+        async def check_name() -> None:
+            with suppress(TenfoldError):
+                if await self.grid.directory(self.top).get(IGNORE_FILE) == known:
+                    return
+            self.suspect(top)
+
+        lists = {node.identity for path, node in self.nodes.items() if is_list(path) and not node.skip}
+        await asyncio.gather(check_name(), self._look_at(lists))
 
     async def _look_at(self, identities: set[str]) -> None:
         await each([self._above[identity] for identity in identities & self._above.keys()], self._look_above)

@@ -7,13 +7,15 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from tenfold.client.api.grid import Grid
+from tenfold.client.directory import ancestry
 from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.path import GridPath
-from tenfold.client.directory.rows import Presence, presence
 from tenfold.errors import BadInputError, DeletedError, NotFoundError, TenfoldError, UnavailableError
-from tenfold.format.caps import Cap, VerifyCap
+from tenfold.format.caps import Cap
+from tenfold.format.sections import Tag
+from tenfold.frontends.sync.copies import MissingError, RestoredError, mark_of
 from tenfold.frontends.sync.engine import RETRY_S, Engine
-from tenfold.frontends.sync.folder import Folder, MissingError, mark_of
+from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.health import LOOKING, Pulse
 from tenfold.frontends.sync.ignoring import OWN_FOLDER
 from tenfold.frontends.sync.record import UnwritableError
@@ -33,7 +35,7 @@ async def sync_once(grid: Grid, place: GridPath, top: Path) -> tuple[Status, int
     trail = await _locate_unless_known(place, top, grid.folder)
     with _opened(top, grid.folder) as folder:
         trail = trail or await _locate(place)
-        await _bind(folder, place, trail[-1])
+        await _bind(folder, grid, trail[-1])
         return await Engine(grid, place, trail, folder).once()
 
 
@@ -47,7 +49,7 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
                 with suppress(OSError):  # The last run's status no longer holds.
                     write_status(top, Status(waiting={TOP: CHECKING}))
                 trail = trail or await _locate_patiently(place, folder, grid.folder)
-                await _bind(folder, place, trail[-1])
+                await _bind(folder, grid, trail[-1])
                 on_ready()
                 await Engine(grid, place, trail, folder).forever()
         except DeletedError:
@@ -56,7 +58,7 @@ async def sync(grid: Grid, place: GridPath, top: Path, on_ready: Callable[[], No
         except ElsewhereError as error:
             log.warning("%s", error)
             trail = None
-        except MissingError as error:
+        except (MissingError, RestoredError) as error:
             log.warning("%s", error)
         await asyncio.sleep(LOOK_S)
         while not (top / OWN_FOLDER).is_dir():
@@ -70,7 +72,7 @@ def _opened(top: Path, home: Path | None) -> Iterator[Folder]:
         try:
             yield folder
         except TenfoldError as error:
-            if not isinstance(error, BadInputError | MissingError):
+            if not isinstance(error, BadInputError | MissingError | RestoredError):
                 Pulse(top).beat(error)
             raise
 
@@ -80,23 +82,19 @@ async def _locate_unless_known(place: GridPath, top: Path, home: Path | None) ->
     return None if home and mark_of(top, home).exists() else await _locate(place)
 
 
-async def _bind(folder: Folder, place: GridPath, cap: Cap) -> None:
-    """A slip in the command must not pour a private folder into a shared directory.
+async def _bind(folder: Folder, grid: Grid, cap: Cap) -> None:
+    """A slip in the command must not pour a private folder into a shared directory, nor must one that takes the path.
 
-    Nor must another directory that takes the path. Only if the old one is no more, as after `tenfold unshare`, are the
-    two sides compared afresh.
+    Only the copy that `tenfold unshare` made is the same directory. The record holds for it too.
     """
     record = folder.record
-    path = "/".join([place.root.index.hex() if isinstance(place.root, Cap) else place.root, *place.names]).encode()
-    if record.synced and (index := record.notes.get("directory")) != cap.index:
-        old = place.grid.file(VerifyCap(index, directory=True)) if index and record.notes.get("path") == path else None
-        if not old or await presence(old) is Presence.EXISTS:
+    if record.synced and (index := record.notes.get("directory", b"")) != cap.index:
+        header = await grid.file(cap).own_header()
+        if not ancestry.descends(header.section(Tag.ANCESTORS), cap, index):
             raise BadInputError(
-                f"{folder.top} is synced with another directory. To merge it with this one, delete {folder.own} first"
+                f"{folder.top} is synced with another directory. To merge it with this one, delete {record.path} first"
             )
-        record.move(TOP, None)
     record.note("directory", cap.index)
-    record.note("path", path)
 
 
 async def _locate(place: GridPath) -> list[Cap]:

@@ -33,6 +33,8 @@ from tenfold.frontends.sync.watching import Watcher
 
 SETTLED_NS = 3 * 10**9
 """Two writes this close may get one timestamp. FAT's are 2 s apart."""
+MAPPED_NS = 120 * 10**9
+"""Writes to a memory map leave the stamp alone until its pages have been written back, which takes less than this."""
 _JUNCTION = 0xA0000003
 """How Windows marks a directory that leads elsewhere."""
 _KINDS = {stat.S_IFREG: Kind.FILE, stat.S_IFDIR: Kind.DIRECTORY, stat.S_IFLNK: Kind.SYMLINK}
@@ -46,7 +48,7 @@ class LocalTree:
         top: Path,
         synced: Mapping[str, Synced],
         private: Path | None = None,
-        is_being_written: Callable[[str], bool] = is_open_for_writing,
+        is_being_written: Callable[[str], bool | None] = is_open_for_writing,
         watcher: Watcher | None = None,
     ) -> None:
         self.top, self._is_being_written = top, is_being_written
@@ -58,7 +60,9 @@ class LocalTree:
         self._watcher = watcher or Watcher(top)
         self.files_read = 0
         self._synced = synced
-        self._private = os.path.realpath(private) if private else None
+        self._private = {os.path.realpath(private)} if private else set()
+        """The places where it has been."""
+        self._private_inode = os.stat(private) if private else None
         self._names: dict[str, dict[str, str]] = {}
         """For each directory that was entered, its names as the disk spells them, by their form NFC."""
         self._device = 0
@@ -94,8 +98,8 @@ class LocalTree:
         return None
 
     def check_movable(self, place: str) -> None:
-        """The device's folder is known by its place. Anywhere else, its keys would be synced."""
-        if self._private and Path(self._private).is_relative_to(place):
+        """The device would lose its own folder."""
+        if any(Path(at).is_relative_to(place) and os.path.exists(at) for at in self._private):
             raise BadInputError("it holds this device's own folder, and so keeps its name here")
 
     def scan(self, paths: Iterable[str]) -> None:
@@ -173,8 +177,11 @@ class LocalTree:
             if (mode := stat.S_IFMT(found.st_mode)) not in _KINDS:
                 return Local(kind, skip=LEFT_OUT)  # A socket, pipe or device has no content.
             kind = _KINDS[mode]
-            if place == self._private or (kind is Kind.FILE and databases.is_companion(place)):
+            if kind is Kind.FILE and databases.is_companion(place):
                 return Local(kind, skip=LEFT_OUT)
+            if kind is Kind.DIRECTORY and self._is_private(place, found):
+                self.exclusions.keep_private(path, identity := identity_of(place, found), self.nodes)
+                return Local(kind, identity=identity, skip=LEFT_OUT)
             known = self.nodes.get(path) or ((was := self._synced.get(path)) and was.local)
             known = known if known and known.settled and known.stamp == stamp_of(found) else None
             identity = known.identity if known else identity_of(place, found)
@@ -200,6 +207,12 @@ class LocalTree:
         except OSError as error:
             return Local(kind, identity=identity, skip=_unreadable(error))
 
+    def _is_private(self, place: str, found: os.stat_result) -> bool:
+        """It may have been renamed, or be seen through a bind mount."""
+        if self._private_inode and os.path.samestat(found, self._private_inode):
+            self._private.add(place)
+        return place in self._private
+
     def _is_remounted(self, path: str, identity: str) -> bool:
         """Whether a mount has come or gone, and so hides what was synced here."""
         if not (was := self._synced.get(path)):
@@ -219,8 +232,9 @@ class LocalTree:
             return Local(kind, identity=identity, skip=skip)
         check_size(found.st_size)
         self.files_read += 1
-        settled = all(abs(time.time_ns() - at) > SETTLED_NS for at in (found.st_mtime_ns, found.st_ctime_ns))
-        settled = settled and not self._is_being_written(place)  # Writes to a memory map may leave the stamp alone.
+        is_open = self._is_being_written(place)
+        age_ns = min(abs(time.time_ns() - at) for at in (found.st_mtime_ns, found.st_ctime_ns))
+        settled = not is_open and age_ns > (MAPPED_NS if is_open is None else SETTLED_NS)
         digest, executable = digest_of(place, found.st_size), bool(found.st_mode & stat.S_IXUSR)
         return Local(kind, digest, identity, executable, found.st_size, stamp_of(found), settled)
 

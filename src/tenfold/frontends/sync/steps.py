@@ -1,18 +1,19 @@
 """Carrying out one step of a plan.
 
 Each step changes one side, and only then records the new agreement. If it is cut off between the two, the next plan
-finds the same change on both sides, or finds the attempt that was noted before the change. Each checks at the last
-moment that it destroys only what the plan saw, and that the path still leads there, on the disk and on the grid.
+finds the same change on both sides, or finds the attempt that was noted before the change. The folder's side is on the
+disk before anything is recorded of it. Each step checks at the last moment that it destroys only what the plan saw, and
+that the path still leads there, on the disk and on the grid.
 """
 
 import asyncio
 import logging
 import os
 import stat
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import ExitStack, aclosing, asynccontextmanager, contextmanager, suppress
 from functools import partial
-from pathlib import Path
 from typing import IO, cast
 
 from msgspec.structs import replace
@@ -31,19 +32,21 @@ from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
 from tenfold.frontends.sync import attributes, databases
 from tenfold.frontends.sync.checks import Checks
-from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, stamp_of
+from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder
 from tenfold.frontends.sync.planner import Do, Step, has_changed, is_revived
 from tenfold.frontends.sync.remote import RemoteTree, identity_of, node_of
 from tenfold.frontends.sync.scanning import LocalTree
 from tenfold.frontends.sync.system import identity_of as local_identity_of
+from tenfold.frontends.sync.system import make_durable
 from tenfold.frontends.sync.trees import TOP, UNKNOWN, Attempt, Local, Remote, Synced, above, parent_of
-from tenfold.frontends.sync.workers import LARGE_BYTES
+from tenfold.frontends.sync.workers import LARGE_BYTES, paths_of
 
 log = logging.getLogger(__name__)
 
 WRITER_S = 2.0
 """How long a file that is open for writing is given to be closed. A log never is, and is then sent as it stands."""
+_FROM_FOLDER = Do.SEND, Do.ADD_REMOTE, Do.REMOVE_REMOTE, Do.MOVE_REMOTE, Do.MODE_REMOTE, Do.MOVE_RECORD
 
 
 class Steps:
@@ -72,6 +75,8 @@ class Steps:
 
     async def run(self, step: Step) -> None:
         self._folder.check_present()
+        if step.do in _FROM_FOLDER:
+            await _make_durable(*map(self._local.on_disk, paths_of(step)))
         await self._methods[step.do](step)
 
     # ---- Changing the grid ----
@@ -206,19 +211,24 @@ class Steps:
         assert step.local
         seen, place, deadline = step.local, self._local.on_disk(step.path), system.now() + WRITER_S
         is_database = databases.is_database(place)
-        while (still_open := not is_database and self._folder.is_being_written(place)) and system.now() < deadline:
+        while (still_open := not is_database and self._may_be_open(place)) and system.now() < deadline:
             await asyncio.sleep(WRITER_S / 40)
         self._check.place(step)
         if not os.path.isfile(place):
             raise ChangedError
         if databases.is_unfinished(place):
             raise ChangedError(databases.IN_USE)
-        file = stack.enter_context(open(place, "rb", buffering=0))  # noqa: SIM115
+        file = stack.enter_context(open_file(place, buffering=0))
         if stamp_of(found := os.lstat(place)) != seen.stamp and not still_open:
             raise ChangedError
-        with suppress(OSError):  # After a power cut, an older file would be taken for an edit. Windows refuses this.
-            await asyncio.to_thread(os.fsync, file.fileno())
         return cast(IO[bytes], Checked(file, seen.size, seen.content)), found.st_mtime_ns
+
+    def _may_be_open(self, place: str) -> bool:
+        """Where the system does not tell, a write in the last moments is the only sign."""
+        if (is_open := self._folder.is_being_written(place)) is None:
+            with suppress(OSError):
+                return abs(time.time() - os.lstat(place).st_mtime) < WRITER_S
+        return bool(is_open)
 
     # ---- Changing the folder ----
 
@@ -234,6 +244,8 @@ class Steps:
             self._folder.check_free(place, mine)
         elif os.path.lexists(place):
             raise _taken(self._local.kind_now(step.path))
+        else:
+            databases.check_no_stray_log(place)
         async with self._fetched(step.path, entry, place if mine else None) as (incoming, theirs, remote):
             if theirs.size and databases.may_be_database(databases.start_of(incoming)):
                 # It was fetched between transactions if none is under way now, and it has not changed since.
@@ -263,7 +275,7 @@ class Steps:
                 os.unlink(incoming)
             with ExitStack() as stack:
                 out = stack.enter_context(open(incoming, "xb", opener=_creating(entry.mode & 0o777 | 0o600)))
-                parts = stream_like(snapshot, stack.enter_context(open(like, "rb"))) if like else snapshot.stream()
+                parts = stream_like(snapshot, stack.enter_context(open_file(like))) if like else snapshot.stream()
                 async with aclosing(parts):
                     async for part in parts:
                         await asyncio.to_thread(out.write, part)
@@ -284,6 +296,9 @@ class Steps:
         mine, was = step.local, step.synced.local if step.synced else None
         if step.synced and is_revived(remote, step.synced.remote):
             raise ChangedError
+        if mine:
+            await _make_durable(place)
+            self._check.place(step)
         if mine and mine.content == theirs.content:
             return self._agree(step, mine, remote)
         if mine and was and was.content == theirs.content:
@@ -333,6 +348,7 @@ class Steps:
             os.unlink(place)
         else:
             raise ChangedError
+        await _make_durable(place)
         self._record.put({step.path: None})
 
     async def _move_local(self, step: Step) -> None:
@@ -347,7 +363,7 @@ class Steps:
             self._folder.add(source, target)
         except FileExistsError:
             raise _taken(self._local.kind_now(step.to)) from None
-        await _make_durable(target)
+        await _make_durable(source, target)
         self._record.move(step.path, step.to)
 
     async def _mode_local(self, step: Step) -> None:
@@ -357,6 +373,7 @@ class Steps:
         if stamp_of(os.lstat(place)) != step.local.stamp:
             raise ChangedError
         executable = _set_execute(place, step.remote.executable)
+        await _make_durable(place)
         self._record.put({step.path: Synced(replace(step.local, executable=executable, settled=False), step.remote)})
 
     async def _set_aside(self, step: Step) -> None:
@@ -469,6 +486,5 @@ def _finish(out: IO[bytes], mtime_ns: int) -> Local:
     return Local(Kind.FILE, digest, local_identity_of(out.name, found), bool(found.st_mode & stat.S_IXUSR), size)
 
 
-async def _make_durable(place: str) -> None:
-    """A name that is recorded, and then lost in a power cut, would be taken for a deletion."""
-    await asyncio.to_thread(system.sync_folder, Path(place).parent)
+async def _make_durable(*places: str) -> None:
+    await asyncio.to_thread(make_durable, places)

@@ -2,17 +2,26 @@
 
 import ctypes
 import errno
+import math
 import os
 import signal
 import struct
 import sys
-from contextlib import suppress
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
+from tenfold.base import system
+from tenfold.frontends.sync.content import ChangedError, open_file
 from tenfold.frontends.sync.trees import MOUNTED
 
 _LIBC = None if sys.platform == "win32" else ctypes.CDLL(None, use_errno=True)
 _HERE, _NO_FOLLOW, _BIRTH, _MOUNT_ROOT = -100, 0x100, 0x800, 0x2000
 _NO_REPLACE, _EXCHANGE = 1, 2
+_NO_FILE = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENXIO, errno.ENAMETOOLONG}
+_UNSUPPORTED = {errno.EINVAL, errno.ENOSYS, errno.ENOTSUP, errno.ENOLCK, errno.EBADF, errno.EROFS}
+_NOT_POSSIBLE = {*_NO_FILE, *_UNSUPPORTED, errno.EACCES, errno.EPERM}
 _STATX = struct.Struct("=I4xQ64xqI164x")
 """Which fields are filled in, the attributes, and the time of birth. See statx(2)."""
 _FLOCK = struct.Struct("hhqqi0q" if sys.platform == "linux" else "qqihh")
@@ -36,7 +45,7 @@ def identity_of(path: str, found: os.stat_result) -> str:
 
 def is_locked(path: str, within: range, *, by_readers: bool) -> bool:
     """Whether a program has a write lock, or else any lock, that starts among these bytes. It takes none itself."""
-    with suppress(OSError), open(path, "rb", buffering=0) as file:
+    with _where_possible(), open_file(path, buffering=0) as file:
         if sys.platform == "win32":  # Its locks refuse a read. It never lets a reader's file be renamed.
             file.seek(within.start)
             try:
@@ -55,19 +64,58 @@ def is_locked(path: str, within: range, *, by_readers: bool) -> bool:
     return False
 
 
-def is_open_for_writing(path: str) -> bool:
-    """By any program, as far as the system tells. Windows itself refuses to rename such a file."""
+def is_open_for_writing(path: str) -> bool | None:
+    """By any program. None if Linux does not say, as of another user's file.
+
+    Windows itself refuses to rename such a file, and macOS never says.
+    """
     if sys.platform == "linux":
         import fcntl
 
-        with suppress(OSError), open(path, "rb", buffering=0) as file:
-            # A program that opens the file during the lease causes a signal, and the usual one would end this process.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            try:
+        try:
+            with open_file(path, buffering=0) as file:
+                # A program that opens the file during the lease causes a signal. The usual one would end this process.
+                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
                 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-            except BlockingIOError:
-                return True
+        except OSError as error:
+            return isinstance(error, BlockingIOError) or None
     return False
+
+
+def uptime_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME) if sys.platform == "linux" else math.inf
+
+
+def make_durable(places: Iterable[str]) -> None:
+    """Puts on disk what has these names, or that nothing has them.
+
+    What is recorded, and then undone by a power cut, would be taken for the member's own change and be sent.
+    """
+    directories = set()
+    for place in places:
+        directories.add(Path(place).parent)
+        with _where_possible(), open_file(place, buffering=0) as file:
+            os.fsync(file.fileno())
+    for directory in directories:
+        with _where_possible():
+            system.sync_folder(directory)
+
+
+def write_in_place(file: Path, data: bytes) -> None:
+    """If it has that length already, this needs no room on the disk, and the file is never seen empty."""
+    with open(os.open(file, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as out:
+        out.write(data)
+
+
+@contextmanager
+def _where_possible() -> Iterator[None]:
+    """It is no failure if there is no such file, or if the call is not for this user or this disk."""
+    try:
+        with suppress(ChangedError):
+            yield
+    except OSError as error:
+        if error.errno not in _NOT_POSSIBLE:
+            raise
 
 
 def rename_new(source: str, target: str) -> None:

@@ -75,9 +75,14 @@ class Workers:
     def is_idle(self) -> bool:
         return not (self._running or self.queued)
 
+    @property
+    def busy(self) -> set[str]:
+        """The paths that steps are changing, or have changed since the trees were last read."""
+        return self.ended.union(*map(paths_of, self._running))
+
     def free(self, steps: list[Step]) -> list[Step]:
         """Those that do not touch what another step is changing, or has changed since the plan's trees were read."""
-        busy = self.ended.union(*map(paths_of, self._running))
+        busy = self.busy
         holding = {directory for path in busy for directory in above(path)}
         return [step for step in steps if not any(at in holding or is_within(at, busy) for at in paths_of(step))]
 

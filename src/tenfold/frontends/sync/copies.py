@@ -1,0 +1,155 @@
+"""Whether the record describes the very files that are in the folder.
+
+A backup takes the files and the record at different moments, and a restore puts them back one at a time. After either,
+a file that differs from the record may be an older version and not an edit, and one that is missing may never have
+arrived. Such paths are forgotten, so that the two sides are compared, and nothing is overwritten or deleted.
+
+- A copy has another lock file, and a restore by renaming gives it another database. The record notes both.
+- A restore that writes in place brings back an earlier *turn*. That is a count of the record's changes, which is also
+  kept in the file `turn`, for the running process to check, and in the device's mark, for the next one.
+"""
+
+import hashlib
+import os
+import sys
+import time
+from collections.abc import Container, Mapping
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from tenfold.base import system
+from tenfold.errors import TenfoldError
+from tenfold.frontends.sync.content import modified_ns
+from tenfold.frontends.sync.ignoring import OWN_FOLDER
+from tenfold.frontends.sync.planner import has_changed
+from tenfold.frontends.sync.record import Record
+from tenfold.frontends.sync.system import identity_of, write_in_place
+from tenfold.frontends.sync.trees import TOP, Local
+
+MISSING_S, OLDER_S = 10.0, 600.0
+"""A restore may still be under way. For so long after its last sign, files that go or get an old time are its doing."""
+_MARK_BYTES, _TURN_BYTES = 256, 20
+
+
+class MissingError(TenfoldError):
+    def __init__(self, top: Path) -> None:
+        super().__init__(
+            f"{top} is missing, emptied or not mounted, so nothing is synced or deleted. "
+            f"To fetch all its files again, make the folder {top / OWN_FOLDER}"
+        )
+
+
+class RestoredError(TenfoldError):
+    def __init__(self, top: Path) -> None:
+        super().__init__(f"{top} is being restored from a backup, so it will be compared with the grid afresh")
+
+
+class _Mark(msgspec.Struct):
+    top: str = ""
+    lock: str = ""
+    """Both are identities."""
+    turn: int = 0
+
+
+def mark_of(top: Path, home: Path) -> Path:
+    """The file that says that this device has synced this folder."""
+    return home / "synced" / hashlib.sha256(os.fsencode(top)).hexdigest()
+
+
+def check_not_bare(top: Path, home: Path | None) -> None:
+    """A folder that was synced may have lost its record. Any other directory in its place may be a bare mount point."""
+    if home and mark_of(top, home).exists() and not (top / OWN_FOLDER).is_dir():
+        is_same = top.exists() and _read(mark_of(top, home)).top == _identity(top)
+        if not (is_same and os.listdir(top)):
+            raise MissingError(top)
+
+
+class Origin:
+    def __init__(self, top: Path, lock: Path, record: Record, home: Path | None) -> None:
+        self._top, self._record, self._mark = top, record, home and mark_of(top, home)
+        self._turn_file, self._turn = lock.with_name("turn"), int(record.notes.get("turn", 0))
+        self._identities = _identity(top), _identity(lock)
+        self._notes = {
+            "folder": self._identities[1].encode(),
+            "lock changed": b"%d" % lock.stat().st_ctime_ns,
+            "database": b"%d" % record.inode,
+        }
+        differ = {key for key, value in self._notes.items() if record.notes.get(key, value) != value}
+        # FAT numbers its inodes anew at each mount. No copy keeps the time of the last change, except on Windows.
+        same_time = record.notes.get("lock changed") == self._notes["lock changed"] and sys.platform != "win32"
+        self._is_renumbered = "folder" in differ and same_time
+        mark = _read(self._mark) if self._mark else _Mark()
+        is_behind = mark.lock == self._identities[1] and mark.turn > self._turn
+        self._is_copy = is_behind or bool(differ & {"folder", "database"} and not self._is_renumbered)
+        self._turn = max(self._turn, mark.turn) if is_behind else self._turn
+        self._opened_ns, self._last_sign_at = time.time_ns(), None if self._is_copy else -OLDER_S
+        self._shown = b""
+        self._show_turn()
+
+    def check(self) -> None:
+        """Raises if the record has been replaced since it was opened."""
+        with suppress(FileNotFoundError):
+            if not self._record.is_replaced and (not self._shown or self._turn_file.read_bytes() == self._shown):
+                return
+        self._write_mark(self._turn + 1)
+        raise RestoredError(self._top)
+
+    def forget_doubtful(self, local: Mapping[str, Local], busy: Container[str]) -> None:
+        """Call this after each scan. `busy` are the paths that steps may have changed since it began."""
+        if local[TOP].skip:
+            return
+        synced, notes = self._record.synced, self._record.notes
+        if self._last_sign_at is None:
+            self._last_sign_at = system.now() if synced else -OLDER_S
+            self._record.put(dict.fromkeys([*self._record.attempts, *self._differing(local)]))
+            self._record.forget_missing(local)
+        elif self._is_renumbered and notes.get("folder") != self._notes["folder"]:
+            self._record.forget_missing(local)
+        elif self._is_copy and (since_s := system.now() - self._last_sign_at) < OLDER_S:
+            differing = (path for path in self._differing(local) if path not in busy and local[path].stamp)
+            older = [path for path in differing if modified_ns(local[path].stamp) < self._opened_ns]
+            if older:
+                self._last_sign_at = system.now()
+            missing = [at for at in synced if at not in local and at not in busy and (older or since_s < MISSING_S)]
+            self._record.put(dict.fromkeys(older + missing))
+        for key, value in self._notes.items():
+            if notes.get(key) != value:
+                self._record.note(key, value)
+
+    def flush(self) -> None:
+        """Puts the record on disk, as its next turn if it has changed."""
+        if not self._record.is_flushed:
+            self.check()
+            self._record.note("turn", b"%d" % (self._turn + 1))
+            self._record.flush()
+            self._turn += 1
+            self._show_turn()
+
+    def _differing(self, local: Mapping[str, Local]) -> list[str]:
+        pairs = ((path, local[path], was.local) for path, was in self._record.synced.items() if path in local)
+        return [path for path, node, was in pairs if has_changed(node, was) or node.executable != was.executable]
+
+    def _show_turn(self) -> None:
+        with suppress(OSError):  # A full disk may refuse it.
+            write_in_place(self._turn_file, shown := b"%0*d" % (_TURN_BYTES, self._turn))
+            self._shown = shown
+        self._write_mark(self._turn)
+
+    def _write_mark(self, turn: int) -> None:
+        if self._mark:
+            with suppress(OSError):  # A device's folder may be read-only.
+                self._mark.parent.mkdir(0o700, exist_ok=True)
+                write_in_place(self._mark, msgspec.json.encode(_Mark(*self._identities, turn)).ljust(_MARK_BYTES))
+
+
+def _identity(place: Path) -> str:
+    return identity_of(str(place), place.lstat())
+
+
+def _read(mark: Path) -> _Mark:
+    """Release 0.4.0 left it empty."""
+    with suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode(mark.read_bytes(), type=_Mark)
+    return _Mark()

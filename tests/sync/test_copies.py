@@ -1,0 +1,146 @@
+"""The record is believed only if it is this folder's own, and describes this directory."""
+
+import itertools
+import os
+import shutil
+import signal
+from contextlib import closing
+
+import pytest
+
+from tenfold import Kind
+from tenfold.client.directory import ancestry
+from tenfold.format.caps import WriteCap
+from tenfold.frontends.sync.folder import Folder
+from tenfold.frontends.sync.planner import is_revived
+from tenfold.frontends.sync.scanning import LocalTree
+from tenfold.frontends.sync.trees import Remote
+from tests.live_grid import wait_for
+
+OLD = {"plan": b"Monday's", "other": b"other"}
+NEW = OLD | {"plan": b"a colleague's week of work", "new": b"new"}
+
+
+def restore(backup, top, how):
+    """Over what is there. Like rsync, it leaves the lock file alone, since that never changes."""
+    for place in sorted(backup.rglob("*")):
+        target = top / place.relative_to(backup)
+        if place.is_file() and place.name != "lock":
+            if how == "by renaming":
+                target.unlink(missing_ok=True)
+            shutil.copy2(place, target)
+
+
+@pytest.fixture
+def backup(a, root, tmp_path):
+    """It is taken before a colleague's changes."""
+    a.write(OLD)
+    a.once()
+    shutil.copytree(a.top, tmp_path / "backup")
+    (root / "plan").put(NEW["plan"]), (root / "new").create(NEW["new"])
+    return tmp_path / "backup"
+
+
+@pytest.mark.parametrize("how", ["elsewhere", "by renaming", "in place"])
+def test_files_that_were_backed_up_before_the_record_overwrite_and_delete_nothing(a, root, on_grid, backup, how):
+    (root / "other").set_attributes(mode=0o755)
+    a.once()
+    shutil.copytree(a / ".tenfold-sync", backup / ".tenfold-sync", dirs_exist_ok=True)
+    a.write({"later": b"later"})
+    a.once()
+    if how == "elsewhere":
+        a.top = backup
+    else:
+        (a / "new").unlink()
+        restore(backup, a.top, how)
+    a.once()
+    assert NEW.items() <= on_grid().items() and OLD["plan"] in on_grid().values()
+    assert (root / "other").entry().mode & 0o100
+
+
+@pytest.mark.parametrize("how", ["by renaming", "in place"])
+def test_a_restore_under_a_running_folder_overwrites_and_deletes_nothing(a, on_grid, backup, how):
+    a.start()
+    a.wait_until_it_has(NEW)
+    wait_for(lambda: a.status().get("state") == "synced")
+    a.process.send_signal(signal.SIGSTOP)
+    (a / "new").unlink()
+    restore(backup, a.top, how)
+    a.process.send_signal(signal.SIGCONT)
+    a.wait_until_it_has(NEW)
+    assert on_grid() == NEW
+
+
+async def test_files_that_are_restored_after_the_record_are_no_edits(a, backup):
+    a.once()
+    shutil.rmtree(backup), shutil.copytree(a.top, backup)
+    with closing(Folder(backup, a.home)) as folder:
+        local = LocalTree(backup, folder.record.synced)
+        local.scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        assert folder.record.synced.keys() == {"", *NEW}
+        (backup / "plan").write_bytes(OLD["plan"]), os.utime(backup / "plan", (10**9, 10**9))
+        (backup / "new").unlink()
+        (backup / "other").write_bytes(b"a real edit"), os.utime(backup / "other", (2**32, 2**32))
+        local.scan([""])
+        folder.origin.forget_doubtful(local.nodes, ())
+        assert folder.record.synced.keys() == {"", "other"}
+
+
+def test_a_folder_that_is_only_moved_or_given_other_modes_is_no_copy(a, on_grid):
+    a.write(NEW)
+    a.once()
+    a.shell("echo -n edited > plan && rm new && chmod -R g+w .")
+    a.top = a.top.rename(a.top.with_name("moved"))
+    a.once()
+    assert on_grid() == OLD | {"plan": b"edited"}
+
+
+def test_a_bare_mount_point_is_not_filled_even_if_something_lies_in_it(a, on_grid):
+    a.write(OLD)
+    a.once()
+    a.top.rename(a.top.with_name("unmounted"))
+    a.write({"NOT_MOUNTED": b""})
+    assert "not mounted" in a.once(code=1)
+    assert os.listdir(a.top) == ["NOT_MOUNTED"] and on_grid() == OLD
+
+
+@pytest.fixture
+def team(a, root):
+    (root / "team").mkdir()
+    a.cap += "/team"
+    a.write(NEW)
+    a.once()
+    return root / "team"
+
+
+def test_a_directory_that_takes_the_path_of_a_deleted_one_gets_nothing(a, team, on_grid):
+    team.remove(recursive=True, final=True)
+    team.mkdir()
+    assert "synced with another directory" in a.once(code=2)
+    assert not on_grid() and a.files() == NEW
+
+
+@pytest.mark.parametrize("by_cap", [False, True])
+def test_what_was_removed_before_an_unshare_does_not_come_back(a, team, on_grid, by_cap):
+    (team / "new").remove(final=True), (team / "other").put(b"theirs")
+    team.unshare(), team.unshare()
+    a.cap = str(team.cap()) if by_cap else a.cap
+    a.write({"plan": b"mine"})
+    a.once()
+    assert a.files() == {"plan": b"mine", "other": b"theirs"}
+    assert on_grid() == {"team/plan": b"mine", "team/other": b"theirs"}
+
+
+def test_a_directory_knows_its_latest_ancestors_and_shows_them_to_no_other():
+    caps, section = [WriteCap(bytes([number]) * WriteCap.body_bytes, directory=True) for number in range(20)], b""
+    for old, new in itertools.pairwise(caps):
+        section = ancestry.for_copy(section, old, new)
+    assert [cap for cap in caps if ancestry.descends(section, caps[-1], cap.index)] == caps[3:-1]
+    assert not any(ancestry.descends(section, caps[0], cap.index) for cap in caps)
+
+
+def test_a_directory_that_was_revived_and_then_unshared_counts_as_revived():
+    was = Remote(Kind.DIRECTORY, identity="old")
+    assert is_revived(Remote(Kind.DIRECTORY, identity="new", revival=b"mark"), was)
+    assert not is_revived(Remote(Kind.DIRECTORY, identity="new"), was)

@@ -1,0 +1,84 @@
+"""Every step that changes the folder minds the programs that are at work there."""
+
+import errno
+import fcntl
+import os
+import sqlite3
+import subprocess
+import sys
+from contextlib import closing
+
+import pytest
+
+from tenfold.frontends.sync import replaced
+from tenfold.frontends.sync.content import ChangedError, digest_of
+from tests.sync.test_databases import make, rows
+
+
+@pytest.fixture
+def foreign(a, monkeypatch):
+    """A synced file for which Linux gives no lease, as if it were another user's."""
+
+    def refusing(file, command, *arguments):
+        if command == fcntl.F_SETLEASE and os.fstat(file.fileno()).st_ino == inode:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(file, command, *arguments)
+
+    a.write({"f": b"old", "other": b"other"})
+    a.once()
+    real, inode = fcntl.fcntl, (a / "f").stat().st_ino
+    monkeypatch.setattr(fcntl, "fcntl", refusing)
+    return a / "f"
+
+
+@pytest.mark.parametrize("change", ["edit", "removal"])
+async def test_what_is_written_to_another_users_replaced_file_comes_back(a, root, on_grid, foreign, change):
+    with foreign.open("ab") as held:
+        (root / "f").put(b"theirs") if change == "edit" else (root / "f").remove()
+        await a.once_in_process()
+        held.write(b" and more")
+    await a.once_in_process()
+    assert b"old and more" in on_grid().values()
+
+
+async def test_another_users_replaced_file_is_kept_until_the_machine_restarts(a, root, foreign, monkeypatch):
+    (root / "f").put(b"theirs")
+    await a.once_in_process()
+    assert len(os.listdir(a / ".tenfold-sync/replaced")) == 1
+    monkeypatch.setattr(replaced, "uptime_s", lambda: 0)
+    await a.once_in_process()
+    assert not os.listdir(a / ".tenfold-sync/replaced") and a.files() == {"f": b"theirs", "other": b"other"}
+
+
+def test_a_pipe_that_takes_a_files_name_is_not_waited_for(tmp_path):
+    os.mkfifo(tmp_path / "f")
+    with pytest.raises(ChangedError):
+        digest_of(str(tmp_path / "f"), 1)
+
+
+def crash_after_a_commit(path):
+    program = "import os, sqlite3, sys; (d := sqlite3.connect(sys.argv[1])).executescript(sys.argv[2]); os._exit(0)"
+    subprocess.run([sys.executable, "-c", program, path, "INSERT INTO t VALUES ('mine')"], check=True)
+
+
+@pytest.mark.parametrize("how", ["fetched", "renamed"])
+def test_no_database_is_put_beside_the_log_of_another(a, b, root, how):
+    a.write({"other": b"other"})
+    make(a, "WAL")
+    b.once()
+    with closing(sqlite3.connect(a / "db")) as database:
+        database.executescript("INSERT INTO t VALUES ('theirs')")
+    crash_after_a_commit(b / "db")
+    if how == "fetched":
+        (b / "db").unlink()
+        a.once()
+    else:
+        (b / "db-wal").rename(b / "new-wal"), (b / "db-shm").unlink()
+        a.once(), b.once()
+        (root / "db").rename(root / "new")
+    name = "db" if how == "fetched" else "new"
+    assert "left from another SQLite database" in b.once(code=1)
+    assert not (b / name).exists()
+    (b / f"{name}-wal").unlink()
+    b.once()
+    assert rows(b / name) == ["first", "theirs"]

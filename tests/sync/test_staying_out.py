@@ -1,0 +1,87 @@
+"""Nothing is sent until the current list allows it, and what was left out is known again under any name."""
+
+import os
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from tenfold.frontends.sync.scanning import LocalTree
+from tests.live_grid import wait_for
+from tests.sync.test_left_out import LIST, SECRET, Scanned
+
+
+def test_a_list_that_has_changed_since_the_last_run_comes_first(a, root, on_grid):
+    a.write({LIST: b"nothing\n", "own.conf": b"own", "x": b"x"})
+    a.once()
+    (root / LIST).put(b".env\nown.conf\n"), (root / "own.conf").remove()
+    a.write({".env": SECRET})
+    a.once()
+    assert on_grid().keys() == {LIST, "x"} and (a / "own.conf").exists()
+
+
+@pytest.mark.parametrize("had", [{}, {LIST: b"nothing\n"}])
+def test_a_running_folder_asks_for_the_list_before_it_sends(a, root, on_grid, had):
+    a.write(had | {"x": b"x"})
+    a.start()
+    wait_for(lambda: a.status().get("state") == "synced" and "x" in on_grid())
+    (root / LIST).put(b".env\n")
+    a.write({".env": SECRET, "y": b"y"})
+    wait_for(lambda: "y" in on_grid() and a.status().get("state") == "synced")
+    assert on_grid().keys() == {LIST, "x", "y"}
+
+
+def test_a_list_that_cannot_be_fetched_holds_back_new_files(a, root, on_grid):
+    a.write({LIST: b"nothing\n", "x": b"x"})
+    a.once()
+    (root / LIST).put(b".env\n")
+    a.write({".env": SECRET, "x": b"edited"})
+    with (a / LIST).open("ab"):
+        assert "open for writing" in a.once(code=1)
+    assert on_grid() == {LIST: b".env\n", "x": b"edited"}
+
+
+def test_a_list_that_is_a_symlink_on_the_grid_holds_back_a_new_devices_files(a, b, on_grid):
+    (b / LIST).symlink_to(".gitignore")
+    b.once(code=1)
+    a.write({".env": SECRET})
+    a.once(code=1)
+    assert not on_grid()
+
+
+@pytest.mark.parametrize("order", ["together", "the old name first", "with a restart between"])
+def test_what_is_renamed_stays_out_although_its_name_is_used_again(tmp_path, order):
+    folder, names = Scanned(tmp_path), [f"{number}.env" for number in range(20)]
+    (tmp_path / LIST).write_text("*.env")
+    for name in names:
+        (tmp_path / name).write_bytes(SECRET)
+    (tmp_path / "d").mkdir()
+    folder.offered()
+    for name in names:
+        (tmp_path / name).rename(tmp_path / (f"{name}.bak" if order == "together" else f"d/{name}.bak"))
+        (tmp_path / name).write_bytes(b"another secret")
+    if order != "together":
+        folder.offered(*names)
+    if order == "with a restart between":
+        folder.restart()
+    assert not folder.offered()
+
+
+def test_the_devices_folder_stays_out_when_it_is_renamed_and_when_another_takes_its_place(tmp_path):
+    folder, home = Scanned(tmp_path), tmp_path / "config/tenfold"
+    home.mkdir(parents=True), (home / "keys.json").write_bytes(SECRET)
+    folder.tree = LocalTree(tmp_path, {}, home)
+    folder.offered()
+    os.rename(tmp_path / "config", tmp_path / "settings")
+    assert not folder.offered()
+    os.rename(tmp_path / "settings/tenfold", tmp_path / "old")
+    folder.restart()
+    assert not folder.offered()
+
+
+def test_the_persisted_journal_of_a_deleted_database_stays_out(tmp_path):
+    folder = Scanned(tmp_path)
+    with closing(sqlite3.connect(tmp_path / "db")) as database:
+        database.executescript("PRAGMA journal_mode = PERSIST; CREATE TABLE t(x); INSERT INTO t VALUES (1)")
+    (tmp_path / "db").unlink()
+    assert (tmp_path / "db-journal").stat().st_size and not folder.offered()
