@@ -7,8 +7,9 @@ that seven to ten holders could answer, and checks the outcome against each save
 `fast_path.py` shows that no rule can always decide rightly among liars. So the search demands only this:
 
 - With no liar and up to three lost disks, a confirmed twin is never dropped.
+- Nor is it with no liar and any number of holders away, whose stand-ins abstain.
 - With three liars, nothing older than a confirmed twin is chosen. A higher twin displaces it only if its notice is
-  overdue and missing, and it is then among those that the writer keeps.
+  overdue and missing. Whatever the faults, the writer then keeps it, or waits for its shares.
 - Ten honest holders always decide. Once they have recorded that, any seven give a reader the winner with no wait.
 """
 
@@ -67,6 +68,10 @@ def steps(holder, pair):
         yield holder._replace(state=adopted(FileState.decode(state.encode()), told))
         if set(state.headers()) <= {BASE, *told}:  # It hands its slot over.
             yield holder._replace(state=accept.with_votes_of(adopted(START, told), state))
+        if len(told) == len(pair):  # It returns, after a stand-in that abstained.
+            yield holder._replace(
+                state=accept.with_votes_of(adopted(state, told), adopted(START, told), returning=True)
+            )
         if acknowledged <= set(told):
             for early in BASE, *pair:  # Repair may get there before the join ends.
                 yield Holder(accept.without_votes(adopted(repaired(START, early), told)), acknowledged, True)
@@ -128,6 +133,26 @@ class Search:
                         return failure
                 if count == HOLDERS and (failure := self.stays_open(states)):
                     return failure
+        return self.drops_for_stand_ins({header: intact for header, (intact, _) in fits.items()})
+
+    def drops_for_stand_ins(self, fits):
+        """Ten answers, of which some are from stand-ins with no vote and no share, and one may be a lie."""
+        stand_in = adopted(START, self.pair)
+        for away in range(FAULTS, QUORUM):
+            for states in combinations_with_replacement(self.kinds, HOLDERS - away):
+                answers = answers_of([stand_in] * away + list(states))
+                for one in answers[:away]:
+                    one.stands_in = True
+                chosen = choice(answers, overdue=True)
+                for confirmed, intact in fits.items():
+                    lies = sum(self.kind(state) not in intact for state in states) - FAULTS
+                    if chosen in (confirmed, None) or lies > 1:
+                        continue
+                    if lies <= 0:
+                        return "dropped while its holders are away"
+                    kept = (rule(chosen, answers, BASE.version) for rule in (twins.displaced, twins.out_of_reach))
+                    if chosen != BASE and not any(kept):
+                        return "dropped in silence"
         return ""
 
     def drops(self, states, confirmed, lies):

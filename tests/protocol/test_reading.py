@@ -63,10 +63,11 @@ def test_a_version_is_passed_over_on_seven_denials_and_never_on_fewer():
         assert chosen("1 1 1 1 1 1 12", later="1 1 1 1 1 1 12", writing=writing) == Verdict.SHORT
 
 
-def test_a_writer_gives_up_its_own_unconfirmed_version_if_that_cannot_be_had():
-    assert chosen("1 1 1 1 1 12 12", writing=True, unconfirmed={V2.id}) == V1
-    assert chosen("1 1 1 1 12 12 12", writing=True, unconfirmed={V2.id}) == V2
-    assert chosen("1 1 1 1 1 12 12", more=True, writing=True, unconfirmed={V2.id}) == Verdict.ASK_AGAIN
+def test_a_writer_gives_up_its_own_version_only_if_that_was_refused_and_cannot_be_had():
+    assert chosen("1 1 1 1 1 12 12", writing=True, overdue=True, unconfirmed={V2.id}) == Verdict.SHORT
+    assert chosen("1 1 1 1 1 12 12", writing=True, refused={V2.id}) == V1
+    assert chosen("1 1 1 1 12 12 12", writing=True, refused={V2.id}) == V2
+    assert chosen("1 1 1 1 1 12 12", more=True, writing=True, refused={V2.id}) == Verdict.ASK_AGAIN
 
 
 def test_no_number_of_denials_passes_over_a_version_known_to_be_saved():

@@ -34,11 +34,20 @@ BUGS = {
     ),
     "the higher always wins": (rule("_beats", "against_lower >= READ_QUORUM", "True"), "dropped among honest holders"),
     "seven answers are enough for the lower": (
-        rule("_beats", ">= TOTAL_SHARES", ">= WRITE_QUORUM"),
+        rule("_beats", "< TOTAL_SHARES", "< WRITE_QUORUM"),
         "an older version is chosen",
     ),
     "three holders decide": (rule("_verdicts", "return sum(", "return 1 + sum("), "dropped on the word of three"),
     "the loser is not kept": (rule("at_risk", "< WRITE_QUORUM", "< READ_QUORUM"), "dropped and not kept"),
+    "stand-ins settle it": (rule("_beats", "w.stands_in and", "False and"), "dropped while its holders are away"),
+    "a higher loser is not kept": (
+        rule("at_risk", "floor < version", "floor < version < base.version"),
+        "dropped in silence",
+    ),
+    "shares that are away are not awaited": (
+        swap("protocol.file.twins.out_of_reach", lambda *_: []),
+        "dropped in silence",
+    ),
     "the winner does not fit beneath": (
         swap("protocol.file.accept._outranks", lambda *_: False),
         "the winner lacks shares",

@@ -51,7 +51,7 @@ class StayWatch:
             start_s, down = world.clock(), self._down()
             header = await decide(survey, *arguments, **options)
             if survey.writing:
-                self._note_given_up(survey, header, options.get("unconfirmed", ()))
+                self._note_given_up(survey, header, options.get("refused", ()))
             elif header:
                 self._note_shown(survey, Shown(header, start_s, world.clock(), len(survey.counted)), down)
             return header
@@ -71,7 +71,7 @@ class StayWatch:
             self._excused.add(shown.header.id)
 
     def _note_given_up(self, survey, base, own):
-        """A writer that cannot fetch its own unfinished version makes the edit again."""
+        """A writer that cannot fetch its own refused version passes it over."""
         for header in filter(None, map(self._world.headers.get, own)):
             denials = sum(header.version not in answer.known for answer in survey.answers.values() if answer.counts)
             if (not base or base.version < header.version) and denials < QUORUM:

@@ -127,13 +127,27 @@ class Survey(Round):
         if not (isinstance(reply, Report) and (answer := self._answer(key, reply))):
             return False
         self.answers[key] = answer
+        if len(answer.known) > 1 or reply.doubts:
+            answer.stands_in = key not in self.peers.groups.preferred(self.index)
         return reply.granted or not self.writing
 
     async def decide(
-        self, floor: Version, *, unconfirmed: Container[bytes] = (), returned: Version = NO_VERSION
+        self,
+        floor: Version,
+        *,
+        unconfirmed: Container[bytes] = (),
+        refused: Container[bytes] = (),
+        returned: Version = NO_VERSION,
     ) -> Header | None:
         """The version to use, or None; `choice` then says why. The arguments are those of `reading.choose`."""
-        choose = partial(reading.choose, floor=floor, writing=self.writing, unconfirmed=unconfirmed, returned=returned)
+        choose = partial(
+            reading.choose,
+            floor=floor,
+            writing=self.writing,
+            unconfirmed=unconfirmed,
+            refused=refused,
+            returned=returned,
+        )
         overdue = searched = retried = of_seven = False
         pause_s = 0.0
 

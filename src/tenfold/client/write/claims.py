@@ -11,6 +11,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.read.finder import TOO_FEW_SHARES, Finder, absent_error, check_exists
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.client.write.edits import Edit
+from tenfold.client.write.upload import Delivery, SmallUpload, Upload
 from tenfold.errors import BygoneError, OverloadedError, UnavailableError
 from tenfold.format.crypto import Signer
 from tenfold.format.statements import Claim, Header, Version
@@ -69,6 +70,8 @@ class Proposal(Survey):
         for twin in at_risk():
             if not is_spread(self.sources(twin)):
                 await self._search(twin)
+        if twins.out_of_reach(base, self._heard(), self.choice.floor, own):
+            raise UnavailableError("two copies of a device have saved, and too few servers answer to keep both edits")
         return twins.displaced(base, self._heard(), self.choice.floor, own)
 
     def expects_more(self) -> bool:
@@ -131,6 +134,9 @@ class Claims:
         self.numbers = Numbers()
         self.unconfirmed: deque[bytes] = deque(maxlen=64)
         """The ids of the attempts from here that failed."""
+        self._refused: deque[bytes] = deque(maxlen=64)
+        self._unspread: deque[tuple[Header, SmallUpload]] = deque(maxlen=twins.SPAN)
+        """The latest of the others, which can be sent again."""
         self.contended = False
         """Another session was waiting when the last save was confirmed."""
         self._finder = finder
@@ -150,6 +156,13 @@ class Claims:
     def note(self, sequence: int) -> None:
         """A number that another session has used or promised."""
         self.numbers.seen(sequence, self._peers.host.now())
+
+    def note_failed(self, delivery: Delivery, upload: Upload | None) -> None:
+        self.unconfirmed.append(delivery.header.id)
+        if delivery.lasting_refusal():
+            self._refused.append(delivery.header.id)
+        elif isinstance(upload, SmallUpload):
+            self._unspread.append((delivery.header, upload))
 
     def prepare(self, session: bytes, hint: Hint, losses: int, work_s: float, *, ahead: bool = False) -> Proposal:
         """A claim that is signed and not yet sent. `work_s` is how long the last attempt took."""
@@ -184,6 +197,7 @@ class Claims:
         elif proposal.choice.verdict is Verdict.BYGONE:
             raise BygoneError
         elif proposal.choice.verdict is not Verdict.ABSENT:
+            await self._spread(proposal.choice.header)
             raise UnavailableError(TOO_FEW_SHARES)
         elif not edit.creates:
             raise absent_error()
@@ -214,6 +228,7 @@ class Claims:
 
     def saved(self, *, kept_turn: bool, contended: bool) -> None:
         self._saved_at, self.contended = self._peers.host.now(), contended
+        self._unspread.clear()
         if kept_turn:
             self._pause = asyncio.get_running_loop().call_later(timing.BACK_TO_BACK_S, self._withdraw)
         else:
@@ -247,7 +262,7 @@ class Claims:
             raise setback
         self._granted_at = self._peers.host.now()
         proposal.started_at = max(proposal.started_at, self._granted_at - timing.quorum_round_trip_s(finder.links()))
-        header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed)
+        header = await proposal.decide(proposal.floor, unconfirmed=self.unconfirmed, refused=self._refused)
         if (passed := max(header.sequence if header else 0, proposal.least_sequence)) >= claim.sequence:
             self.note(passed)
             raise Overtaken
@@ -262,6 +277,17 @@ class Claims:
             fetchers = (Fetcher(self._peers, twin, proposal.sources(twin)) for twin in lost)
             proposal.displaced = tuple(Snapshot(fetcher, Contents(finder.read_key)) for fetcher in fetchers)
         return await finder.snapshot_of(proposal, header, offered=header.id != proposal.have)
+
+    async def _spread(self, blocking: Header | None) -> None:
+        """Send an own attempt again, with those that it follows, if too few servers have it to build on.
+
+        It cannot be given up. Seven may have acknowledged it unheard, and readers then take it for saved.
+        """
+        if blocking and any(header == blocking for header, _ in self._unspread):
+            for header, upload in list(self._unspread):
+                if blocking.sequence - twins.SPAN < header.sequence <= blocking.sequence:
+                    upload.send(delivery := Delivery(self._peers, header), None, more=False)
+                    await delivery.outcome()
 
     def _setback(self, proposal: Proposal) -> Exception:
         if refusal := proposal.lasting_refusal():

@@ -390,7 +390,7 @@ class Saver:
             saved = await self._is_reached(batch) and await delivery.outcome()
         finally:
             if not saved:
-                self._claims.unconfirmed.append(delivery.header.id)
+                self._claims.note_failed(delivery, save.attempt.upload)
             if not saved and batch.state is not State.STRANDED:
                 save.session.claim = self._batcher.tip = None
                 self._line.set_back(batch)

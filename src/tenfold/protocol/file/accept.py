@@ -85,11 +85,16 @@ def without_votes(state: FileState) -> FileState:
     return replace(state, votes=Votes((), state.votes.lost)) if state.votes and state.votes.against else state
 
 
-def with_votes_of(state: FileState, former: FileState) -> FileState:
-    """For a server that takes over a slot, from a holder that is there to say which twins it denies."""
+def with_votes_of(state: FileState, former: FileState, *, returning: bool = False) -> FileState:
+    """For a server that takes over a slot, from a holder that is there to say which twins it denies.
+
+    One that is `returning` to its slot with its disk keeps its own votes, if its stand-in abstained.
+    """
     known, against = {header.version for header in former.headers()}, former.twin_votes().against
     twins = [header.version for header in twinned(state.headers(), state.floor())]
     denied = tuple(version for version in twins if version not in known or version in against)
+    if returning and twins and not denied:
+        return replace(state, votes=state.twin_votes())
     return replace(state, votes=Votes(denied, state.twin_votes().lost)) if twins else without_votes(state)
 
 

@@ -75,6 +75,8 @@ class Answer(msgspec.Struct, gc=False):
     votes: twins.Votes = twins.NO_VOTES
     unheld: Collection[bytes] = ()
     """The ids of those that it has only heard of from its fellows."""
+    stands_in: bool = False
+    """It is not one of the file's own ten servers. This is set only where the answer could have twins."""
 
     @classmethod
     def of(cls, server: bytes, counts: bool, report: Report, verified: Callable[[bytes], Statement]) -> "Answer":
@@ -166,18 +168,20 @@ def choose(
     floor: Version = NO_VERSION,
     writing: bool = False,
     unconfirmed: Container[bytes] = (),
+    refused: Container[bytes] = (),
     returned: Version = NO_VERSION,
     least_sequence: int = 0,
 ) -> Choice:
     """Pick the version to read or build on. `more` says that answers may still come, and `floor` is known to be saved.
 
-    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved". `returned` is
+    `unconfirmed` has the ids of a writer's own attempts, for which it knows that nobody was told "saved", and `refused`
+    those of them that four holders had no room for. `returned` is
     what this reader's last read gave: it does not wait again for better evidence of that. The witnesses' era begins at
     `least_sequence`. A reader is `cut_off` if it lacks seven, and has twice failed to reach each of the others.
     """
     if end := final_deletion(answers):
         return Choice(Verdict.FOUND, end, end.version)
-    choice = _choose(answers, more, overdue, cut_off, floor, writing, unconfirmed, returned)
+    choice = _choose(answers, more, overdue, cut_off, floor, writing, unconfirmed, refused, returned)
     if choice.header and choice.header.sequence < least_sequence:
         # Late answers may yet make seven that vouch for its era.
         return Choice(Verdict.WAIT) if more else Choice(Verdict.BYGONE, choice.header)
@@ -205,6 +209,7 @@ def _choose(
     floor: Version,
     writing: bool,
     unconfirmed: Container[bytes],
+    refused: Container[bytes],
     returned: Version,
 ) -> Choice:
     first = [answer for answer in answers if not answer.again]
@@ -224,8 +229,14 @@ def _choose(
             return set()
         return {answer.server for answer in answers if answer.counts and version.id in (*answer.late, *answer.unheld)}
 
+    def denying(version: Version) -> set[bytes]:
+        """Repair restores only the twin that wins, so a reader must not go on to one that cannot have been saved."""
+        if writing or version.sequence == floor.sequence or any(twins.is_winner_at(version, one) for one in answers):
+            return late(version)
+        return late(version) | twins.deniers(version, witnesses)
+
     # A writer gives up its own attempt only as a last resort, since those that have yet to answer may have shown it.
-    least = _least_acceptable(first, witnesses, floor, () if more else unconfirmed, late, stands)
+    least = _least_acceptable(first, witnesses, floor, () if more else refused, denying, stands)
     if least == NO_VERSION:
         return Choice(Verdict.ABSENT)
     for version in sorted(known, reverse=True):
@@ -254,17 +265,17 @@ def _least_acceptable(
     answers: Sequence[Answer],
     witnesses: Sequence[Answer],
     floor: Version,
-    unconfirmed: Container[bytes],
-    late: Callable[[Version], set[bytes]],
+    refused: Container[bytes],
+    denying: Callable[[Version], set[bytes]],
     stands: Callable[[Version], bool | None],
 ) -> Version:
     """The newest version that may have been saved."""
     for version in sorted({version for answer in answers for version in answer.known}, reverse=True):
         if version <= floor:
             break
-        denials = len(late(version).union(witness.server for witness in witnesses if version not in witness.known))
+        denials = len(denying(version).union(witness.server for witness in witnesses if version not in witness.known))
         # Otherwise a write that two servers took and five refused would block its own writer while three are away.
-        given_up = version.id in unconfirmed and denials >= READ_QUORUM and not is_spread(sources(answers, version))
+        given_up = version.id in refused and denials >= READ_QUORUM and not is_spread(sources(answers, version))
         if denials < WRITE_QUORUM and not given_up and stands(version) is not False:
             return version
     return floor

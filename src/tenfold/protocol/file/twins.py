@@ -6,7 +6,8 @@ even if it is the lower.
 
 A holder acknowledges only the twin that it knew first. Any two sets of seven share an honest holder, so only one twin
 is ever confirmed. It *denies* a twin that it does not know, and one that came second, which it records in its `Votes`.
-What repair brings later changes no vote. A slot's next holder inherits them, and one that has lost its disk has none.
+What repair brings later changes no vote. A slot's next holder inherits them. One that has lost its disk has none.
+Nor has the stand-in for one that is away: it *abstains*, and the holder takes its own votes up again when it returns.
 
 `_beats` chooses between two twins, by the first of these that applies:
 
@@ -16,11 +17,11 @@ What repair brings later changes no vote. A slot's next holder inherits them, an
 4. A writer gives up its own attempt, which it knows to be unconfirmed, for a twin that four hold.
 5. Until the notice is overdue, wait.
 6. The higher wins if four deny the lower. A saved one has those four even among three liars, so no read goes back.
-7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise neither was saved, or
-   four of its seven votes have been lost, and the higher wins.
-8. Otherwise wait for more holders.
+7. If all ten have answered without that, the lower wins if four deny the higher. Otherwise either may have been saved.
+   Once no stand-in abstains, the missing votes are lost for good, and the higher wins.
+8. Otherwise wait for more holders, or for those that are away.
 
-So one liar, or four lost votes, can have a confirmed lower twin displaced. No rule avoids that, since the very
+So one liar, or four lost disks, can have a confirmed twin displaced. No rule avoids that, since the very
 same answers fit a save of either. So the next writer first copies the `displaced` twins to files of their own.
 `model/twins.py` searches these rules.
 """
@@ -60,6 +61,7 @@ class Witness(Protocol):
     known: dict[Version, Header]
     late: Collection[bytes]
     votes: Votes
+    stands_in: bool
 
 
 def tag_of(header: Header) -> bytes | None:
@@ -112,6 +114,11 @@ def _denials(version: Version, witnesses: Sequence[Witness]) -> int:
     return sum(version not in witness.known or version in witness.votes.against for witness in witnesses)
 
 
+def deniers(version: Version, witnesses: Sequence[Witness]) -> set[bytes]:
+    """Those that have never acknowledged a version, for any reason."""
+    return {w.server for w in witnesses if version not in w.known or version in w.votes.against or version.id in w.late}
+
+
 def _is_passed_over(version: Version, witnesses: Sequence[Witness]) -> bool:
     """By a reader, which then goes on to the lower twin. So all others must too."""
     return sum(version not in witness.known or version.id in witness.late for witness in witnesses) >= WRITE_QUORUM
@@ -144,7 +151,11 @@ def _beats(
         return None
     if against_lower >= READ_QUORUM:
         return True
-    return against_higher < READ_QUORUM if len(witnesses) >= TOTAL_SHARES else None
+    if len(witnesses) < TOTAL_SHARES:
+        return None
+    if against_higher >= READ_QUORUM:
+        return False
+    return None if any(w.stands_in and not (_denials(higher, [w]) or _denials(lower, [w])) for w in witnesses) else True
 
 
 def stands(
@@ -200,19 +211,42 @@ def may_be_passed_over(twins: Sequence[Header], lost: Container[Version], witnes
     return any(sum(header.id in witness.late for witness in witnesses) >= READ_QUORUM for header in winners)
 
 
+def is_winner_at(version: Version, witness: Witness) -> bool:
+    """Whether a holder knows this version, and has recorded that a twin loses to it."""
+    lost = witness.votes.lost
+    is_judged = any(abs(loser.sequence - version.sequence) < SPAN for loser in lost)
+    return is_judged and version in witness.known and version not in lost
+
+
 def has_won(header: Header, witnesses: Sequence[Witness]) -> bool:
-    """Whether four holders that know it have recorded that a twin loses to it. Every later choice then agrees."""
-    recorded = (witness.votes.lost for witness in witnesses if header.version in witness.known)
-    near = (lost for lost in recorded if any(abs(version.sequence - header.sequence) < SPAN for version in lost))
-    return sum(header.version not in lost for lost in near) >= READ_QUORUM
+    """Whether four holders have recorded that. Every later choice then agrees."""
+    return sum(is_winner_at(header.version, witness) for witness in witnesses) >= READ_QUORUM
 
 
 def at_risk(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
     """The twins that a save on `base` would drop although they may have been saved."""
     witnesses = [answer for answer in answers if answer.counts and not answer.again]
     known = {version: header for answer in answers for version, header in answer.known.items()}
-    below = (known[version] for version in sorted(known) if floor < version < base.version and version.id not in own)
-    return [h for h in below if are_twins(h, base) and _denials(h.version, witnesses) < WRITE_QUORUM]
+    others = (known[version] for version in sorted(known) if floor < version and version.id not in own)
+    return [h for h in others if are_twins(h, base) and len(deniers(h.version, witnesses)) < WRITE_QUORUM]
+
+
+def out_of_reach(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
+    """Those at risk that cannot be kept now, although the holders that are away may have the shares of a saved one.
+
+    Copies that race while holders are away would block each other. But a twin of a writer's `own` attempt comes from a
+    copy of that writer, which was told "saved" only if the claim has shown its notice.
+    """
+    witnesses = [answer for answer in answers if answer.counts and not answer.again]
+    attempts = [header for answer in answers for header in answer.known.values() if header.id in own]
+
+    def may_be_away(twin: Header) -> bool:
+        held = _holders(twin.version, answers)
+        replaced = sum(w.stands_in and twin.version in w.known and not _holders(twin.version, [w]) for w in witnesses)
+        return held < NEEDED_SHARES and held + replaced + TOTAL_SHARES - len(witnesses) >= READ_QUORUM
+
+    risked = at_risk(base, answers, floor, own)
+    return [twin for twin in risked if may_be_away(twin) and not any(are_twins(twin, mine) for mine in attempts)]
 
 
 def displaced(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:

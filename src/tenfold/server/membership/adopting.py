@@ -44,6 +44,7 @@ class Adoption:
         self._lost_on: dict[bytes, list[bytes]] = {}
         """For each file whose record this server has lost, the holders that have lost it, including this one."""
         self._former: bytes | None = None
+        self._returning = False
         self._inherited: set[bytes] = set()
         self._cost = 0
         self._pausing = asyncio.Lock()
@@ -55,6 +56,7 @@ class Adoption:
         """
         former = self._holders.get(key := self._view.servers[slot])
         self._former = key if former and former.memory is Memory.FILES and key != self._local.key else None
+        self._returning = self._seat.kept == slot and self._seat.memory is Memory.FILES
         await self.run()
         async for index, summary in table.scan(self._local.store, self._seat.group):
             if has_votes(summary) and index not in self._inherited:
@@ -124,8 +126,10 @@ class Adoption:
             after = adoption.adopt(before, difference.file, sources, all_verified=True)
             for header in adoption.unsettled(before, after, sources):
                 doubts.open_case(self._seat, header)
-            if self._former in states and (after := with_votes_of(after, states[self._former])).votes:
-                self._inherited.add(difference.file)
+            if self._former in states:
+                after = with_votes_of(after, states[self._former], returning=self._returning)
+                if after.votes:
+                    self._inherited.add(difference.file)
             return after
 
         await self._local.files.learn(difference.file, adopt)

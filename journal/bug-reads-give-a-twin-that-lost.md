@@ -1,0 +1,14 @@
+# Reads gave a twin that repair had given up
+
+**Found by** an independent tester of the protocol, with three copies of a device that each died in a save.
+
+**How it showed.** With ten servers up and quiet, reads gave the middle twin, and the next save dropped it.
+
+**Cause.** Readers passed over the winner, which seven had got late. They came to the middle twin, and did not count
+the holder that had voted against it among its denials.
+
+**Fix.** A reader passes over a version that seven lack, got late or have voted against, unless a holder has recorded it as the winner.
+
+**Cost.** None with ten answers.
+
+**Test.** `test_a_read_does_not_go_on_to_a_twin_that_seven_deny` in `tests/simulation/test_passed_over.py`.
