@@ -9,6 +9,8 @@ stand-ins had only its header.
 
 **Fix.** `twins.out_of_reach`: the save fails as unavailable while the holders that are silent or replaced could make up the four honest
 shares of a saved twin. A twin of the writer's own attempt is exempt, or copies that race would block each other.
+Waiting for silent holders even after a recorded verdict blocked saves with three servers down (`test_twins.py`), so then only
+replaced ones count. Two liars and three silent holders can thus still drop a twin that a 0.4.0 device confirmed.
 
 **Cost.** A dead copy's twin on one or two holders blocks saves while three others are away, as any such write does.
 

@@ -7,7 +7,8 @@
 **Cause.** Readers passed over the winner, which seven had got late. They came to the middle twin, and did not count
 the holder that had voted against it among its denials.
 
-**Fix.** A reader passes over a version that seven lack, got late or have voted against, unless a holder has recorded it as the winner.
+**Fix.** A reader passes over a version that seven lack, got late or have voted against, once a holder has recorded that it lost. Doing so
+before any verdict made reads pass over the twin that was about to win, which `test_siblings.py` caught.
 
 **Cost.** None with ten answers.
 

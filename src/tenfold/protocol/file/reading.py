@@ -231,7 +231,7 @@ def _choose(
 
     def denying(version: Version) -> set[bytes]:
         """Repair restores only the twin that wins, so a reader must not go on to one that cannot have been saved."""
-        if writing or version.sequence == floor.sequence or any(twins.is_winner_at(version, one) for one in answers):
+        if writing or version.sequence == floor.sequence or not any(version in one.votes.lost for one in witnesses):
             return late(version)
         return late(version) | twins.deniers(version, witnesses)
 

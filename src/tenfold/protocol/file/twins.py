@@ -234,16 +234,18 @@ def at_risk(base: Header, answers: Sequence[Witness], floor: Version, own: Conta
 def out_of_reach(base: Header, answers: Sequence[Witness], floor: Version, own: Container[bytes] = ()) -> list[Header]:
     """Those at risk that cannot be kept now, although the holders that are away may have the shares of a saved one.
 
+    Once the base has won, silent holders are not awaited: it takes two liars to leave a saved twin under three shares.
     Copies that race while holders are away would block each other. But a twin of a writer's `own` attempt comes from a
     copy of that writer, which was told "saved" only if the claim has shown its notice.
     """
     witnesses = [answer for answer in answers if answer.counts and not answer.again]
     attempts = [header for answer in answers for header in answer.known.values() if header.id in own]
+    silent = 0 if has_won(base, witnesses) else TOTAL_SHARES - len(witnesses)
 
     def may_be_away(twin: Header) -> bool:
         held = _holders(twin.version, answers)
         replaced = sum(w.stands_in and twin.version in w.known and not _holders(twin.version, [w]) for w in witnesses)
-        return held < NEEDED_SHARES and held + replaced + TOTAL_SHARES - len(witnesses) >= READ_QUORUM
+        return held < NEEDED_SHARES and held + replaced + silent >= READ_QUORUM
 
     risked = at_risk(base, answers, floor, own)
     return [twin for twin in risked if may_be_away(twin) and not any(are_twins(twin, mine) for mine in attempts)]
