@@ -34,3 +34,16 @@ async def test_a_member_is_revoked_while_the_acknowledgements_are_on_their_way(w
     else:
         assert result.size == 3
     assert await (await reader.open(file.cap)).read() == b"_AB"
+
+
+@simulated(seeds=range(3))
+async def test_a_colleague_with_an_old_roster_takes_over_the_file_of_a_revoked_member(world):
+    owner, colleague = world.device(name="departing"), world.device()
+    file = await colleague.open((await owner.create(b"_")).cap)
+    await file.append(b"A")
+    await asyncio.sleep(5)
+    world.amend(revoked=(owner.identity.signer.key,))
+    await world.device().create(b"brings the roster")
+    await asyncio.sleep(5)
+    await file.append(b"B")
+    assert await file.read() == b"_AB"

@@ -1,5 +1,7 @@
 """A device's or a server's reach into the grid: its links, who holds what, and the statements it has verified."""
 
+from collections import Counter
+
 from tenfold.format.refusal import Reason, Refusal
 from tenfold.format.statements import Claim, Header, Notice, parse_statement
 from tenfold.net.host import Host
@@ -35,6 +37,8 @@ class Peers:
         self.admission = Admission(lambda: host.uplink.pace.line_bytes_s)
         self.borrowed_keys: dict[bytes, bytes] = {}
         """By index, a second key for files that 0.2.0 sealed partly under another's. See `directory/mending.py`."""
+        self.watches = Counter[bytes]()
+        """How many requests wait at each server for a file to change."""
         self._links: dict[bytes, Link] = {}
         self._groups_links: dict[tuple[bytes, ...], tuple[Link, ...]] = {}
         self._revision = self.groups.book.revision

@@ -304,7 +304,7 @@ class File(Reader):
         The whole file is read first. One chunk that is lost beyond repair is reason enough.
         """
         from tenfold.client.api.health import salvage
-        from tenfold.client.read.rot import has_lost_chunk
+        from tenfold.client.read.rot import check_lost, has_lost_chunk
 
         readable = 0
 
@@ -335,12 +335,15 @@ class File(Reader):
             async def apply(draft: Draft) -> None:
                 if draft.snapshot and not await is_rotten(draft.snapshot.header):
                     raise FileExistsError
+                last = draft.snapshot.header if draft.snapshot else await check_lost(self._peers, self.cap.index)
                 await draft.truncate(0)
+                if last:
+                    draft.sections |= {tag: last.section(tag) for tag in (Tag.ONCE, Tag.CONFLICTS)}
                 draft.sections[Tag.REVIVAL] = self._peers.host.random.randbytes(8)
                 if data is not None:
                     return await source.write_to(draft.write, 0)
                 snapshot = await salvage(self._peers, self.cap.read_cap())
-                draft.sections[Tag.SUCCESSOR] = snapshot.header.section(Tag.SUCCESSOR)
+                draft.sections |= {tag: snapshot.header.section(tag) for tag in (Tag.SUCCESSOR, Tag.ONCE)}
                 with self.pinned(snapshot):
                     async with contextlib.aclosing(snapshot.stream()) as parts:
                         async for part in parts:

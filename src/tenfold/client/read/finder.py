@@ -20,9 +20,12 @@ from tenfold.peers.round import TOO_MANY_SHED, Round, wait_for_room
 from tenfold.peers.survey import NO_HINT, Hint, Survey
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import READ_QUORUM, Verdict
-from tenfold.protocol.wire.messages import WATCH_S, Report, Watch
+from tenfold.protocol.wire.messages import WATCH_S, Message, Report, Watch
 
 _WATCH_PATIENCE_S = WATCH_S + 5.0
+_MOST_WATCHES = 768
+"""At one server, which takes 1,024 requests at a time from a device. Further files are polled."""
+_POLL_S = 10.0
 _OUTAGE_PAUSE_S = 0.8
 _DOUBT_S = 0.5
 TOO_FEW_SHARES = "the file is unavailable: too few of the servers that answered hold what may be its current version"
@@ -35,6 +38,18 @@ def check_exists(header: Header) -> None:
 
 def absent_error() -> NotFoundError:
     return NotFoundError("no server that should hold this file has it")
+
+
+class _Watches(Round):
+    """Servers keep each for a while, even once its watcher has gone."""
+
+    def park(self, key: bytes, request: Watch) -> None:
+        self.peers.watches[key] += 1
+        self.send(key, request, patient=True)
+
+    def receive(self, key: bytes, reply: Message | None) -> None:
+        self.peers.watches[key] -= 1
+        super().receive(key, reply)
 
 
 class Finder:
@@ -213,13 +228,14 @@ class Finder:
 
         After a false alarm it is `wary`: unless four say so, it waits a little, or one liar could keep it spinning.
         """
-        watch = Round(self.peers, self.index)
-        for key in survey.counted:
-            report = survey.replies[key]
-            if isinstance(report, Report):
-                watch.send(key, Watch(self.index, report.mark), patient=True)
+        watch = _Watches(self.peers, self.index)
+        marks = {key: report.mark for key in survey.counted if isinstance(report := survey.replies[key], Report)}
+        has_room = all(self.peers.watches[key] < _MOST_WATCHES for key in marks)
+        for key, mark in marks.items() if has_room else ():
+            watch.park(key, Watch(self.index, mark))
         watching = len(watch.pending)
-        await watch.signal.until(lambda: len(watch.pending) < watching, _WATCH_PATIENCE_S)
+        limit_s = _WATCH_PATIENCE_S if has_room else _POLL_S * self.peers.host.random.uniform(0.5, 1.5)
+        await watch.signal.until(lambda: len(watch.pending) < watching, limit_s)
         if wary:
             await watch.signal.until(lambda: watching - len(watch.pending) >= READ_QUORUM, _DOUBT_S)
 

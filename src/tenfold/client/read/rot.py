@@ -1,4 +1,4 @@
-"""Telling a version that has rotted beyond repair from one that is only out of reach.
+"""Telling a version that is lost, or has rotted beyond repair, from one that is only out of reach.
 
 Servers check every record before they send it, and say so if one fails. A chunk is lost when it has fewer than three
 shares, counting those under other versions that have the same chunk, even if every silent server has one more.
@@ -6,6 +6,7 @@ shares, counting those under other versions that have the same chunk, even if ev
 
 import asyncio
 
+from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import Header
@@ -15,7 +16,8 @@ from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
-from tenfold.protocol.file.reading import WRITE_QUORUM, Source
+from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
+from tenfold.protocol.file.reading import sources as sources_of
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
 
 
@@ -28,6 +30,34 @@ async def check_changes(fetcher: Fetcher) -> None:
         for at in range(first, first + count, MAX_RUN_CHUNKS):
             fetcher.keep_pinned()
             await fetcher.records(at, min(MAX_RUN_CHUNKS, first + count - at))
+
+
+async def check_lost(peers: Peers, index: bytes) -> Header | None:
+    """For a file that has no version to build on. Raises if the silent servers may bring a save back.
+
+    Returns the last saved header that is left, or else the newest.
+    """
+    groups, inquiry = peers.groups, Inquiry(peers, index)
+    keys = dict.fromkeys((*groups.holders(index).servers, *groups.stand_ins(index)))
+    await inquiry.take(key for key in keys if key not in groups.roster.barred)
+    silent = [key for key in keys if key not in inquiry.answers and key not in groups.roster.barred]
+    heard, floor = inquiry.heard, recovery.floor_of(inquiry.heard)
+    known = {version: header for answer in heard for version, header in answer.known.items()}
+    for version in {floor, *known} if silent else ():
+        shares = distinct_shares(sources_of(heard, version))
+        # A version that is not known to be saved was confirmed only if seven had it.
+        may_return = shares < NEEDED_SHARES and shares + len(silent) >= (
+            NEEDED_SHARES if version == floor else WRITE_QUORUM
+        )
+        if may_return and version >= floor and version.sequence > inquiry.least_sequence:
+            names = ", ".join(
+                sorted(entry.name or entry.address for entry in groups.roster.servers if entry.key in silent)
+            )
+            raise UnavailableError(
+                f"the file's last save may be on servers that do not answer: {names}."
+                " Start them, or have the keeper revoke those that are gone for good"
+            )
+    return known.get(floor) or (known[max(known)] if known else None)
 
 
 async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:

@@ -23,6 +23,7 @@ from tenfold.client.write.upload import Delivery, SmallUpload, Upload, wire_byte
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import chunk_count
 from tenfold.format.crypto import Signer
+from tenfold.format.refusal import Reason
 from tenfold.format.statements import NO_ID, NO_VERSION, SESSION_BYTES, Header, Version
 from tenfold.net import budget
 from tenfold.peers import timing
@@ -94,6 +95,7 @@ class _Save(Struct, eq=False):
     """Rivals overtake each other in an outage too, so the next loss renews patience only if seven have answered."""
     work_s: float = 0.0
     error: UnavailableError = field(default_factory=UnavailableError)
+    doubted_roster: bool = False
     refusal: RefusedError | None = None
     """Too many servers refused an attempt. One more version settles whether it took effect."""
 
@@ -417,6 +419,11 @@ class Saver:
         else:
             self._highest_failed = attempt.sequence
         if refusal := delivery.lasting_refusal():
+            if refusal.reason == Reason.BAD_DEED and attempt.base and not save.doubted_roster:
+                save.doubted_roster = (
+                    True  # The pause fetches a newer one, under which this writer takes the file over.
+                )
+                raise UnavailableError(str(refusal))
             if save.refusal or not attempt.base:
                 raise refusal
             save.refusal = refusal
