@@ -27,6 +27,13 @@ class DeletedError(NotFoundError):
     """The file's key has signed that it is deleted."""
 
 
+class UnvouchedError(NotFoundError):
+    """No holder has the file, but seven of them have lost their disks. Only a new key is certain to have no file."""
+
+    def __init__(self) -> None:
+        super().__init__("no server that should hold this file has it; it may have been on disks that they have lost")
+
+
 class BygoneError(UnavailableError):
     """The file is of an earlier era of its group. Only the lost disks can end that."""
 

@@ -1,6 +1,9 @@
 """What a program was promised of a file still holds when another file is renamed onto it."""
 
 import asyncio
+import itertools
+
+import pytest
 
 from tenfold.format.statements import Header
 from tenfold.protocol.wire.messages import Write
@@ -39,3 +42,29 @@ async def test_a_later_edit_does_not_pass_one_that_waits_at_the_replaced_file(wo
     slow.release()
     await asyncio.gather(first, second)
     assert await file.read() == b"AB"
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+@simulated(seeds=range(3), converges=False)
+async def test_numbered_appends_go_on_through_rotations(world, by_name):
+    log = await Log().make(world)
+    file = await opened(world, log.cap)
+
+    async def append(number):
+        target = await (file.device.grid.path(log.folder.root) / "log").open() if by_name else file.file
+        return await target.append(b"x", once=f"till:{number}")
+
+    async def rotate():
+        for _ in range(4):
+            await asyncio.sleep(0.05)
+            await log.rotate()
+
+    rotating = asyncio.ensure_future(rotate())
+    for number in itertools.count(1):
+        await file.device.run(append(number))
+        assert (await file.device.run(append(number))).repeated
+        if rotating.done():
+            break
+    await rotating
+    await asyncio.sleep(30)
+    assert not (await file.device.run(append(number + 1))).repeated

@@ -2,7 +2,13 @@
 
 import asyncio
 
-from tenfold.errors import UnavailableError
+import pytest
+
+from tenfold.client.directory.aliases import Aliases
+from tenfold.errors import BygoneError, UnavailableError
+from tenfold.protocol.wire.messages import Fetch
+from tenfold.protocol.wire.repair_messages import Supply
+from tests.simulation.machines import outcome
 from tests.simulation.splicing import created, opened
 from tests.simulation.test_eras import empty, unrecorded
 from tests.simulation.world import simulated
@@ -39,3 +45,56 @@ async def test_it_leaves_a_save_alone_whose_servers_are_only_switched_off(world)
     world.calm()
     await asyncio.sleep(30)
     assert await file.read() == b"v1v2"
+
+
+@pytest.mark.parametrize("fault", ["rebooting", "slow"])
+@simulated(converges=False)
+async def test_it_does_not_take_a_backups_version_while_a_holder_of_the_last_save_is_out_of_reach(world, fault):
+    file = await world.device().create(b"v1")
+    await asyncio.sleep(10)
+    holders = world.holders(file)
+    backups = [server.snapshot() for server in holders[:7]]
+    await file.replace(b"v2")
+    await asyncio.sleep(10)
+    refilling = world.hold(Supply, Fetch, sources=holders[:7])
+    for server, backup in zip(holders, backups, strict=False):
+        server.restore(backup)
+        server.start()
+    await asyncio.sleep(10)
+    await world.device(timeout_s=30).create(b"begins an era")
+    if fault == "slow":
+        world.hold(Fetch, targets=holders[9:])
+    else:
+        holders[9].kill()
+    refusal = await unrecorded(world, file, "revive")
+    assert isinstance(refusal, UnavailableError) and holders[9].name in str(refusal)
+    refilling.lift()
+    world.calm()
+    await asyncio.sleep(30)
+    assert await unrecorded(world, file, "revive") is True
+    assert await unrecorded(world, file, "read") == b"v2"
+
+
+@pytest.mark.parametrize("disks", ["return", "are gone"])
+@simulated(converges=False)
+async def test_a_list_of_aliases_that_may_be_on_missing_disks_is_not_taken_for_empty(world, disks):
+    async def use(method, *arguments):
+        device = world.device(timeout_s=20)
+        return await outcome(device.run(getattr(Aliases(device.grid, b"secret"), method)(*arguments)))
+
+    home = await use("create", "home")
+    await asyncio.sleep(10)
+    real = [server.snapshot() for server in world.servers]
+    await empty(world, world.servers)
+    await world.device(timeout_s=30).create(b"begins an era")
+    for call in ("all",), ("get", "home"), ("create", "scratch"):
+        assert isinstance(await use(*call), BygoneError)
+    if disks == "return":
+        for server, disk in zip(world.servers, real, strict=True):
+            server.restore(disk)
+            server.start()
+            await asyncio.sleep(20)
+        assert await use("all") == {"home": home}
+    else:
+        assert await use("revive") is True
+        assert await use("all") == {}

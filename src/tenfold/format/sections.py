@@ -28,6 +28,7 @@ class Tag(IntEnum):
     ONCE = 132
     CONFLICTS = 133
     ANCESTORS = 134
+    FORMER = 136
 
 
 def pack(sections: Mapping[int, bytes]) -> bytes:

@@ -35,7 +35,7 @@ from tenfold.errors import (
     TenfoldError,
     UnavailableError,
 )
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.conflicts import names_in
 from tenfold.format.sections import Tag
@@ -335,14 +335,17 @@ class File(Reader):
             async def apply(draft: Draft) -> None:
                 if draft.snapshot and not await is_rotten(draft.snapshot.header):
                     raise FileExistsError
-                last = draft.snapshot.header if draft.snapshot else await check_lost(self._peers, self.cap.index)
+                snapshot = await salvage(self._peers, self.cap.read_cap()) if data is None else None
+                if draft.snapshot:
+                    last: Header | None = draft.snapshot.header
+                else:
+                    last = await check_lost(self._peers, self.cap.index, snapshot.header if snapshot else None)
                 await draft.truncate(0)
                 if last:
                     draft.sections |= {tag: last.section(tag) for tag in (Tag.ONCE, Tag.CONFLICTS)}
                 draft.sections[Tag.REVIVAL] = self._peers.host.random.randbytes(8)
-                if data is not None:
+                if not snapshot:
                     return await source.write_to(draft.write, 0)
-                snapshot = await salvage(self._peers, self.cap.read_cap())
                 draft.sections |= {tag: snapshot.header.section(tag) for tag in (Tag.SUCCESSOR, Tag.ONCE)}
                 with self.pinned(snapshot):
                     async with contextlib.aclosing(snapshot.stream()) as parts:
@@ -431,7 +434,7 @@ class File(Reader):
             edit.apply = _only_on(if_version := _version_in(if_version), edit.apply)
             edit.alone = True
         if once is not None:
-            edit.apply = only_once(once, edit.apply)
+            edit.apply = only_once(once, edit.apply, lambda index: self._open(VerifyCap(index)).own_header())
         try:
             result, stat = await self._apply(edit)
         except AlreadyApplied as earlier:

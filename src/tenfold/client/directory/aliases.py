@@ -4,7 +4,8 @@ They are a directory on the grid whose cap follows from the member's secret. So 
 aliases, and the recovery code alone brings them back.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 from tenfold.client.directory.directory import Directory
@@ -13,7 +14,7 @@ from tenfold.client.directory.errors import BeingUnsharedError, EntryExistsError
 from tenfold.client.directory.names import clean_alias
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
-from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError
+from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import tagged_hash
 
@@ -28,19 +29,15 @@ class Aliases:
 
     async def get(self, name: str) -> Cap:
         name = clean_alias(name)
-        try:
+        entry = None
+        with suppress(NotFoundError), _vouched():
             entry = await self.directory.get(name)
-        except NotFoundError:
-            entry = None
-        except BygoneError:
-            raise BygoneError("your list of aliases", "'tenfold revive' with no argument") from None
         return _cap_of(entry, name)
 
     async def all(self) -> dict[str, Cap]:
-        try:
+        with suppress(NotFoundError), _vouched():
             return {entry.name: entry.cap for entry in await self.directory.entries() if entry.cap}
-        except NotFoundError:
-            return {}
+        return {}
 
     async def create(self, name: str) -> Cap:
         """Makes a new directory under this alias."""
@@ -85,7 +82,13 @@ class Aliases:
             await self.directory.file.create(b"", None, new_key=False)
 
     async def revive(self) -> bool:
-        """As `File.revive`, for the list itself."""
+        """As `File.revive`, for the list itself. If no trace of it is left, it begins an empty one."""
+        try:
+            await self.directory.file.stat()
+        except UnvouchedError:
+            return await self.directory.file.create(b"", None, new_key=False)
+        except UnavailableError:
+            pass
         return await self.directory.file.revive()
 
     async def _changing(self, change: Callable[[], Awaitable[T]]) -> T:
@@ -93,8 +96,19 @@ class Aliases:
         try:
             return await change()
         except NotFoundError:
+            with suppress(NotFoundError), _vouched():
+                await self.directory.file.stat()
             await self.make()
             return await change()
+
+
+@contextmanager
+def _vouched() -> Iterator[None]:
+    """A new list would outrank the real one, if that is on disks that come back."""
+    try:
+        yield
+    except (BygoneError, UnvouchedError):
+        raise BygoneError("your list of aliases", "'tenfold revive' with no argument") from None
 
 
 def _taken(name: str) -> EntryExistsError:

@@ -15,8 +15,8 @@ from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.register import FIRST, Register, has_other_names
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
+from tenfold.client.write import once
 from tenfold.client.write.draft import Draft
-from tenfold.client.write.once import rekeyed
 from tenfold.errors import BygoneError, NotFoundError, TenfoldError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap
@@ -107,16 +107,15 @@ async def _take_leave(session: Session, old: Cap, heir: Entry) -> int:
     """
 
     async def inherit(draft: Draft) -> None:
-        if draft.sections.get(Tag.ONCE):
+        if not once.inherit(draft, Header.parse(stat.header), old.read_cap().read_key, is_ending=False):
             raise _NeedlessError
-        draft.sections[Tag.ONCE] = rekeyed(record, old.read_cap().read_key, heir.write_cap.read_cap().read_key)
         draft.modified_us = max(0, heir.modified_ns(draft.base) // 1000)
 
     try:
         stat = await session.file(old).stat()
     except TenfoldError:
         return 1
-    if record := stat.header and Header.parse(stat.header).section(Tag.ONCE):
+    if stat.header and Header.parse(stat.header).section(Tag.ONCE):
         with preparing(), suppress(_NeedlessError, NotFoundError):
             await session.file(heir.write_cap).edit(inherit)
     return stat.sequence

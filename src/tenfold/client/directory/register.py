@@ -20,11 +20,13 @@ from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntry
 from tenfold.client.directory.overdraft import Sections, overdrawing
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
-from tenfold.errors import DeletedError, NotFoundError, RefusedError, TenfoldError
+from tenfold.errors import DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 FIRST = 0
+_UNKNOWN = 1 << 64
+"""Stands for the names that a register may have listed, if it may have been on disks that are lost."""
 
 
 class LastName(Exception):
@@ -144,6 +146,10 @@ class Register:
                 await self.file.delete(missing_ok=True)  # Servers free it only on a notice, which may not have left.
                 return False
             except NotFoundError:
+                if _UNKNOWN in await self._listed():
+                    if unless_last:
+                        raise LastName from None
+                    return False
                 if token == FIRST and unless_last:
                     raise LastName from None
                 if token == FIRST:
@@ -158,6 +164,8 @@ class Register:
     async def _listed(self) -> list[int]:
         try:
             return _decode(await self.file.read())
+        except UnvouchedError:
+            return [FIRST, _UNKNOWN]
         except NotFoundError as error:
             return [] if isinstance(error, DeletedError) else [FIRST]
 

@@ -18,6 +18,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, Kind
 from tenfold.client.directory.names import MAX_NAME_BYTES, fold
 from tenfold.client.directory.rows import Arrival, Rows
 from tenfold.client.directory.session import Session
+from tenfold.client.write import once
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.errors import NotFoundError
@@ -45,24 +46,36 @@ class Rescue:
         self._copy: Entry | None = None
 
     async def before_deleting(self, cap: WriteCap, draft: Draft) -> None:
-        async def inherit(heir: Entry, last: Header, into: Draft) -> None:
-            await Conflicts(heir.write_cap, files).take_over(cap, last, draft.displaced, into)
-            into.modified_us = max(0, heir.modified_ns(into.base) // 1000)
+        async def take_conflicts(last: Header, heir: Entry, into: Draft) -> None:
+            await Conflicts(heir.write_cap, self._holder.session.file).take_over(cap, last, draft.displaced, into)
 
         await self(draft)
-        files, version, gone = self._holder.session.file, draft.snapshot, None
-        while version and (version.stat.conflicts or draft.displaced):
+        if (version := draft.snapshot) and (version.stat.conflicts or draft.displaced):
+            await self._edit_heir(version.header, partial(take_conflicts, version.header))
+
+    async def _edit_heir(self, last: Header, change: Callable[[Entry, Draft], Awaitable[None]]) -> None:
+        async def edit(heir: Entry, into: Draft) -> None:
+            await change(heir, into)
+            into.modified_us = max(0, heir.modified_ns(into.base) // 1000)
+
+        gone = None
+        while True:
             heir = await self._holder.get(self._name)
-            if not (heir and heir.kind is Kind.FILE and heir.counted) or heir.cap in (cap, gone):
+            if not (heir and heir.kind is Kind.FILE and heir.counted) or heir.write_cap.index in (last.index, gone):
                 return
             with suppress(NotFoundError):
-                return await files(heir.write_cap).edit(partial(inherit, heir, version.header))
-            gone = heir.cap  # It may just have been replaced in its turn.
+                return await self._holder.session.file(heir.write_cap).edit(partial(edit, heir))
+            gone = heir.write_cap.index  # It may just have been replaced in its turn.
 
     async def __call__(self, draft: Draft) -> None:
+        async def take_counts(last: Header, heir: Entry, into: Draft) -> None:
+            once.inherit(into, last, draft.spool.key, is_ending=True)
+
         version, holder = draft.snapshot, self._holder
         if not (version and 0 < self._sequence < version.stat.sequence) or version.header.section(Tag.SUCCESSOR):
             return
+        if version.header.section(Tag.ONCE):
+            await self._edit_heir(version.header, partial(take_counts, version.header))
         # Whoever finds this version gives its copy the same name, so there is only one.
         name = _conflict_name(self._name, tagged_hash("conflict", version.header.index + version.stat.version.encode()))
         if await holder.get(name):

@@ -12,7 +12,7 @@ from tenfold.client.directory.errors import EntryExistsError, IsDirectoryError, 
 from tenfold.client.directory.names import clean_name, fold
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import Label, closed_row, row_for
-from tenfold.errors import DeletedError, NotFoundError, UnavailableError
+from tenfold.errors import DeletedError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.sections import Tag
@@ -43,6 +43,17 @@ async def presence(file: File) -> Presence:
     except NotFoundError as error:
         return Presence.DELETED if isinstance(error, DeletedError) else Presence.ABSENT
     return Presence.EXISTS
+
+
+async def is_unmade(file: File) -> bool:
+    """Raises if it may have been on disks that are lost. An empty first version would outrank it when they return."""
+    try:
+        await file.stat()
+    except UnvouchedError:
+        raise
+    except NotFoundError as error:
+        return not isinstance(error, DeletedError)
+    return False
 
 
 async def is_superseded(session: Session, entry: Entry) -> bool:

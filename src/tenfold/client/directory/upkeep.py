@@ -41,6 +41,7 @@ from tenfold.client.directory.rows import (
     Rows,
     hold_s,
     is_superseded,
+    is_unmade,
     presence,
 )
 from tenfold.client.directory.session import Session
@@ -269,7 +270,7 @@ class Upkeep:
                 if writable and not self._chores.has(self.cap, entry.name):
                     self._chores.start(self.cap, entry.name, lambda: self.edit(partial(drop_unmade, entry)))
                 return None
-            if not file.last_seen and (entry.cap in self._chores.new_keys or await presence(file) is Presence.ABSENT):
+            if not file.last_seen and (entry.cap in self._chores.new_keys or await is_unmade(file)):
                 if not writable:
                     return entry if self._shows_unmade else None
                 await self.fill(entry)

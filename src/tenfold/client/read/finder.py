@@ -7,7 +7,7 @@ from tenfold.client.cache.contents import Contents
 from tenfold.client.cache.device import DeviceCache
 from tenfold.client.read.rot import check_changes
 from tenfold.client.read.snapshot import Snapshot
-from tenfold.errors import BygoneError, DeletedError, NotFoundError, OverloadedError, UnavailableError
+from tenfold.errors import BygoneError, DeletedError, NotFoundError, OverloadedError, UnavailableError, UnvouchedError
 from tenfold.format.caps import Cap, VerifyCap
 from tenfold.format.statements import NO_VERSION, Header, Version
 from tenfold.net import budget
@@ -168,7 +168,7 @@ class Finder:
                     await asyncio.wait([beside])
                 return snapshot, survey
             if survey.choice.verdict is Verdict.ABSENT:
-                raise absent_error()
+                raise UnvouchedError() if survey.least_sequence else absent_error()
             if survey.choice.verdict is Verdict.BYGONE:
                 raise BygoneError
             if refusal := survey.lasting_refusal():

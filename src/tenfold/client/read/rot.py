@@ -9,15 +9,15 @@ import asyncio
 from tenfold.errors import UnavailableError
 from tenfold.format.chunks import NEEDED_SHARES
 from tenfold.format.refusal import Reason
-from tenfold.format.statements import Header
+from tenfold.format.statements import NO_VERSION, Header
 from tenfold.peers.diff import Side, difference, unsaved_chunks
 from tenfold.peers.fetch import Fetcher
 from tenfold.peers.inquiry import Inquiry
 from tenfold.peers.peers import Peers
+from tenfold.peers.possession import gaps
 from tenfold.peers.timing import LATE_S
 from tenfold.protocol.file import recovery
 from tenfold.protocol.file.reading import WRITE_QUORUM, Source, distinct_shares
-from tenfold.protocol.file.reading import sources as sources_of
 from tenfold.protocol.wire.messages import MAX_RUN_CHUNKS, Fetch, Pin, Pinned, Refused
 
 
@@ -32,32 +32,46 @@ async def check_changes(fetcher: Fetcher) -> None:
             await fetcher.records(at, min(MAX_RUN_CHUNKS, first + count - at))
 
 
-async def check_lost(peers: Peers, index: bytes) -> Header | None:
-    """For a file that has no version to build on. Raises if the silent servers may bring a save back.
+async def check_lost(peers: Peers, index: bytes, salvaged: Header | None) -> Header | None:
+    """For a file that has no version to build on. Raises if a save may come back that is newer than the one salvaged.
 
     Returns the last saved header that is left, or else the newest.
     """
     groups, inquiry = peers.groups, Inquiry(peers, index)
-    keys = dict.fromkeys((*groups.holders(index).servers, *groups.stand_ins(index)))
-    await inquiry.take(key for key in keys if key not in groups.roster.barred)
-    silent = [key for key in keys if key not in inquiry.answers and key not in groups.roster.barred]
-    heard, floor = inquiry.heard, recovery.floor_of(inquiry.heard)
-    known = {version: header for answer in heard for version, header in answer.known.items()}
-    for version in {floor, *known} if silent else ():
-        shares = distinct_shares(sources_of(heard, version))
-        # A version that is not known to be saved was confirmed only if seven had it.
-        may_return = shares < NEEDED_SHARES and shares + len(silent) >= (
-            NEEDED_SHARES if version == floor else WRITE_QUORUM
-        )
-        if may_return and version >= floor and version.sequence > inquiry.least_sequence:
-            names = ", ".join(
-                sorted(entry.name or entry.address for entry in groups.roster.servers if entry.key in silent)
-            )
-            raise UnavailableError(
-                f"the file's last save may be on servers that do not answer: {names}."
-                " Start them, or have the keeper revoke those that are gone for good"
-            )
+    holders = groups.holders(index).servers
+    keys = [key for key in dict.fromkeys((*holders, *groups.stand_ins(index))) if key not in groups.roster.barred]
+    await inquiry.take(keys)
+    silent, heard = {key for key in keys if key not in inquiry.answers}, inquiry.heard
+    floor, known = recovery.floor_of(heard), {v: header for answer in heard for v, header in answer.known.items()}
+    if inquiry.least_sequence and len(silent.intersection(holders)) >= NEEDED_SHARES:
+        raise _may_return(peers, silent)  # With seven disks lost, they may be the only ones that know of the last save.
+    for version in {floor, *known} - {NO_VERSION}:
+        if version >= floor and not (salvaged and version <= salvaged.version):
+            shares, unproved = await _worst_chunk(inquiry, known[version]) if version in known else (0, set())
+            # Unless disks were lost, a version that is not known to be saved was confirmed only if seven had it.
+            is_denied = version != floor and version.sequence > inquiry.least_sequence
+            if shares + len(silent | unproved) >= (WRITE_QUORUM if is_denied else NEEDED_SHARES) and (
+                salvaged or shares < NEEDED_SHARES
+            ):
+                raise _may_return(peers, silent | unproved)
     return known.get(floor) or (known[max(known)] if known else None)
+
+
+async def _worst_chunk(inquiry: Inquiry, header: Header) -> tuple[int, set[bytes]]:
+    """How many shares of it are proved, and the servers that list the version but did not finish their proof."""
+    sources = inquiry.sources(header)
+    proofs = await asyncio.gather(*(gaps(inquiry.peers, key, header, share) for key, share in sources))
+    proved = {source: missing for source, missing in zip(sources, proofs, strict=True) if missing is not None}
+    unproved = {source[0] for source in sources if source not in proved}
+    return min(map(distinct_shares, recovery.by_chunk(header, proved))), unproved
+
+
+def _may_return(peers: Peers, servers: set[bytes]) -> UnavailableError:
+    names = sorted(entry.name or entry.address for entry in peers.groups.roster.servers if entry.key in servers)
+    return UnavailableError(
+        f"the file's last save may be on servers that are slow or do not answer: {', '.join(names)}."
+        " Try again when they do, or have the keeper revoke those that are gone for good"
+    )
 
 
 async def has_lost_chunk(peers: Peers, header: Header, start: int, *, saved: bool) -> bool:

@@ -5,22 +5,27 @@ of every such name, so an edit and the record of it are saved together or not at
 last one vouches for all before it, and a file that has lost its record gives an error. No name is ever dropped.
 
 Names are hashed with a salt that only readers know. It goes with the record to a file that takes this one's place.
+The former file may confirm edits until it is ended, so the new one names it, and asks it for its counts meanwhile. The
+save that ends it first hands over the last ones.
 """
 
 import dataclasses
 import re
 import struct
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import NamedTuple
 
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import BadInputError, ConflictError, RefusedError
+from tenfold.errors import BadInputError, BygoneError, ConflictError, NotFoundError, RefusedError
 from tenfold.format.crypto import tagged_hash, xor
 from tenfold.format.sections import Tag
 from tenfold.format.statements import NO_ID, Header
 
 MAX_NAMES = 64
+_NAMES_BESIDE_FORMER = MAX_NAMES - 2
+"""With more, a header may have no room to name the former file."""
 _SALT_BYTES = 16
 _ENTRY = struct.Struct(">8sIq")
 """A salted hash of the name, its last number, and the offset at which that edit appended.
@@ -29,6 +34,9 @@ For any other edit the last is -1 less the sequence number of its version. Relea
 _ID = re.compile(r"(.+):([0-9]{1,9})")
 
 Apply = Callable[[Draft], Awaitable[object]]
+FindHeader = Callable[[bytes], Awaitable[Header]]
+"""Gives a file's own current version, by its storage index."""
+Counts = dict[bytes, tuple[int, int]]
 
 
 class Landed(NamedTuple):
@@ -65,7 +73,20 @@ def rekeyed(section: bytes, old_key: bytes, new_key: bytes) -> bytes:
     return section and _masked(_masked(section[:_SALT_BYTES], old_key), new_key) + section[_SALT_BYTES:]
 
 
-def only_once(edit_id: str, apply: Apply) -> Apply:
+def inherit(draft: Draft, former: Header, former_key: bytes, *, is_ending: bool) -> bool:
+    """Whether the draft has gained counts of the file whose place it takes. A record of its own takes none."""
+    record = rekeyed(former.section(Tag.ONCE), former_key, draft.spool.key)
+    own = draft.sections.get(Tag.ONCE) or record[:_SALT_BYTES]
+    if not record or own[:_SALT_BYTES] != record[:_SALT_BYTES]:
+        return False
+    before = draft.sections.copy()
+    if not is_ending:
+        draft.sections[Tag.FORMER] = former.index
+    _keep(draft, own[:_SALT_BYTES], _merged(_counts_in(own), record))
+    return draft.sections != before
+
+
+def only_once(edit_id: str, apply: Apply, find: FindHeader) -> Apply:
     found = _ID.fullmatch(edit_id) if isinstance(edit_id, str) else None
     if not found or not (number := int(found[2])):
         raise BadInputError("once takes a name and the edit's number, counted from 1, such as till:17")
@@ -73,10 +94,8 @@ def only_once(edit_id: str, apply: Apply) -> Apply:
 
     async def checked(draft: Draft) -> object:
         section = draft.sections.get(Tag.ONCE, b"").ljust(_SALT_BYTES, b"\0")
-        salt, entries = section[:_SALT_BYTES], section[_SALT_BYTES:]
+        salt, names = section[:_SALT_BYTES], _merged(_counts_in(section), await _former_record(draft, find))
         key = tagged_hash("once-name", _masked(salt, draft.spool.key) + name.encode(errors="surrogatepass"))[:8]
-        whole = entries[: len(entries) - len(entries) % _ENTRY.size]
-        names = {other: (last, place) for other, last, place in _ENTRY.iter_unpack(whole)}
         last, place = names.get(key, (0, -1))
         if number <= last:
             raise AlreadyApplied(draft.base, place if number == last else -1)
@@ -86,7 +105,36 @@ def only_once(edit_id: str, apply: Apply) -> Apply:
             raise RefusedError(f"the file already keeps count for {MAX_NAMES} names; go on with one of those")
         result = await apply(draft)
         names[key] = number, result.offset if isinstance(result, Landed) else -1 - draft.sequence
-        draft.sections[Tag.ONCE] = salt + b"".join(_ENTRY.pack(other, *entry) for other, entry in names.items())
+        _keep(draft, salt, names)
         return result
 
     return checked
+
+
+async def _former_record(draft: Draft, find: FindHeader) -> bytes:
+    """Once the former file has ended, a base that lacks its last counts is out of date, and cannot be saved on."""
+    if index := draft.sections.get(Tag.FORMER):
+        with suppress(NotFoundError, BygoneError):
+            if record := (await find(index)).section(Tag.ONCE):
+                return record
+        del draft.sections[Tag.FORMER]
+    return b""
+
+
+def _counts_in(section: bytes) -> Counts:
+    entries = section[_SALT_BYTES:]
+    whole = entries[: len(entries) - len(entries) % _ENTRY.size]
+    return {name: (last, place) for name, last, place in _ENTRY.iter_unpack(whole)}
+
+
+def _merged(names: Counts, record: bytes) -> Counts:
+    for name, count in _counts_in(record).items():
+        if count[0] > names.get(name, (0, 0))[0] and (name in names or len(names) < MAX_NAMES):
+            names[name] = count
+    return names
+
+
+def _keep(draft: Draft, salt: bytes, names: Counts) -> None:
+    draft.sections[Tag.ONCE] = salt + b"".join(_ENTRY.pack(name, *count) for name, count in names.items())
+    if len(names) > _NAMES_BESIDE_FORMER:
+        draft.sections.pop(Tag.FORMER, None)
