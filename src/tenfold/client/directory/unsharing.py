@@ -38,7 +38,7 @@ from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import rekeyed
-from tenfold.errors import ConflictError, DeletedError, NotFoundError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, UnvouchedError
 from tenfold.format import pointer
 from tenfold.format.caps import Cap, ReadCap, WriteCap
 from tenfold.format.deed import owner_of
@@ -150,6 +150,8 @@ class Unsharing:
         with suppress(NotFoundError):
             try:
                 await file.own_header()
+                return False
+            except UnvouchedError:
                 return False
             except DeletedError:
                 await file.delete(missing_ok=True, itself=True)  # The deleter may have held back what makes it final.
