@@ -1,9 +1,22 @@
-"""Programs that remove a tree file by file cannot see that a part of it is a link, so front ends must look for them."""
+"""Programs that copy or remove a tree file by file cannot see its links, so front ends must look for them."""
 
+from contextlib import suppress
 from itertools import pairwise
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.session import Session
+from tenfold.errors import NotFoundError
+
+
+async def content_index(session: Session, entry: Entry) -> bytes:
+    """That of the file whose content the entry shows. A link's cap may lead on to one that has replaced its own."""
+    assert entry.cap
+    file = session.file(entry.cap)
+    if not entry.counted:
+        with suppress(NotFoundError):
+            await file.stat()
+    return file.content_cap.index
 
 
 async def leads_through_a_link(grid: Grid, trail: list[Entry]) -> bool:

@@ -2,18 +2,21 @@
 
 import io
 import sys
-from collections.abc import Callable
-from contextlib import ExitStack
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, TypeVar
 
-from tenfold.client.api.blocking import File
+from tenfold.client.api.blocking import File, GridPath
 from tenfold.client.local.positioned import Positioned
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import check_size
 from tenfold.client.read.readahead import ReadAhead
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import BadInputError
+from tenfold.errors import BadInputError, NotFoundError
+
+R = TypeVar("R", bound="Reader")
 
 
 class Reader(Positioned):
@@ -54,19 +57,32 @@ class Reader(Positioned):
             self._snapshot.thread.loop.call_soon_threadsafe(self._ahead.close)
 
 
+def reader_at(place: GridPath, make: Callable[[File], R]) -> R:
+    """Another device's save by renaming may delete the file between finding and reading it."""
+    gone = None
+    while True:
+        file = place.open()
+        try:
+            return make(file)
+        except NotFoundError:
+            if file.cap == gone:
+                raise
+            gone = file.cap
+
+
 class Editor(Positioned):
     """Reads and writes the current version in place. Each write is saved before it returns.
 
-    After a write has failed, so does every later one. A buffer on top keeps the bytes and offers them again, at the
+    After a change has failed, so does every later one. A buffer on top keeps the bytes and offers them again, at the
     latest on closing. That would apply them twice, or after the program had been told that they were not applied.
     """
 
     def __init__(self, file: File, *, appending: bool = False) -> None:
+        self._failure: BaseException | None = None
         file.cap.write_cap()
         file.expect_edit()
         self._file = file
         self._appending = appending
-        self._failure: BaseException | None = None
         size = self.size
         self._position = size if appending else 0
 
@@ -79,21 +95,30 @@ class Editor(Positioned):
 
     def write(self, data: Any) -> int:
         data = bytes(data)
-        if self._failure:
-            raise self._failure
-        try:
+        with self._changing():
             if self._appending:
                 self._position = (self._file.append(data).offset or 0) + len(data)
             else:
                 self._file.write(self._position, data)
                 self._position += len(data)
-        except BaseException as failure:
-            self._failure = failure
-            raise
         return len(data)
 
     def truncate(self, size: int | None = None) -> int:
-        return self._file.truncate(self._position if size is None else size).size
+        with self._changing():
+            return self._file.truncate(self._position if size is None else size).size
+
+    def flush(self) -> None:
+        if self._failure:
+            raise self._failure
+
+    @contextmanager
+    def _changing(self) -> Iterator[None]:
+        self.flush()
+        try:
+            yield
+        except BaseException as failure:
+            self._failure = failure
+            raise
 
     def _read(self, length: int | None) -> bytes:
         return self._file.read(self._position, length)
@@ -102,14 +127,20 @@ class Editor(Positioned):
 class Replacement(io.BufferedIOBase):
     """Collects a file's whole new content, and hands it to `save` in one piece when it is closed.
 
-    Nothing is saved if it is closed because of an exception. Without `autocommit`, saving waits for `commit`.
+    Nothing is saved if it is closed because of an exception, or only by the garbage collector. After a failure, every
+    `commit` raises it again. Without `autocommit`, saving waits for `commit`.
     """
 
     def __init__(self, save: Callable[[IO[bytes]], object], scratch: Path | None, *, autocommit: bool = True) -> None:
         self._save = save
         self._autocommit = autocommit
         self._earlier_exception = sys.exception()
+        self._failure: BaseException | None = None
         self._content = scratch_file(scratch)
+
+    @property
+    def is_whole(self) -> bool:
+        return self.closed and not self._failure
 
     def readable(self) -> bool:
         return True
@@ -124,11 +155,14 @@ class Replacement(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if self.closed:
             raise ValueError("write to closed file")
+        if self._failure:
+            raise self._failure
         try:
             written = self._content.write(data)
             check_size(self._content.tell())
-        except (OSError, BadInputError):
-            self.discard()  # Whoever closes it next must not save the part that fitted.
+        except (OSError, BadInputError) as failure:
+            self._failure = failure  # Whoever closes it next must not save the part that fitted.
+            self._content.close()
             raise
         return written
 
@@ -140,24 +174,42 @@ class Replacement(io.BufferedIOBase):
 
     def commit(self) -> None:
         super().close()
+        if self._failure:
+            raise self._failure
         if not self._content.closed:
-            with self._content:
-                self._content.seek(0)
-                self._save(self._content)
+            try:
+                with self._content:
+                    self._content.seek(0)
+                    self._save(self._content)
+            except BaseException as failure:
+                self._failure = failure
+                raise
 
     def discard(self) -> None:
         super().close()
         self._content.close()
 
+    def abandon(self, _: object = None) -> None:
+        """The program will never close it. A wrapper from `io` that is being collected calls `_dealloc_warn` first."""
+        if not self.closed and hasattr(self, "_content"):
+            self.discard()
+            if not self._failure:
+                self._failure = BadInputError("a tenfold:// file was never closed, so it was not saved")
+                warnings.warn(str(self._failure), RuntimeWarning, stacklevel=1)
+
+    __del__ = _dealloc_warn = abandon
+
     def close(self) -> None:
         """fsspec, pandas and text wrappers close a file in the same way whether or not their work failed."""
+        if self.closed:
+            return
         failure = sys.exception()
-        if failure and failure is not self._earlier_exception and not _is_orderly(failure) and not self.closed:
+        if failure and failure is not self._earlier_exception and not _is_orderly(failure):
             self.discard()
             failure.add_note("The tenfold:// file that was being written has not been saved.")
             raise failure  # It is on its way up anyway, unless a handler is closing the file and must not miss this.
         super().close()
-        if self._autocommit:
+        if self._autocommit or self._failure:
             self.commit()
 
 

@@ -1,15 +1,21 @@
 """From fsspec's paths to places on the grid."""
 
 from collections import defaultdict
+from contextlib import suppress
 
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import each
-from tenfold.client.directory.entry import Kind
+from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import NotDirectoryError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError
+from tenfold.frontends.links import content_index
 
 _PREFIX = "tmp_"
+
+Slot = tuple[bytes, tuple[str, ...]]
+"""A place, whichever alias or link leads to it: the last directory on the way that exists, and the names from there."""
 
 
 async def place_of(grid: Grid, path: str) -> GridPath:
@@ -24,6 +30,13 @@ async def place_of(grid: Grid, path: str) -> GridPath:
         if place.root not in aliases and meant in aliases:
             return grid.path(f"{meant}:{_PREFIX}{place.name}")
     return place
+
+
+def slots(trail: list[Entry], names: tuple[str, ...]) -> list[Slot]:
+    """One for each step of a path, of which `trail` has the part that exists."""
+    holders = [entry.cap.index for entry in trail if entry.cap]
+    depths = (min(step, len(holders) - 1) for step in range(len(names)))
+    return [(holders[depth], tuple(map(fold, names[depth : step + 1]))) for step, depth in enumerate(depths)]
 
 
 async def check_apart(grid: Grid, targets: list[str], sources: list[str]) -> None:
@@ -48,13 +61,17 @@ async def _identities(grid: Grid, paths: list[str]) -> dict[str, object]:
             places[place.parent][path] = place.name
 
     async def look(parent: GridPath) -> None:
-        if (holder := await parent.find()) and holder.cap and holder.cap.directory:
-            entries = await grid.directory(holder.cap).get_each(list(places[parent].values()))
+        with suppress(NotDirectoryError):
+            trail, names = await parent.known_trail(), list(places[parent].values())
+            holder = trail[-1].cap if len(trail) > len(parent.names) else None
+            entries = (
+                await grid.directory(holder).get_each(names) if holder and holder.directory else [None] * len(names)
+            )
             for (path, name), entry in zip(places[parent].items(), entries, strict=True):
                 if not entry:
-                    found[path] = holder.cap.index, fold(name)
-                elif entry.cap and entry.kind is Kind.FILE:
-                    found[path] = entry.cap.index
+                    found[path] = slots(trail, (*parent.names, name))[-1]
+                elif entry.kind is Kind.FILE:
+                    found[path] = await content_index(grid, entry)
 
     await each(places, look)
     return found

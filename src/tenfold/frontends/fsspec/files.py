@@ -1,24 +1,23 @@
-"""The file objects that `open` returns. fsspec's own class cannot edit in place, so most are the `io` module's."""
+"""The file objects for reading, and closing all file objects when the program ends."""
 
 import atexit
+import gc
 import io
 import os
-import warnings
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
-from typing import IO, Any, SupportsIndex
+import threading
+from contextlib import ExitStack
+from typing import Any, SupportsIndex
 from weakref import WeakSet
 
 from fsspec.spec import AbstractBufferedFile
 
 from tenfold.client.api.blocking import GridPath
-from tenfold.client.directory.errors import EntryExistsError
-from tenfold.client.local.source import Data
-from tenfold.errors import BadInputError, ConflictError
-from tenfold.frontends.streams import Editor, Reader, Replacement
+from tenfold.errors import ConflictError
+from tenfold.frontends.fsspec.queries import Queries
+from tenfold.frontends.fsspec.writing import Compressing
+from tenfold.frontends.streams import Reader, Replacement, reader_at
 
 READ_BUFFER_BYTES = 4096
-WRITE_BUFFER_BYTES = 64 * 1024
 
 _open_streams: WeakSet[io.BufferedIOBase] = WeakSet()
 if hasattr(os, "register_at_fork"):
@@ -69,8 +68,16 @@ class VersionReader(io.BufferedReader):
     raw: _Raw
 
     def __init__(self, system: Any, path: str, place: GridPath) -> None:
-        super().__init__(_Raw(place.open()), READ_BUFFER_BYTES)
+        super().__init__(reader_at(place, _Raw), READ_BUFFER_BYTES)
         self.fs, self.path, self._place = system, path, place
+        self._queries: Queries = system.queries
+        self._opener: int | None = threading.get_ident()
+        """Until the first read."""
+        self._turn = threading.RLock()
+        self._sought: dict[int, int] | None = None
+        """Once DuckDB has it: by thread, where its next read begins. They all seek and then read, with no lock."""
+        self._left_at = 0
+        """Where the last `seek` or `read` ended. If `readline` has moved on from there, no seek is pending."""
 
     @property
     def size(self) -> int:
@@ -81,13 +88,57 @@ class VersionReader(io.BufferedReader):
         self.raw.shown = True
         return self.raw.stat.version
 
+    @property
+    def content(self) -> str:
+        return self.raw.stat.last_change
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        with self._turn:
+            self._prepare(None if size is None or size < 0 else size)
+            data = super().read(size)
+            self._note_read(data)
+        return data
+
+    def readinto(self, buffer: Any, /) -> int:
+        with self._turn, memoryview(buffer).cast("B") as view:
+            self._prepare(len(view))
+            count = super().readinto(view)
+            self._note_read(view[:count])
+        return count
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET, /) -> int:
+        if whence == io.SEEK_END and self._opener is not None:
+            self._queries.check_end(self)
+        with self._turn:
+            position = super().seek(offset, whence)
+            if self._sought is not None:
+                self._sought[threading.get_ident()] = self._left_at = position
+        return position
+
+    def _note_read(self, data: bytes | memoryview) -> None:
+        self._left_at = self.tell()
+        self._queries.note_read(self, self._left_at, data)
+
+    def _prepare(self, length: int | None) -> None:
+        if self._sought:
+            position = self._sought.pop(threading.get_ident(), None)
+            if position is None or self.tell() != self._left_at:
+                self._sought.clear()
+            else:
+                super().seek(position)
+        if self._opener is not None:
+            self._queries.check_first_read(self, self._opener, self.tell(), length)
+            self._opener = None
+
     def renew(self) -> bool:
         """Go over to the current version, unless anything of the first has been seen."""
         if self.closed or self.raw.shown or self.tell():
             return False
         first = self.raw
-        super().__init__(_Raw(self._place.open()), READ_BUFFER_BYTES)
+        super().__init__(reader_at(self._place, _Raw), READ_BUFFER_BYTES)
         first.close()
+        self._queries.note_measured(self)
+        self._sought = {}
         return True
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
@@ -103,11 +154,6 @@ def _reopen(system: Any, path: str, version: str, position: int, caching: dict[s
     return file
 
 
-def open_stream(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
-    """For writing. `save` takes a whole content, and "create" or "overwrite"."""
-    return closed_at_exit(_open(place, "".join(sorted(set(mode) - {"b"}, reverse=True)), autocommit, save))
-
-
 def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     _open_streams.add(stream)
     # Exit handlers run last to first, and this one needs every connection that has been made so far.
@@ -116,31 +162,19 @@ def closed_at_exit(stream: io.BufferedIOBase) -> io.BufferedIOBase:
     return stream
 
 
-def _open(place: GridPath, mode: str, autocommit: bool, save: Callable[[Data, str], None]) -> io.BufferedIOBase:
-    if mode in ("w", "w+", "x", "x+"):
-        if mode[0] == "x" and place.find():
-            raise EntryExistsError(f"{place} already exists")
-
-        def commit(data: IO[bytes]) -> None:
-            save(data, "create" if mode[0] == "x" else "overwrite")
-
-        return Replacement(commit, place.twin.grid.folder, autocommit=autocommit)
-    if mode not in ("r+", "a", "a+"):
-        raise BadInputError(f"{mode!r} is not a mode in which a file can be opened")
-    if not autocommit:
-        raise BadInputError("a file that is changed in place cannot be part of a transaction")
-    if mode != "r+" and not place.find():
-        with suppress(FileExistsError):
-            save(b"", "create")
-    editor = Editor(place.open(), appending=mode != "r+")
-    return (io.BufferedWriter if mode == "a" else io.BufferedRandom)(editor, WRITE_BUFFER_BYTES)
-
-
 def _close_all() -> None:
-    """A wrapper may still hold the end of a whole new content, so that must not replace the old."""
+    """A wrapper may still hold the end of a whole new content, so that must not replace the old.
+
+    Text wrappers and then compressors come first, since they write their last bytes to other streams.
+    """
     with ExitStack() as closing:  # One that fails does not keep the others from being saved.
-        for stream in list(_open_streams):
-            closing.callback(stream.close)
-            if isinstance(stream, Replacement) and not stream.closed:
-                stream.discard()
-                warnings.warn("a tenfold:// file was never closed, so it was not saved", RuntimeWarning, stacklevel=1)
+        for stream in sorted(_open_streams, key=lambda stream: isinstance(stream, Compressing)):
+            closing.callback(stream.abandon if isinstance(stream, Replacement | Compressing) else stream.close)
+        for wrapper in gc.get_referrers(*filter(_saves_in_place, _open_streams)):
+            if isinstance(wrapper, io.TextIOWrapper):
+                closing.callback(wrapper.close)
+
+
+def _saves_in_place(stream: io.BufferedIOBase) -> bool:
+    stream = stream.stream if isinstance(stream, Compressing) else stream
+    return not (stream.closed or isinstance(stream, Replacement | VersionReader))

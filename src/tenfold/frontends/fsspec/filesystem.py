@@ -9,20 +9,23 @@ import functools
 import os
 import threading
 import time
-import weakref
 from collections.abc import Callable, Coroutine
 from contextlib import aclosing, suppress
 from datetime import UTC, datetime
 from pathlib import PurePath
 from typing import Any, TypeVar, cast
+from weakref import WeakValueDictionary
 
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from tenfold.client.api import blocking
+from tenfold.client.api.file import File
 from tenfold.client.api.usage import Usage
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
@@ -30,14 +33,17 @@ from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, 
 from tenfold.client.directory.names import parse_location
 from tenfold.client.directory.path import GridPath
 from tenfold.client.local.source import Data, Progress
-from tenfold.errors import BadInputError, NotFoundError
+from tenfold.errors import BadInputError, ConflictError, NotFoundError
 from tenfold.frontends.fsspec import moving, patterns
 from tenfold.frontends.fsspec.addresses import check_apart, place_of
 from tenfold.frontends.fsspec.connections import shared_grid
-from tenfold.frontends.fsspec.files import CachedReader, VersionReader, closed_at_exit, open_stream
+from tenfold.frontends.fsspec.files import CachedReader, VersionReader, closed_at_exit
 from tenfold.frontends.fsspec.patterns import Paths
+from tenfold.frontends.fsspec.queries import Queries
+from tenfold.frontends.fsspec.writing import Compressing, WholeFiles, open_stream
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
+from tenfold.frontends.replaced import by_name, info_of
 from tenfold.peers.peers import DEFAULT_TIMEOUT_S
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
@@ -73,10 +79,13 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     """`home` is the device folder. It defaults to $TENFOLD_HOME, or ~/.tenfold."""
 
     protocol = "tenfold"
+    transaction_type = WholeFiles
 
     def __init__(self, home: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S, **options: Any) -> None:
         self.grid = shared_grid(home, timeout_s)
-        self._opened = threading.local()
+        self.queries = Queries()
+        self._opened: WeakValueDictionary[int, VersionReader] = WeakValueDictionary()
+        """By thread. A `threading.local` would not outlast one call from a thread of DuckDB's."""
         super().__init__(**{"batch_size": FILES_AT_ONCE} | options | {"loop": self.grid.thread.loop})
 
     @classmethod
@@ -124,21 +133,25 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
         trail = await place.trail()
         if (cap := trail[-1].cap) is None or not cap.directory:
             return [await _describe(path, place, trail[-1]) if detail else path]
-        entries = await place.grid.path(cap).entries()
+        entries = await (inside := place.grid.path(cap)).entries()
         if not detail:
             return [f"{path}/{entry.name}" for entry in entries]
 
         above = {entry.cap.index for entry in trail if entry.cap}
 
-        async def describe(entry: Entry) -> dict[str, Any]:
+        async def describe(entry: Entry) -> dict[str, Any] | None:
             name = f"{path}/{entry.name}"
             # A link to a deleted file must not hide the others, and one to a directory above would be walked for ever.
             if not (entry.cap and entry.cap.directory and entry.cap.index in above):
-                with suppress(NotFoundError):
-                    return await _describe(name, place, entry)
+                try:
+                    return await _describe(name, inside / entry.name, entry)
+                except NoSuchEntryError:
+                    return None
+                except NotFoundError:
+                    pass
             return {"name": name, "size": 0, "type": "link"}
 
-        return await each(entries, describe)
+        return list(filter(None, await each(entries, describe)))
 
     async def _find(self, path: str, *arguments: Any, detail: bool = False, **options: Any) -> Any:
         top, given = self._strip_protocol(path), self._as_given(path)
@@ -159,7 +172,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     def size(self, path: str) -> int:
         """DuckDB opens a file and then asks its size here, by name. If the file that this thread has just opened is
         still untouched, it moves on to the current version, so that the two agree."""
-        file = vars(self._opened).pop("file", lambda: None)()
+        file = self._opened.pop(threading.get_ident(), None)
         with suppress(NotFoundError):
             if file and file.path == self._strip_protocol(path) and file.renew():
                 return int(file.size)
@@ -172,13 +185,15 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     @_operation
     async def _cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
-        file = await (await self._at(path)).open()
-        start = start or 0
-        if start >= 0 and (end or 0) >= 0:
-            return await file.read(start, None if end is None else max(0, end - start))
-        async with file.snapshot() as snapshot:
-            span = range(snapshot.size)[start:end]
-            return await snapshot.read(span.start, len(span))
+        async def read(file: File) -> bytes:
+            if first >= 0 and (end or 0) >= 0:
+                return await file.read(first, None if end is None else max(0, end - first))
+            async with file.snapshot() as snapshot:
+                span = range(snapshot.size)[first:end]
+                return await snapshot.read(span.start, len(span))
+
+        first = start or 0
+        return await by_name((await self._at(path)).open, read)
 
     @_operation
     async def _pipe_file(
@@ -186,6 +201,7 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     ) -> None:
         place = await self._with_parents(path)
         await (place.create if mode == "create" else place.put)(value, progress=progress)
+        self.queries.note_saved(self._strip_protocol(path))
 
     @_operation
     async def _put_file(
@@ -201,28 +217,38 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
     async def _get_file(
         self, rpath: str, lpath: Any = None, callback: Any = DEFAULT_CALLBACK, outfile: Any = None, **_: Any
     ) -> None:
-        place = await self._at(rpath)
-        if outfile := (lpath if isfilelike(lpath) else outfile):
-            async with aclosing((await place.open()).stream(progress=_progress(callback))) as parts:
+        place, begun, outfile = await self._at(rpath), False, lpath if isfilelike(lpath) else outfile
+
+        async def to_object(file: File) -> None:
+            nonlocal begun
+            if begun:
+                raise ConflictError("the file was replaced while it was being read")
+            async with aclosing(file.stream(progress=_progress(callback))) as parts:
                 async for part in parts:
+                    begun = True
                     await asyncio.to_thread(outfile.write, part)  # It may itself be a file on the grid.
-            return
-        cap, lpath = (await place.file()).cap, os.path.abspath(lpath)
-        os.makedirs(lpath if cap.directory else os.path.dirname(lpath), exist_ok=True)
-        if not cap.directory:
-            with open_output(lpath) as out:
-                await pour(self.grid.twin.file(cap).stream(progress=_progress(callback)), out)
+
+        async def to_disk(file: File) -> None:
+            target = os.path.abspath(lpath)
+            os.makedirs(target if file.cap.directory else os.path.dirname(target), exist_ok=True)
+            if not file.cap.directory:
+                with open_output(target) as out:
+                    await pour(file.stream(progress=_progress(callback)), out)
+
+        await (by_name(place.open, to_object) if outfile else by_name(place.file, to_disk))
 
     @_operation
     async def _cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        entry = await (await self._at(path1)).entry()
-        if entry.cap is None:
-            await (await self._with_parents(path2)).symlink(entry.target, replace=True)
-        elif entry.cap.directory:
-            await self._makedirs(path2, exist_ok=True)
-        else:
-            async with self.grid.twin.path(entry.cap).downloaded() as data:
-                await self._pipe_file(path2, data)
+        async def copy(entry: Entry) -> None:
+            if entry.cap is None:
+                await (await self._with_parents(path2)).symlink(entry.target, replace=True)
+            elif entry.cap.directory:
+                await self._makedirs(path2, exist_ok=True)
+            else:
+                async with self.grid.twin.path(entry.cap).downloaded() as data:
+                    await self._pipe_file(path2, data)
+
+        await by_name((await self._at(path1)).entry, copy)
 
     def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
         if truncate or not self.exists(path):
@@ -329,6 +355,21 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
 
     # ---- File objects ----
 
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """A file in text mode comes back here for the binary one under it."""
+        if "b" not in mode or "r" in mode or not (compression := get_compression(stringify_path(path), compression)):
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        stream = super().open(path, mode, block_size, cache_options, **options)
+        return closed_at_exit(Compressing(compr[compression](stream, mode=mode[0]), stream))
+
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         place = self._blocking_at(path)
         try:
@@ -336,17 +377,17 @@ class TenfoldFileSystem(AsyncFileSystem):  # type: ignore[misc]
                 caching = {name: options.get(name) for name in ("block_size", "cache_type", "cache_options")}
                 return CachedReader(self, path, place, caching)
             if mode == "rb":
-                self._opened.file = weakref.ref(file := VersionReader(self, path, place))
+                file = self._opened[threading.get_ident()] = VersionReader(self, path, place)
                 return closed_at_exit(file)
-            return open_stream(
-                place, mode, autocommit, lambda data, how: sync(self.loop, self._pipe_file, path, data, how)
-            )
+            save = functools.partial(sync, self.loop, self._pipe_file, path)
+            return closed_at_exit(open_stream(place, mode, autocommit, save))
         except NotFoundError as error:
             raise NoSuchEntryError(str(error)) from None
 
 
 async def _describe(name: str, place: GridPath, entry: Entry) -> dict[str, Any]:
-    info = await place.info(entry)
+    info = await info_of(place, entry)
+    entry = info.entry
     size = 0 if entry.kind is Kind.DIRECTORY else info.size
     fields = {"name": name, "size": size, "type": TYPES[entry.kind], "mode": entry.mode, "mtime": info.mtime_ns / 1e9}
     return fields | ({"version": info.version} if entry.cap else {"destination": entry.target})

@@ -1,0 +1,99 @@
+"""Failing a query that would join parts of two versions of a file.
+
+pyarrow and DuckDB open a file several times in one query, and nothing says which of those belong together. But a
+reader that depends on an earlier one shows it by its first read:
+
+- A Parquet file's rows can be found only by its footer. A reader that goes straight to them has an earlier one's.
+- DuckDB asks for a JSON file's size through one reader, which it keeps open, and reads that much through others.
+"""
+
+import threading
+import time
+from collections import OrderedDict
+from typing import NamedTuple, Protocol
+from weakref import WeakSet
+
+from tenfold.errors import ConflictError
+
+_REMEMBERED = 16_384
+_FOOTER_END = b"PAR1"
+_SAME_QUERY_S = 2.0
+_CHANGED = "the file has changed since this query began to read it; run the query again"
+
+
+class Part(Protocol):
+    """One of a query's readers."""
+
+    path: str
+
+    @property
+    def content(self) -> str: ...
+
+    @property
+    def size(self) -> int: ...
+
+    @property
+    def closed(self) -> bool: ...
+
+
+class _Footer(NamedTuple):
+    path: str
+    content: str
+    size: int
+    reader: int
+    read_at: float
+
+
+class Queries:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._footers: OrderedDict[str, str] = OrderedDict()
+        """By path, the content whose footer was read last."""
+        self._unused: dict[int, _Footer] = {}
+        """By thread, a footer that it has read, until it reads rows. Another's query may read a newer one meanwhile."""
+        self._measured: WeakSet[Part] = WeakSet()
+
+    def note_measured(self, part: Part) -> None:
+        if "json" in part.path.rpartition("/")[2].lower():
+            with self._lock:
+                self._measured.add(part)
+
+    def note_read(self, part: Part, end: int, data: bytes | memoryview) -> None:
+        if end == part.size and data[-len(_FOOTER_END) :] == _FOOTER_END:
+            now = time.monotonic()
+            with self._lock:
+                self._footers.pop(part.path, None)
+                self._footers[part.path] = part.content
+                if len(self._footers) > _REMEMBERED:
+                    self._footers.popitem(last=False)
+                self._unused = {key: one for key, one in self._unused.items() if now - one.read_at < _SAME_QUERY_S}
+                self._unused[threading.get_ident()] = _Footer(part.path, part.content, part.size, id(part), now)
+        elif self._unused:
+            with self._lock:
+                self._unused = {key: one for key, one in self._unused.items() if one.reader != id(part)}
+
+    def note_saved(self, path: str) -> None:
+        with self._lock:
+            self._unused = {key: one for key, one in self._unused.items() if one.path != path}
+
+    def check_end(self, part: Part) -> None:
+        """pyarrow would call the file corrupt, before it reads anything, if the footer's rows lie beyond its end."""
+        with self._lock:
+            own = self._unused.get(thread := threading.get_ident())
+            if not (own and own.path == part.path and part.size < own.size):
+                return
+            del self._unused[thread]
+        if time.monotonic() - own.read_at < _SAME_QUERY_S:
+            raise ConflictError(_CHANGED)
+
+    def check_first_read(self, part: Part, opener: int, start: int, length: int | None) -> None:
+        with self._lock:
+            measured = [] if part in self._measured else self._measured
+            earlier = {one.content for one in measured if one.path == part.path and not one.closed}
+            if start and length is not None and start + length != part.size and part.path in self._footers:
+                earlier.add(self._footers[part.path])
+                own = self._unused.pop(opener, None)
+                if own and own.path == part.path and time.monotonic() - own.read_at < _SAME_QUERY_S:
+                    earlier.add(own.content)
+        if earlier - {part.content}:
+            raise ConflictError(_CHANGED)

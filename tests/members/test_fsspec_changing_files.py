@@ -1,0 +1,112 @@
+"""While a colleague saves a file, fsspec shows its old or its new content, and a query reads one version or fails."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pandas
+import pytest
+
+import tenfold
+from tenfold.client.directory.directory import Directory
+from tenfold.frontends.fsspec import queries
+from tenfold.frontends.fsspec.files import VersionReader
+from tests.members.test_fsspec import filesystem, top  # noqa: F401
+from tests.members.test_fsspec_saving import fs  # noqa: F401
+
+
+@pytest.fixture
+def replace_after_looking(monkeypatch):
+    """The next time that a directory has been read, its entry `notes` is given to a new file, and the old deleted."""
+
+    def arrange():
+        def racing(look):
+            async def looked(directory, *arguments):
+                found = await look(directory, *arguments)
+                if any(entry and entry.name == "notes" for entry in found):
+                    monkeypatch.undo()
+                    await directory.create("notes", b"the new text", replace=True, wait=True)
+                return found
+
+            return looked
+
+        for name in ("get_each", "entries"):
+            monkeypatch.setattr(Directory, name, racing(getattr(Directory, name)))
+
+    return arrange
+
+
+def test_a_file_that_is_replaced_as_it_is_looked_at_is_the_new_one(fs, top, tmp_path, replace_after_looking):  # noqa: F811
+    def read():
+        with fs.open(path) as file:
+            return file.read()
+
+    path = f"{top}/notes"
+    for length in (
+        lambda: fs.info(path)["size"],
+        lambda: fs.ls(top)[0]["size"],
+        lambda: len(fs.cat_file(path)),
+        lambda: len(read()),
+        lambda: fs.get_file(path, tmp_path / "notes") or len((tmp_path / "notes").read_bytes()),
+        lambda: fs.cp_file(path, f"{top}/other") or fs.size(f"{top}/other"),
+    ):
+        fs.pipe(path, b"old")
+        replace_after_looking()
+        assert length() == len(b"the new text")
+
+
+def test_threads_that_share_duckdbs_file_each_read_where_they_have_sought(fs, top):  # noqa: F811
+    fs.pipe(path := f"{top}/file", b"ab\ncdef")
+    with fs.open(path) as file, ThreadPoolExecutor(1) as other:
+        assert fs.size(path) == 7
+        file.seek(1)
+        other.submit(file.seek, 4).result()
+        assert (file.read(1), other.submit(file.read, 2).result()) == (b"b", b"de")
+        file.seek(0)
+        assert (file.readline(), file.read(2)) == (b"ab\n", b"cd")
+
+
+def test_duckdb_sums_a_file_of_many_row_groups(fs, top):  # noqa: F811
+    fs.pipe(path := f"{top}/ledger.parquet", table(100_000, "parquet"))
+    for _ in range(5):
+        with duckdb.connect() as database:
+            database.register_filesystem(fs)
+            [(total,)] = database.execute(f"SELECT sum(amount) FROM 'tenfold://{path}'").fetchall()
+        assert total == sum(range(100_000, 200_000))
+
+
+def table(rows, ending):
+    frame = pandas.DataFrame({"amount": range(rows, 2 * rows)})
+    if ending == "json":
+        return frame.to_json(orient="records", lines=True).encode()
+    return frame.to_parquet(row_group_size=10_000)
+
+
+@pytest.mark.parametrize("rows", [(5, 9), (20_000, 23_000), (23_000, 20_000)])
+@pytest.mark.parametrize(("reader", "ending"), [("pandas", "parquet"), ("duckdb", "parquet"), ("duckdb", "json")])
+def test_a_query_reads_one_version_or_fails(fs, top, monkeypatch, reader, ending, rows):  # noqa: F811
+    """The file changes before each of the query's opens in turn."""
+    path, plain_open = f"{top}/ledger.{ending}", VersionReader.__init__
+    totals = [sum(range(count, 2 * count)) for count in rows]
+
+    def total():
+        if reader == "pandas":
+            return pandas.read_parquet(path, filesystem=fs).amount.sum()
+        with duckdb.connect() as database:
+            database.register_filesystem(fs)
+            return database.sql(f"SELECT sum(amount) FROM 'tenfold://{path}'").fetchall()[0][0]
+
+    def change_and_open(*arguments):
+        if next(opens, None) == 0:
+            fs.grid.path(path).put(table(rows[1], ending))
+        plain_open(*arguments)
+
+    monkeypatch.setattr(queries, "_SAME_QUERY_S", 600)
+    monkeypatch.setattr(VersionReader, "__init__", change_and_open)
+    for earlier in range(3):
+        fs.pipe(path, table(rows[0], ending))
+        opens = iter(range(earlier, -1, -1))
+        try:
+            assert total() in totals
+        except (tenfold.ConflictError, duckdb.Error) as error:
+            assert "run the query again" in str(error) or "bytes outside file" in str(error)
+            assert total() == totals[1]

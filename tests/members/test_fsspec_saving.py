@@ -1,0 +1,144 @@
+"""fsspec saves only on a real `close` or `commit`, and every failure reaches the program."""
+
+import gc
+import gzip
+import subprocess
+import sys
+
+import pandas
+import pytest
+
+import tenfold
+from tenfold.client.api import blocking
+from tenfold.client.directory.path import GridPath
+from tests.members.test_fsspec import filesystem, top  # noqa: F401
+
+COMPRESSIONS = ["gzip", "bz2", "xz", "zip"]
+
+
+@pytest.fixture
+def fs(filesystem):  # noqa: F811
+    return filesystem
+
+
+@pytest.fixture
+def path(fs, top):  # noqa: F811
+    fs.pipe(f"{top}/ledger", b"old")
+    return f"{top}/ledger"
+
+
+def text_for(mode):
+    return b"new" if "b" in mode else "new"
+
+
+async def refuse(*arguments, **options):
+    raise tenfold.UnavailableError("too few servers answered")
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "zip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_file_that_is_only_collected_is_not_saved(fs, path, mode, compression):
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        fs.open(path, mode, compression=compression).write(text_for(mode))
+        gc.collect()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.filterwarnings("ignore:.*never closed")
+def test_a_table_that_pyarrow_cannot_write_leaves_the_old_one(fs, path):
+    with pytest.raises(NotImplementedError):
+        pandas.DataFrame({"a": [{}]}).to_parquet(path, filesystem=fs)
+    gc.collect()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_compressed_file_is_saved_by_closing_it(fs, path, mode, compression):
+    with fs.open(path, mode, compression=compression) as file:
+        file.write(text_for(mode))
+    with fs.open(path, compression=compression) as saved:
+        assert saved.read() == b"new"
+
+
+@pytest.mark.parametrize("compression", COMPRESSIONS)
+def test_a_compressed_file_that_cannot_be_saved_says_so(fs, path, monkeypatch, compression):
+    monkeypatch.setattr(GridPath, "put", refuse)
+    with pytest.raises(tenfold.UnavailableError), fs.open(path, "wb", compression=compression) as file:
+        file.write(b"new")
+
+
+def test_a_compressed_file_whose_writer_fails_is_not_saved(fs, path):
+    with pytest.raises(KeyError), fs.open(path, "w", compression="gzip") as file:
+        file.write("half")
+        raise KeyError
+    del file
+    assert fs.cat(path) == b"old"
+
+
+def test_compressed_appends_are_whole_even_if_the_program_just_ends(fs, path, shared_grid):
+    fs.pipe(path, b"")
+    with fs.open(path, "ab", compression="gzip") as file:
+        file.write(b"one ")
+    program = "import fsspec, sys; fs = fsspec.filesystem('tenfold', home=sys.argv[1]); "
+    program += "file = fs.open(sys.argv[2], 'ab', compression='gzip'); file.write(b'two')"
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
+    assert gzip.decompress(fs.cat(path)) == b"one two"
+
+
+@pytest.mark.parametrize(
+    "opening", ["fsspec.open(url, 'at', **home).open()", "fs.open(url, 'a')", "fs.open(url, 'r+')"]
+)
+def test_text_that_is_written_in_place_is_saved_when_the_program_ends(fs, path, shared_grid, opening):
+    program = "import fsspec, sys; home, url = {'home': sys.argv[1]}, 'tenfold://' + sys.argv[2]; "
+    program += f"fs = fsspec.filesystem('tenfold', **home); file = {opening}; file.write('new')"
+    subprocess.run([sys.executable, "-c", program, shared_grid.home, path], check=True)
+    assert fs.cat(path).endswith(b"new")
+
+
+@pytest.mark.parametrize("mode", ["r+b", "a+b"])
+def test_two_writes_do_not_send_what_was_read_between_them(fs, path, mode):
+    fs.pipe(path, b"........")
+    with fs.open(path, mode) as file:
+        file.seek(0)
+        file.read(1)
+        fs.grid.open(path).write(4, b"B")
+        for offset in (2, 6):
+            file.seek(offset)
+            file.write(b"A")
+    assert fs.cat(path) == (b"..A.B.A." if mode == "r+b" else b"....B...AA")
+
+
+def test_a_transaction_with_a_file_that_is_still_open_fails_and_saves_none(fs, path):
+    with pytest.raises(tenfold.BadInputError, match="not closed"), fs.transaction:
+        with fs.open(f"{path}.other", "w") as other:
+            other.write("new")
+        file = fs.open(path, "w")
+        file.write("new")
+    file.close()
+    assert (fs.cat(path), fs.exists(f"{path}.other")) == (b"old", False)
+
+
+def test_closing_after_a_failed_write_fails_too(fs, path):
+    file = fs.open(path, "wb")
+    file.seek(4 << 30)
+    for step in (lambda: file.write(b"x"), file.close, file.commit):
+        with pytest.raises(tenfold.BadInputError):
+            step()
+    assert fs.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("first", ["write", "truncate"])
+def test_nothing_is_sent_after_a_change_in_place_has_failed(fs, path, monkeypatch, first):
+    def fail(*arguments):
+        raise tenfold.UnavailableError("too few servers answered")
+
+    file = fs.open(path, "r+b")
+    steps = {"write": lambda: file.write(bytes(1 << 20)), "truncate": file.truncate}
+    with monkeypatch.context() as patch, pytest.raises(tenfold.UnavailableError):
+        patch.setattr(blocking.File, first, fail)
+        steps[first]()
+    for step in (file.flush, *steps.values(), file.close):
+        with pytest.raises(tenfold.UnavailableError):
+            step()
+    assert file.closed and fs.cat(path) == b"old"
