@@ -1,6 +1,8 @@
 """What 0.3.0 was the first to store: extents, pointers, synced folders, graves, and a roster's ancestors."""
 
 import hashlib
+import sqlite3
+from contextlib import closing
 
 import pytest
 
@@ -8,6 +10,7 @@ import tenfold
 from tenfold.config.device import load_device
 from tenfold.format.caps import parse_cap
 from tenfold.frontends.sync.changes import log_of
+from tenfold.frontends.sync.system import identity_of
 from tests.frozen.archive import LATER, store_of
 from tests.live_grid import LiveGrid
 
@@ -48,6 +51,10 @@ def test_caps_that_were_taken_back_stay_so(frozen):
 def test_a_synced_folder_remembers_what_both_sides_had(frozen):
     """Without its database, each of these changes would be a conflict."""
     folder = frozen.folder / "synced"
+    # Unpacking has made it a copy, whose edits are not trusted. It is to stand for a folder that stayed where it was.
+    lock = folder / ".tenfold-sync/lock"
+    with closing(sqlite3.connect(lock.with_name("synced.db"))) as record, record:
+        record.execute("UPDATE notes SET value = ? WHERE key = 'folder'", [identity_of(lock, lock.stat()).encode()])
     with LiveGrid(frozen.folder) as servers, tenfold.connect_blocking(servers.home) as grid:
         (directory := grid.open("synced:")).stat()
         log = grid.open(log_of(directory.twin))
