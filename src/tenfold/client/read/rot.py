@@ -43,7 +43,7 @@ async def check_lost(peers: Peers, index: bytes, salvaged: Header | None) -> Hea
     await inquiry.take(keys)
     silent, heard = {key for key in keys if key not in inquiry.answers}, inquiry.heard
     floor, known = recovery.floor_of(heard), {v: header for answer in heard for v, header in answer.known.items()}
-    if inquiry.least_sequence and len(silent.intersection(holders)) >= NEEDED_SHARES:
+    if salvaged and inquiry.least_sequence and len(silent.intersection(holders)) >= NEEDED_SHARES:
         raise _may_return(peers, silent)  # With seven disks lost, they may be the only ones that know of the last save.
     for version in {floor, *known} - {NO_VERSION}:
         if version >= floor and not (salvaged and version <= salvaged.version):
