@@ -59,6 +59,10 @@ class RefusedError(TenfoldError):
     """The servers' word for it, such as "over-quota", if it was they who refused."""
     short_bytes = 0
     """If it is over quota, by how much."""
+    owner = b""
+    """The key of the member whom the refused version would have charged."""
+    index = b""
+    """Of the file whose version was refused."""
 
 
 class ConflictError(RefusedError):

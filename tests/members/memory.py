@@ -13,14 +13,23 @@ from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.member_trash import MemberTrash
 from tenfold.client.directory.path import GridPath
 from tenfold.client.read.snapshot import Stat
-from tenfold.errors import ConflictError, DeletedError, NotFoundError, OutcomeUnknownError, UnavailableError
+from tenfold.errors import (
+    ConflictError,
+    DeletedError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RefusedError,
+    UnavailableError,
+)
 from tenfold.format import pointer
 from tenfold.format.caps import WriteCap
 from tenfold.format.chunks import CHUNK_BYTES, chunk_count
 from tenfold.format.deed import PASS_BYTES, Pass, Role
+from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
 from tenfold.protocol.file.accounting import file_bytes
 from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
+from tenfold.server.limits.quota import OVERDRAFT_BYTES
 
 
 def pass_of(member):
@@ -38,6 +47,9 @@ class Content:
         self.data = bytearray(data)
         self.sections, self.displaced = {}, ()
         self.chunks_read = self.chunks_written = 0
+
+    def stand_for_base(self):
+        pass
 
     @property
     def size(self):
@@ -122,6 +134,18 @@ class MemoryFile:
         content.stat, content.header = self.last_seen, self._header()
         return content
 
+    def _refusal(self, data, sections, take_over=False):
+        world, index = self.grid.world, self.cap.index
+        owner = self.grid.member if take_over else world.owners.get(index, self.grid.member)
+        growth = charge(data) - (charge(self._versions[index][0]) if world.owners.get(index) == owner else 0)
+        if growth <= 0 or owner not in world.quotas:
+            return None
+        refusal = RefusedError("over quota")
+        refusal.reason, refusal.owner, refusal.index = Reason.OVER_QUOTA, pass_of(owner).key, index
+        allowed = world.quotas[owner] + (OVERDRAFT_BYTES if sections.get(Tag.OVERDRAFT) else 0)
+        refusal.short_bytes = world.used_bytes(owner) + growth - allowed
+        return refusal if refusal.short_bytes > 0 else None
+
     async def _save(self, data):
         self.grid.world.owners.setdefault(self.cap.index, self.grid.member)
         self._versions[self.cap.index] = data, self._versions.get(self.cap.index, (None, 0))[1] + 1
@@ -139,6 +163,13 @@ class MemoryFile:
             draft.snapshot, draft.base, draft.modified_us, draft.pointer = file._content(), draft.stat, None, b""
             result = await function(draft)
             if file._state()[1] == draft.base.sequence:
+                take_over = getattr(draft, "take_over", False)
+                if refusal := file._refusal(draft.data, draft.sections, take_over):
+                    if file.cap.directory or not await self.grid.trash.make_room(refusal):
+                        raise refusal
+                    continue
+                if take_over:
+                    self.grid.world.owners[file.cap.index] = self.grid.member
                 if draft.pointer:
                     self.grid.world.pointers[file.cap.index] = draft.pointer
                 return result, await file._save(bytes(draft.data))
@@ -186,6 +217,10 @@ class MemoryFile:
         if self.cap.index in self._versions:
             self._state()
             return False
+        if refusal := self._refusal(data, sections or {}):
+            if sections is None and await self.grid.trash.make_room(refusal):
+                return await self.create(data, progress, new_key=False)
+            raise OutcomeUnknownError("the first version may yet take effect") from refusal
         await self._save(data)
         return True
 
@@ -235,6 +270,7 @@ class MemoryGrid:
         return Directory(self, cap)
 
     def path(self, cap):
+        self.trash.roots.add(cap)
         return GridPath(self, cap)
 
     async def new_directory(self):

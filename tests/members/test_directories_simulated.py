@@ -92,7 +92,7 @@ async def test_round_trips(world):
         "rename": 1,
         "remove for good": 3,
         "move": 10,
-        "remove": 4,
+        "remove": 5,
     }
 
 

@@ -192,3 +192,24 @@ async def test_an_alias_is_not_removed_if_its_cap_has_changed_since_it_was_print
     with pytest.raises(ConflictError):
         await home.session().aliases.remove("club", seen=cap)
     assert await shown_under(home, "club") == b"text"
+
+
+async def names_of(home, *names):
+    """Those that exist. Looking by a read cap frees nothing."""
+    return [name for name in names if await (home.session().path(home.top.read_cap()) / name).find()]
+
+
+@pytest.mark.parametrize("command", ["mv a/f b/f", "ln a/f b/f"])
+async def test_a_final_removal_of_the_only_name_ends_the_caps_after_a_move_that_died(command):
+    async for home in cut_off(["mkdir a", "mkdir b", "put a/f secret", "alias cap a/f"], command):
+        if len(names := await names_of(home, "a/f", "b/f")) == 1:
+            await home.do(f"final {names[0]}")
+            assert await home.shown(await home.session().aliases.get("cap")) is None
+
+
+@pytest.mark.parametrize("first", [NOTE, NOTE[:-1]], ids=len)
+async def test_a_save_by_renaming_keeps_the_cap_straight_after_a_move_that_died(first):
+    async for home in cut_off([*first, "alias cap a/note"], "mv a/note b/note"):
+        if len(names := await names_of(home, "a/note", "b/note")) == 1:
+            await home.do(f"save {names[0]} later")
+            assert await home.shown(await home.session().aliases.get("cap")) == "later"

@@ -125,19 +125,53 @@ def test_the_servers_keep_a_wrong_clock_from_emptying_the_trash(shared_grid, mon
     assert in_trash(member, top) == ["a", "b", "c"]
 
 
-def test_far_over_quota_only_a_members_own_files_skip_the_trash_and_that_is_said(shared_grid):
+def test_far_over_quota_what_is_removed_is_held_until_it_is_emptied(shared_grid):
     owner, member = Member(shared_grid, "roomy"), Member(shared_grid, "overdrawn", quota="8 MB")
     top = owner("mkdir").text
     owner("put", "-", f"{top}/theirs", stdin=b"kept")
-    for name in ("own", "other"):
+    member("mkdir", f"{top}/mine")
+    for name in ("mine/own", "other"):
         member("put", "-", f"{top}/{name}", stdin=os.urandom(3_000_000))
     coop(shared_grid, "quota", "overdrawn", "1 MB")
     publish(shared_grid)
     wait_for(lambda: member("put", "-", stdin=b"x", code=None).returncode == 4)
-    assert not member("rm", f"{top}/theirs").stderr
-    assert b"'own' is deleted for good" in member("rm", f"{top}/own").stderr
+    for name in ("theirs", "mine/own"):
+        assert not member("rm", f"{top}/{name}").stderr
+    assert in_trash(member, top) == ["theirs", "mine/own"]
+    member("trash", "empty", f"{top}/mine")
     assert in_trash(owner, top) == ["theirs"]
     wait_for(lambda: usage(member)["used_bytes"] < 3_100_000)
+
+
+def test_a_trash_is_taken_over_from_a_colleague_who_has_no_room_for_it(shared_grid):
+    owner, colleague = Member(shared_grid, "secretary"), Member(shared_grid, "hoarder", quota="8 MB")
+    top, names = owner("mkdir").text, [f"{number}{'x' * 200}" for number in range(20)]
+    with tenfold.connect_blocking(owner.home) as grid:
+        for name in names:
+            (grid.path(top) / name).create(b"minutes")
+    colleague("rm", f"{top}/{names[0]}")
+    colleague("put", "-", stdin=os.urandom(3_000_000))
+    coop(shared_grid, "quota", "hoarder", "1 MB")
+    publish(shared_grid)
+    wait_for(lambda: colleague("put", "-", stdin=b"x", code=None).returncode == 4)
+    owner("rm", *(f"{top}/{name}" for name in names[1:]))
+    assert sorted(in_trash(owner, top)) == sorted(names)
+    owner("trash", "restore", f"{top}/{names[-1]}")
+
+
+def test_the_trash_gives_way_for_taking_over_a_revoked_members_file(shared_grid):
+    member, former = Member(shared_grid, "treasurer", quota="3 MB"), Member(shared_grid, "former")
+    top = member("mkdir").text
+    former("put", "-", f"{top}/ledger", stdin=bytes(1_000_000))
+    member("put", "-", f"{top}/junk", stdin=os.urandom(2_500_000))
+    member("rm", f"{top}/junk")
+    coop(shared_grid, "revoke", "former")
+    publish(shared_grid)
+    wait_for(lambda: former("ls", top, code=None).returncode)
+    usage(member)  # That fetches the roster.
+    member("append", f"{top}/ledger", "-", "--once", "till:1", stdin=b"paid", code=None)
+    member("append", f"{top}/ledger", "-", "--once", "till:1", stdin=b"paid")
+    assert member("get", f"{top}/ledger").stdout == bytes(1_000_000) + b"paid"
 
 
 def test_fsspec_removes_to_the_trash(shared_grid, root):

@@ -5,12 +5,14 @@ import math
 from statistics import median_low
 
 from tenfold.base.waiting import abandon
+from tenfold.errors import UnavailableError
 from tenfold.peers.peers import Peers
 from tenfold.protocol.file.reading import LIARS
 from tenfold.protocol.wire.status_messages import GetUsage, Usage
 
 ASK_S = 3.0
 KEPT_S = 600.0
+_JUMP_S = 2.0
 ANSWERS = 2 * LIARS + 1
 """The middle one of so many lies between two honest ones."""
 
@@ -22,18 +24,22 @@ class ServersClock:
         self._asked_s = -math.inf
         self._start_s: float | None = None
         """The servers' date when `Host.now` was 0. That clock is never set."""
+        self._own_start_s = 0.0
+        """The same by this device's date. It jumps after a sleep, during which `Host.now` stands still."""
 
     async def now_us(self, index: bytes) -> int | None:
-        """The date by the holders of a file, unless too few tell it. Those of 0.3.0 do not."""
-        now = self._peers.host.now
+        """The date by the holders of a file. It is None if they are of 0.3.0, and unavailable if too few answer."""
+        now, wall_us = self._peers.host.now, self._peers.host.wall_us
         async with self._asking:
-            if now() - self._asked_s > KEPT_S:
+            if now() - self._asked_s > KEPT_S or abs(wall_us() / 10**6 - now() - self._own_start_s) > _JUMP_S:
                 self._start_s, self._asked_s = await self._ask(index), now()
+                self._own_start_s = wall_us() / 10**6 - now()
         return None if self._start_s is None else int((self._start_s + now()) * 10**6)
 
     async def _ask(self, index: bytes) -> float | None:
         peers = self._peers
         starts_s: list[float] = []
+        answers = 0
         request, servers = GetUsage([peers.identity.admission.key]), dict.fromkeys(peers.groups.holders(index).servers)
         asking = [asyncio.ensure_future(peers.ask(key, request, ASK_S)) for key in servers]
         try:
@@ -41,8 +47,11 @@ class ServersClock:
                 done, _ = await asyncio.wait(asking, return_when=asyncio.FIRST_COMPLETED)
                 asking = [one for one in asking if one not in done]
                 for reply in (one.result() for one in done):
+                    answers += isinstance(reply, Usage)
                     if isinstance(reply, Usage) and reply.time_us:
                         starts_s.append(reply.time_us / 10**6 - peers.host.now())
         finally:
             abandon(asking)
+        if answers < ANSWERS:
+            raise UnavailableError(f"only {answers} of the {ANSWERS} servers needed told the time")
         return median_low(starts_s) if len(starts_s) >= ANSWERS else None

@@ -73,6 +73,8 @@ class Chores:
         self.births = Births()
         self.unfiled: dict[Cap, list[Entry]] = {}
         """By directory, the rows that its next chore takes to the trash."""
+        self.settling: list[Cap | None] = []
+        """Files whose other names are taken to be real, for one edit. See `pointers.Unsettled`."""
         self.moved_out: dict[str, Callable[[], Awaitable[bool]]] = {}
         """By its row, a name that a move is giving up, and how to ask whether the other name has been removed."""
         self._work: dict[Cap, _Work] = {}

@@ -26,10 +26,11 @@ from tenfold.client.directory.errors import (
 from tenfold.client.directory.filing import doubt_names_under
 from tenfold.client.directory.moving import InUse, Moved, Terms, Trail
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.overdraft import making
 from tenfold.client.directory.pointers import hand_over, lasting_cap
 from tenfold.client.directory.register import has_other_names
 from tenfold.client.directory.removing import PASSES, Removal
-from tenfold.client.directory.rows import Arrival, Presence, Rows, presence
+from tenfold.client.directory.rows import Arrival, Presence, Rows, presence, removal_time_us
 from tenfold.client.directory.session import new_token
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import closing, trash_cap
@@ -37,7 +38,7 @@ from tenfold.client.directory.upkeep import Upkeep, drop_unmade
 from tenfold.client.local.source import Data, Progress
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
-from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.crypto import KEY_BYTES
 
@@ -84,7 +85,7 @@ class Directory(Upkeep):
         entry = self.new_entry(name, kind, mode)
         return await (self.make(entry) if kind is Kind.DIRECTORY else self._add_new(entry))
 
-    async def make(self, entry: Entry) -> Entry:
+    async def make(self, entry: Entry, *, overdraw: bool = False) -> Entry:
         """Adds an entry that has a fresh key, and makes its file, empty.
 
         Others see the name at once, and may make the file and use it. So a failure takes back only a file that nobody
@@ -101,7 +102,7 @@ class Directory(Upkeep):
         await self._add_new(entry)
         try:
             with preparing():
-                await self.fill(entry)
+                await (making(partial(self.fill, entry, b"")) if overdraw else self.fill(entry))
         except NotFoundError:
             pass  # Someone has removed it already.
         except TenfoldError:
@@ -337,7 +338,8 @@ class Directory(Upkeep):
         self._release(removed, in_use)
         with finishing(f"{name!r} is removed, and its space will be freed later"):
             for error in filter(None, await _ended(freeing, wait)):
-                raise error
+                if final or not isinstance(error, RefusedError):  # Without room for a trash, the row stays held.
+                    raise error
         return removed
 
     async def give_cap(self, entry: Entry) -> Cap:
@@ -402,9 +404,17 @@ class Directory(Upkeep):
             if recursive:
                 return False
             for _ in range(PASSES):
-                with preparing():
-                    version = await Removal(self.session).empty(entry.cap, label, above, recursive=False)
-                    if final:
+                try:
+                    with preparing():
+                        version = await Removal(self.session).empty(
+                            entry.cap, label, above, recursive=False, final=final
+                        )
+                except RefusedError as refusal:
+                    if final or not refusal.short_bytes:
+                        raise
+                    return False  # There is no room for its trash, so it is kept whole, with the rows that it holds.
+                if final:
+                    with preparing():
                         await Removal(self.session).empty_trash(entry.write_cap, above)
                 if await self._close(entry, version, final=final):
                     return True
@@ -420,6 +430,7 @@ class Directory(Upkeep):
         if not final and self._chores.births.is_recent(entry, now_us):
             with preparing():
                 final = await presence(self.session.file(trash_cap(entry.write_cap))) is Presence.ABSENT
+        now_us = now_us if final else await removal_time_us(self.session, self.cap)
 
         async def mark(rows: Rows) -> Entry:
             now = await rows.found(entry.name, entry)

@@ -15,7 +15,7 @@ from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import entry_for, is_bound_for_trash, trash_cap
-from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import WriteCap
 
 ROWS_AT_ONCE = 256
@@ -29,17 +29,22 @@ async def file_rows(session: Session, directory: WriteCap, rows: list[Entry]) ->
             found, _ = await Table(session, directory).get_each([row.name for row in batch])
             for row in found:
                 if row and is_bound_for_trash(row):
-                    await trash.admit(entry_for(row, directory, slow_us))
+                    await trash.admit(entry_for(row, directory, filed_us))
 
     async def add_all() -> None:
         for start in range(0, len(kept), ROWS_AT_ONCE):
-            await Table(session, trash_cap(directory)).make_and_edit(partial(add, kept[start : start + ROWS_AT_ONCE]))
+            table, batch = Table(session, trash_cap(directory)), partial(add, kept[start : start + ROWS_AT_ONCE])
+            try:
+                await table.make_and_edit(batch)
+            except RefusedError as refusal:
+                if not refusal.short_bytes or refusal.owner == session.peers.identity.admission.key:
+                    raise
+                await table.edit(batch, take_over=True)  # The colleague who made this trash has no room for it.
             session.chores.progress += 1
 
     kept = [row for row in await each(rows, partial(_unless_spare, session)) if row]
     if kept:
-        servers_us = await session.servers_clock.now_us(directory.index)
-        slow_us = servers_us - session.peers.host.wall_us() if servers_us else 0
+        filed_us = await session.servers_clock.now_us(directory.index) or 0
         await together([add_all(), session.trash.note(directory)], 2)
 
 

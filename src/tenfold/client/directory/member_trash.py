@@ -7,53 +7,42 @@ What others have removed from shared directories is found by walking from the al
 
 import asyncio
 import math
-from contextlib import suppress
-from functools import partial
-from typing import NamedTuple, Protocol
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager, suppress
+from typing import Protocol
 
 from tenfold.client.directory.aliases import Aliases
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.giving_way import GivingWay
+from tenfold.client.directory.register import Register
 from tenfold.client.directory.removing import Removal
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
-from tenfold.client.directory.trash import (
-    Item,
-    Place,
-    discard,
-    headers_of,
-    in_trash,
-    items_at,
-    listing,
-    seems_due,
-    split_by_age,
-    unexpired,
-    walk,
-)
+from tenfold.client.directory.trash import discard, finish_freeing, half_freed, seems_due, split_by_age, unexpired
 from tenfold.client.directory.trashed import trash_cap
+from tenfold.client.directory.walking import Item, Place, Walk, listing
 from tenfold.errors import NotFoundError, RefusedError, TenfoldError
 from tenfold.format.caps import Cap, VerifyCap, WriteCap
-from tenfold.format.chunks import CHUNK_BYTES
 from tenfold.format.crypto import tagged_hash
-from tenfold.format.deed import owner_of
-from tenfold.format.statements import Header
-from tenfold.protocol.file.accounting import file_bytes
-from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
 
 EXPIRING_EVERY_S = 3600
-_WEIGHED_AT_ONCE = 64
-_HEADER_BYTES = file_bytes(FILE_OVERHEAD_BYTES)
 
 
 class Member(Session, Protocol):
     secret: bytes
 
 
-class _Weighed(NamedTuple):
-    item: Item
-    charged_bytes: int
+class _Reach(Walk):
+    """All that the member can reach."""
+
+    aliases: set[bytes] | None = None
+    """The indexes of the files and directories that have one, unless the list could not be read."""
+    elsewhere: list[Entry]
+    """The entries of the list that no tree led to."""
 
 
 class MemberTrash:
@@ -63,6 +52,7 @@ class MemberTrash:
         self._session = session
         self._list = WriteCap(tagged_hash("trashes", session.secret), directory=True) if session.secret else None
         self._noted: set[WriteCap] = set()
+        self._spared: Counter[bytes] = Counter()
         self._expired_s = -math.inf
         self._making_room = asyncio.Lock()
         self._rooms_made = self._searches = 0
@@ -96,12 +86,12 @@ class MemberTrash:
         entries = (await listing(self._session, self._list)).entries
         await each([entry for entry in entries if seems_due(self._session, entry.mtime_ns // 1000)], self._expire_in, 8)
 
-    async def expire_everywhere(self) -> list[Item]:
-        """The same for all that the member can reach. Returns what is left."""
-        items, elsewhere = await self._oldest_first()
-        left = await unexpired(self._session, items)
-        await each(elsewhere, self._expire_in, 8)  # Their directories may be gone.
-        return left
+    async def expire_everywhere(self) -> _Reach:
+        """The same for all that the member can reach. Returns what it found."""
+        reach = await self._reach()
+        await unexpired(self._session, reach.items)
+        await each(reach.elsewhere, self._expire_in, 8)  # Their directories may be gone.
+        return reach
 
     async def _expire_in(self, listed: Entry) -> None:
         async def postpone(rows: Rows) -> None:
@@ -112,7 +102,7 @@ class MemberTrash:
         with suppress(TenfoldError):  # It stays due, and must not hold the others up.
             with suppress(NotFoundError):
                 await Directory(session, listed.write_cap).tidy()
-            due, left = await split_by_age(session, await in_trash(session, Place(None, listed.write_cap)))
+            due, left = await split_by_age(session, await Walk(session).in_trash(Place(None, listed.write_cap)))
             await discard(session, due)
             oldest_us = min([oldest_us, *(item.since_us for item in left)])
             directory = session.file(VerifyCap(bytes.fromhex(listed.name), directory=True))
@@ -125,71 +115,90 @@ class MemberTrash:
     # ---- The quota ----
 
     async def charged_bytes(self, member: bytes) -> int:
-        """What emptying it all would give back to the member with this key."""
-        items = await self.expire_everywhere()
-        return sum(one.charged_bytes for one in await each(items, partial(self._weigh, member, b"")))
+        """What could give way to the saves of the member with this key."""
+        reach = await self.expire_everywhere()
+        entries = GivingWay(self._session, reach, member, reach.aliases or set()).oldest_first()
+        return sum([size async for _, size in entries])
 
-    async def make_room(self, refusal: RefusedError, file: Header | None = None) -> bool:
+    @contextmanager
+    def sparing(self, cap: Cap) -> Iterator[None]:
+        """Keeps a file or directory that is being copied from giving way to its own copy."""
+        self._spared[cap.index] += 1
+        try:
+            yield
+        finally:
+            self._spared -= Counter([cap.index])
+
+    async def make_room(self, refusal: RefusedError) -> bool:
         """Frees what a save lacked, oldest first. Returns whether the save is worth another try.
 
-        Only what is charged to the file's owner can help. A file with no version yet is this member's.
-        If all of the trash would not be enough, it is left as it is.
+        If all that may give way would not be enough, it is left as it is.
         """
-        member = (owner_of(file.deed) if file else self._session.peers.identity.admission).key
         seen, searches = self._rooms_made, self._searches
         async with self._making_room:  # Saves that are refused together share a search.
-            search, found_bytes = self._too_little.get(member, (0, 0))
+            search, found_bytes = self._too_little.get(refusal.owner, (0, 0))
             if self._rooms_made == seen and (search <= searches or found_bytes >= refusal.short_bytes):
                 self._searches += 1
                 with suppress(TenfoldError):
-                    self._rooms_made += await self._free(member, refusal.short_bytes, file.index if file else b"")
+                    self._rooms_made += await self._free(refusal)
         return self._rooms_made != seen
 
-    async def _free(self, member: bytes, short_bytes: int, saving: bytes) -> bool:
-        """The file that is being saved may itself be in the trash, and stays."""
-        items, _ = await self._oldest_first()
+    async def _free(self, refusal: RefusedError) -> bool:
+        session, reach = self._session, await self._reach()
+        left = [edge for edge in half_freed(reach) if not session.chores.has(edge.holder, edge.entry.name)]
+        with suppress(TenfoldError):
+            if left:
+                await finish_freeing(session, left)
+                return True
+        if reach.aliases is None:
+            return False
         chosen: list[Item] = []
         found_bytes = 0
-        for start in range(0, len(items), _WEIGHED_AT_ONCE):
-            for one in await each(items[start : start + _WEIGHED_AT_ONCE], partial(self._weigh, member, saving)):
-                # A deleted directory's entry takes along all that was in it, which may be other members'.
-                if one.charged_bytes and not (one.item.inside and await self._holds_more(one.item, chosen)):
-                    chosen.append(one.item)
-                    found_bytes += one.charged_bytes
-                    if found_bytes >= short_bytes:
-                        await discard(self._session, chosen)
-                        return True
-        self._too_little[member] = self._searches, found_bytes
+        in_use = {refusal.index, *reach.aliases, *self._spared}
+        async with aclosing(GivingWay(session, reach, refusal.owner, in_use).oldest_first()) as entries:
+            async for item, size in entries:
+                chosen.append(item)
+                if (found_bytes := found_bytes + size) >= refusal.short_bytes:
+                    await discard(session, chosen)
+                    return True
+        self._too_little[refusal.owner] = self._searches, found_bytes
         return False
 
-    async def _holds_more(self, item: Item, chosen: list[Item]) -> bool:
-        assert item.inside
-        return not item.inside.directory and not {*await items_at(self._session, item.inside)} <= {*chosen}
+    # ---- Names that are counted, but not there ----
 
-    async def _oldest_first(self) -> tuple[list[Item], list[Entry]]:
-        """Also the entries of the list that no tree led to."""
-        session, roots = self._session, [*self.roots]
+    async def settle_names(self, entry: Entry) -> bool:
+        """Frees the rows that unfinished moves of the entry's file have left, which count as its names.
+
+        Returns False if it is still counted under a name that the member cannot reach, and that may not be there.
+        """
+        session = self._session
+        if not (entry.register and (tokens := await Register(session, entry).unconfirmed())):
+            return True
+        reach = await self._reach()
+        rows = [edge for edge in reach.hidden if edge.entry.cap == entry.cap]
+        for holder, row in rows:
+            if row.state is not State.HELD and (error := await asyncio.shield(Directory(session, holder).give_up(row))):
+                raise error
+        found = [one.entry for one in reach.items if one.entry.cap == entry.cap] + [edge.entry for edge in rows]
+        return tokens <= {one.token for one in found if one.counted}
+
+    # ---- Internals ----
+
+    async def _reach(self) -> _Reach:
+        session = self._session
+        aliases: list[Entry] = []
         listed: list[Entry] = []
-        if self._list:
-            lists = Aliases(session, session.secret).directory.cap.write_cap(), self._list
-            with suppress(TenfoldError):
-                aliases, listed = [found.entries for found in await each(lists, partial(listing, session))]
-                roots += [entry.cap for entry in aliases if entry.cap]
-        places = [Place.of(cap) for cap in roots if isinstance(cap, WriteCap) and cap.directory]
-        items = await walk(session, places, links=True, skipping=TenfoldError)
-        seen = {place.trash for place in (*places, *(item.inside for item in items)) if place}
-        elsewhere = [entry for entry in listed if entry.cap not in seen]
-        places = [Place(None, entry.write_cap) for entry in elsewhere]
-        items += await walk(session, places, skipping=TenfoldError)
-        items = list({(item.holder, item.entry.name): item for item in items if item.label}.values())
-        return sorted(items, key=lambda item: item.since_us), elsewhere
-
-    async def _weigh(self, member: bytes, saving: bytes, item: Item) -> _Weighed:
+        reach = _Reach(session, links=True, skipping=TenfoldError)
         with suppress(TenfoldError):
-            headers = [one for _, one in await headers_of(self._session, item) if owner_of(one.deed).key == member]
-            if all(one.index != saving for one in headers):
-                return _Weighed(item, sum(one.chunks * CHUNK_BYTES + _HEADER_BYTES for one in headers))
-        return _Weighed(item, 0)
+            if self._list:
+                aliases = (await listing(session, Aliases(session, session.secret).directory.cap.write_cap())).entries
+            reach.aliases = {entry.cap.index for entry in aliases if entry.cap}
+            listed = (await listing(session, self._list)).entries
+        roots = [*self.roots, *(entry.cap for entry in aliases)]
+        await reach.through(Place.of(cap) for cap in roots if isinstance(cap, WriteCap) and cap.directory)
+        reach.elsewhere = [entry for entry in listed if entry.cap not in reach.places]
+        await reach.through(Place(None, entry.write_cap) for entry in reach.elsewhere)
+        return reach
 
     def _now_us(self) -> int:
         return max(0, self._session.peers.host.wall_us())

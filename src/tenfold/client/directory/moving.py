@@ -154,7 +154,7 @@ class Move:
         async def leave(rows: Rows) -> Entry | None:
             """Returns what is left of the old name, unless that stays."""
             old = await rows.get(self._name)
-            if old and old.mover == token and _is_name_of(await _look(destination, self._new_name), stamped):
+            if old and old.mover == token and _is_name_of(await look(destination, self._new_name), stamped):
                 return await _drop(rows, old.but(turning=False), destination, self._new_name)
             return None
 
@@ -203,7 +203,7 @@ class Move:
         now, kept = await rows.get(entry.name), held and await rows.row(held.name)
         if not now or now.mover != entry.mover or (held and not (kept and kept.state is held.state)):
             return False
-        if not (_is_name_of(await _look(self._source, self._name), stamped) or await self._has_lost(stamped, entry)):
+        if not (_is_name_of(await look(self._source, self._name), stamped) or await self._has_lost(stamped, entry)):
             return False
         await _drop(rows, now.without_caps(), self._source, self._name)
         if held:
@@ -345,7 +345,8 @@ async def stop_closing(session: Session, directory: Entry) -> None:
         raise NoSuchEntryError(f"{directory.name!r} does not exist") from None
 
 
-async def _look(holder: Upkeep, name: str) -> Entry | None:
+async def look(holder: Upkeep, name: str) -> Entry | None:
+    """The row as it is stored. This starts no chore."""
     with suppress(NotFoundError):
         return (await Table(holder.session, holder.cap).get_each([name]))[0][0]
     return None
@@ -362,7 +363,7 @@ async def _drop(rows: Rows, entry: Entry, holder: Upkeep, name: str) -> Entry:
     """
 
     async def other_is_gone() -> bool:
-        return not await _look(holder, name)
+        return not await look(holder, name)
 
     await rows.set(entry.name, None)
     if not entry.counted:

@@ -8,6 +8,7 @@ tells the servers what kind of file this is.
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+from tenfold.client.directory.errors import preparing
 from tenfold.errors import RefusedError
 from tenfold.format.refusal import Reason
 from tenfold.format.sections import Tag
@@ -25,3 +26,13 @@ async def overdrawing(save: Callable[[Sections], Awaitable[T]]) -> T:
         if error.reason != Reason.OVER_QUOTA:
             raise
     return await save({Tag.OVERDRAFT: b"\1"})
+
+
+async def making(create: Callable[[Sections], Awaitable[T]]) -> T:
+    """The same for a first version. One that is refused may yet take effect, but is safe to repeat."""
+
+    async def attempt(sections: Sections) -> T:
+        with preparing():
+            return await create(sections)
+
+    return await overdrawing(attempt)

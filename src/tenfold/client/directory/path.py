@@ -5,6 +5,7 @@ import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import IO, Protocol
 
@@ -21,6 +22,7 @@ from tenfold.client.directory.errors import (
     NotDirectoryError,
     PathError,
     finishing,
+    preparing,
 )
 from tenfold.client.directory.guesses import Guesses
 from tenfold.client.directory.leaving import HOME, share_left, still_shared
@@ -250,14 +252,10 @@ class GridPath:
     async def mkdir(self, *, mode: int | None = None, parents: bool = False, exist_ok: bool = False) -> Cap:
         if not (parents or exist_ok) and self.names:
             return (await (await self.holder()).add_empty(self.name, Kind.DIRECTORY, mode)).write_cap
-        trail = await self.known_trail()
-        if len(trail) < len(self.names) and not parents:
-            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
-        entry, made = trail[-1], False
-        for depth in range(len(trail), len(self.names) + 1):
-            holder, name = self._directory_of(entry, depth - 1), self.names[depth - 1]
-            entry, made = await _find_or_make(holder, name, mode if depth == len(self.names) else None)
-        if not ((made or exist_ok) and entry.cap and entry.cap.directory):
+        made: list[Entry] = []
+        with finishing(f"only some of the directories of {self} are made", lambda: bool(made)):
+            entry = await self._make_missing(mode, made, parents=parents)
+        if not ((entry in made or exist_ok) and entry.cap and entry.cap.directory):
             raise EntryExistsError(f"{self} already exists{', and is not a directory' if exist_ok else ''}")
         return entry.cap
 
@@ -306,13 +304,15 @@ class GridPath:
             aliases = self.grid.aliases.directory
         entry = await self.entry()
         if self.names and entry.counted:
+            with preparing():
+                await self.grid.trash.settle_names(entry)
             top = [Name(await self.holder(), entry)]
         elif self.names or not (aliases and isinstance(self.root, str)):
             self._cap_of(entry).write_cap()
             raise PathError(f"{self} is only a link or a cap; unshare the path where it lives")
         else:
             top = await own_aliases(aliases, self.root, entry.write_cap)
-        await Unsharing(self.grid).run(top, aliases)
+        await Unsharing(self.grid, aliases).run(top)
 
     async def remove(self, *, recursive: bool = False, final: bool = False) -> Entry:
         """Moves the entry to the trash. If `final`, its file is deleted unless it has another name.
@@ -321,9 +321,13 @@ class GridPath:
         """
         if self.names:
             try:
-                return await (await self.holder()).remove(self.name, recursive=recursive, final=final, wait=True)
+                entry = await (await self.holder()).remove(self.name, recursive=recursive, final=final, wait=True)
             except NoSuchEntryError:
                 raise NoSuchEntryError(f"{self} does not exist") from None
+            with finishing(f"{self} is removed, but its caps may still work"):
+                if final and not await self.grid.trash.settle_names(entry):
+                    log.warning("%s is removed, but its caps still work: a move may have given it another name", self)
+            return entry
         if isinstance(self.root, str):  # `rm -r home:$UNSET` must not cost a member everything.
             raise PathError(f"{self} is an alias; to delete what it names, remove its cap")
         cap, removal = self.root.write_cap(), Removal(self.grid)
@@ -342,16 +346,23 @@ class GridPath:
 
     async def restore(self) -> None:
         """Puts back what last had this path, and the directories that lead to it. It replaces nothing."""
+        made: list[Entry] = []
 
-        async def target() -> Directory:
-            return Directory(self.grid, await self.parent.mkdir(parents=True, exist_ok=True))
+        async def target(parent: GridPath) -> Directory:
+            return parent._directory_of(await parent._make_missing(None, made, overdraw=True))
 
-        trail = await self.parent.known_trail()
-        self._directory_of(trail[-1], len(trail) - 1).cap.write_cap()
-        item = await trash.find(self.grid, [entry.cap for entry in trail], self.names)
-        if not item:
+        with finishing(f"only some of {self} may be restored", lambda: bool(made)):
+            for _ in self.names:
+                trail = await self.parent.known_trail()
+                self._directory_of(trail[-1], len(trail) - 1).cap.write_cap()
+                if not (found := await trash.find(self.grid, [entry.cap for entry in trail], self.names)):
+                    break
+                item, depth = found
+                await trash.Restoring(self.grid, item).run(partial(target, self._first(depth - 1)))
+                if depth == len(self.names) or await self.find():
+                    return
+                made.append(item.entry)
             raise NoSuchEntryError(f"{self} is not in the trash; 'tenfold trash list' shows what is")
-        await trash.Restoring(self.grid, item).run(target)
 
     async def empty_trash(self) -> None:
         """Deletes for good all that `trash` lists."""
@@ -372,6 +383,23 @@ class GridPath:
             raise IsDirectoryError(f"{self} is a directory")
         return self.grid.file(self._cap_of(entry))
 
+    async def _make_missing(
+        self, mode: int | None, made: list[Entry], *, parents: bool = True, overdraw: bool = False
+    ) -> Entry:
+        """The entry here, after making the directories that are not there. It adds those to `made`."""
+        trail = await self.known_trail()
+        if len(trail) < len(self.names) and not parents:
+            raise NoSuchEntryError(f"{self._first(len(trail))} does not exist")
+        while len(trail) <= len(self.names):
+            holder, name = self._directory_of(trail[-1], len(trail) - 1), self.names[len(trail) - 1]
+            new = holder.new_entry(name, Kind.DIRECTORY, mode if len(trail) == len(self.names) else None)
+            try:
+                trail.append(await holder.make(new, overdraw=overdraw))
+                made.append(new)
+            except EntryExistsError:  # Another device is making it too.
+                trail += filter(None, [await holder.get(name)])
+        return trail[-1]
+
     async def _way_to_holder(self) -> tuple[Directory, list[Entry]]:
         if not self.names:
             raise PathError("this needs a name inside a directory, such as CAP/name or home:name")
@@ -390,12 +418,3 @@ class GridPath:
 
     async def _lasting(self, entry: Entry) -> File:
         return self.grid.file(await lasting_cap(self.grid, entry) or self._cap_of(entry))
-
-
-async def _find_or_make(holder: Directory, name: str, mode: int | None) -> tuple[Entry, bool]:
-    """Another device may make the same directory at the same moment."""
-    while True:
-        with suppress(EntryExistsError):
-            return await holder.add_empty(name, Kind.DIRECTORY, mode), True
-        if entry := await holder.get(name):
-            return entry, False

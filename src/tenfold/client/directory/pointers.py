@@ -34,12 +34,24 @@ class Handover(NamedTuple):
     """The heir has replaced its file, which has no other name."""
 
 
+class Unsettled(Exception):
+    """The file's other names may only be what a dead move has left. The edit runs again once that is freed."""
+
+    def __init__(self, entry: Entry) -> None:
+        self.entry = entry
+
+
 async def hand_over(rows: Rows, old: Entry, heir: Entry) -> Handover:
     """Has the caps of an entry that is losing its place lead to another. The caller writes the heir's row."""
     if not (old.kind is heir.kind is Kind.FILE and old.counted and heir.counted) or old.next_cap:
         return Handover(heir, old, old, False)
     # A file with another name lives on, and its own cap stays with it.
     ends = not old.names_same(heir) and not await has_other_names(rows.session, old)
+    if (
+        not (ends or old.names_same(heir) or old.cap in rows.session.chores.settling)
+        and await Register(rows.session, old).unconfirmed()
+    ):
+        raise Unsettled(old)
     replaced_at = _replaced_at(heir) | _replaced_at(old)
     if ends:
         replaced_at[old.write_cap] = await _take_leave(rows.session, old.write_cap, heir)

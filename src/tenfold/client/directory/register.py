@@ -16,8 +16,8 @@ from contextlib import suppress
 import msgspec
 
 from tenfold.client.directory.entry import Entry
-from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError, preparing
-from tenfold.client.directory.overdraft import Sections, overdrawing
+from tenfold.client.directory.errors import MalformedDirectoryError, NoSuchEntryError
+from tenfold.client.directory.overdraft import Sections, making
 from tenfold.client.directory.session import Session
 from tenfold.client.write.draft import Draft
 from tenfold.errors import DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
@@ -61,11 +61,10 @@ class Register:
 
         async def create(sections: Sections) -> bool:
             both, first_try = with_token([FIRST]), not any(sections.values())
-            with preparing():
-                return await self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
+            return await self.file.create(both, None, new_key=new_key and first_try, shared=True, sections=sections)
 
         try:
-            if not (own == FIRST and await overdrawing(create)):
+            if not (own == FIRST and await making(create)):
                 await self.file.update(add)
         except NotFoundError:
             raise NoSuchEntryError(f"{self._entry.name!r} does not exist") from None
@@ -155,9 +154,8 @@ class Register:
                 if token == FIRST:
                     return True
             try:
-                with preparing():
-                    if await self._create(msgspec.msgpack.encode([FIRST, -token])):
-                        return False
+                if await self._create(msgspec.msgpack.encode([FIRST, -token])):
+                    return False
             except (NotFoundError, RefusedError):  # Then the token cannot be added either.
                 return False
 
@@ -170,7 +168,7 @@ class Register:
             return [] if isinstance(error, DeletedError) else [FIRST]
 
     async def _create(self, raw: bytes) -> bool:
-        return await overdrawing(lambda sections: self.file.create(raw, None, new_key=False, sections=sections))
+        return await making(lambda sections: self.file.create(raw, None, new_key=False, sections=sections))
 
 
 async def has_other_names(session: Session, entry: Entry) -> bool:

@@ -131,8 +131,11 @@ class Removal:
                 await self._free_each(hidden, frozenset([trash]))
                 await self._session.file(trash).delete(if_version=version)
 
-    async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool) -> str:
-        """Frees all that a directory holds. Returns a version of it with nothing left to free."""
+    async def empty(self, cap: Cap, name: str, above: frozenset[Cap], *, recursive: bool, final: bool = True) -> str:
+        """Frees all that a directory holds. Returns a version of it with nothing left to free.
+
+        Unless it is `final`, what is on its way to the trash is filed there.
+        """
         table, above = Table(self._session, cap), above | {cap}
         for _ in range(PASSES):
             async with self._session.chores.freeing:
@@ -143,8 +146,9 @@ class Removal:
                         raise NotEmptyError(f"{name} is not empty")
                 # Its trash outlives it, and so does that of a directory in it whose removal is not quite finished.
                 if any(entry.until_s for entry in entries):
-                    await table.edit(partial(_settle, entries))
+                    await table.edit(partial(settle, entries))
                     continue
+            if not final:
                 await file_rows(self._session, cap.write_cap(), list(filter(is_bound_for_trash, hidden)))
                 hidden = [row for row in hidden if not is_bound_for_trash(row)]
             if not entries and all(row.state is State.DISCARDED for row in hidden):
@@ -200,7 +204,8 @@ class Removal:
         self._session.chores.progress += 1
 
 
-async def _settle(closed: list[Entry], rows: Rows) -> None:
+async def settle(closed: list[Entry], rows: Rows) -> None:
+    """Drops the entries of directories that are deleted."""
     for entry in closed:
         await rows.get(entry.name)
 

@@ -14,7 +14,7 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.trashed import Label, closed_row, row_for
 from tenfold.errors import DeletedError, NotFoundError, UnavailableError, UnvouchedError
 from tenfold.format import pointer
-from tenfold.format.caps import WriteCap
+from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.sections import Tag
 
 Change = Callable[[Entry | None], Entry | None]
@@ -23,6 +23,7 @@ HOLD_S = {State.EXPECTED: 15, State.HELD: 900, State.DISCARDED: 5}
 """How long other sessions leave a hidden row alone. The session that needs it renews it three times as often."""
 LONGEST_UPLOAD_HOLD_S = 300
 _HOLD_PER_RENEWAL = 60
+_RIGHT_WITHIN_US = 2 * 10**6
 
 
 def hold_s(session: Session, state: State) -> int:
@@ -63,6 +64,15 @@ async def is_superseded(session: Session, entry: Entry) -> bool:
             header = await session.file(entry.cap).own_header()
             return header.section(Tag.SUCCESSOR) == pointer.closed(entry.next_cap)
     return False
+
+
+async def removal_time_us(session: Session, directory: Cap) -> int:
+    """The time for a label. Removals are ordered by it, so a wrong clock is put right by the servers'."""
+    with suppress(UnavailableError):
+        servers_us = await session.servers_clock.now_us(directory.index)
+        if servers_us and abs(servers_us - session.peers.host.wall_us()) > _RIGHT_WITHIN_US:
+            return servers_us
+    return max(0, session.peers.host.wall_us())
 
 
 class Arrival(NamedTuple):
@@ -144,8 +154,8 @@ class Rows:
 
     async def trash(self, entry: Entry) -> None:
         """Has an entry that lost its name go to the trash. See `filing.py`."""
-        host = self.session.peers.host
-        row = row_for(entry, Label(max(0, host.wall_us()), host.random.getrandbits(16)), self._cap)
+        now_us = await removal_time_us(self.session, self._cap)
+        row = row_for(entry, Label(now_us, self.session.peers.host.random.getrandbits(16)), self._cap)
         await self.set(row.name, row)
 
     async def keep_trash_of(self, closed: Entry) -> None:

@@ -1,12 +1,13 @@
 """What directories need of a connection to the grid. `client/api/grid.py` provides it."""
 
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 from tenfold.client.api.file import File
 from tenfold.client.directory.chores import Chores
+from tenfold.client.directory.entry import Entry
 from tenfold.errors import RefusedError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.statements import Header
 from tenfold.peers.peers import Peers
 
 
@@ -17,7 +18,11 @@ class Trash(Protocol):
 
     def expire_soon(self) -> None: ...
 
-    async def make_room(self, refusal: RefusedError, file: Header | None = None) -> bool: ...
+    async def make_room(self, refusal: RefusedError) -> bool: ...
+
+    def sparing(self, cap: Cap) -> AbstractContextManager[None]: ...
+
+    async def settle_names(self, entry: Entry) -> bool: ...
 
 
 class Clock(Protocol):

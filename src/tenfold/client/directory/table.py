@@ -6,9 +6,8 @@ from typing import NamedTuple, TypeVar
 
 from tenfold.client.directory.btree import BTree, scan
 from tenfold.client.directory.entry import HIDDEN, Entry
-from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.names import fold
-from tenfold.client.directory.overdraft import Sections, overdrawing
+from tenfold.client.directory.overdraft import Sections, making, overdrawing
 from tenfold.client.directory.rows import Rows
 from tenfold.client.directory.session import Session
 from tenfold.client.read.snapshot import Snapshot
@@ -51,10 +50,12 @@ class Table:
 
         return await self.file.look(listing)
 
-    async def edit(self, function: Callable[[Rows], Awaitable[T]]) -> tuple[T, list[Entry], list[Entry]]:
+    async def edit(
+        self, function: Callable[[Rows], Awaitable[T]], *, take_over: bool = False
+    ) -> tuple[T, list[Entry], list[Entry]]:
         """Runs `function` as one edit: again on the newer rows if another device saves first.
 
-        Returns its result, the rows that it wrote, and the hidden rows.
+        Returns its result, the rows that it wrote, and the hidden rows. See `Draft` for `take_over`.
         """
         cap = self.cap.write_cap()
 
@@ -64,6 +65,8 @@ class Table:
             result = await function(rows)
             await tree.flush(draft)
             draft.sections |= sections
+            if take_over:
+                draft.take_over = True
             before_us = draft.base.modified_ns // 1000
             if rows.names_changed:
                 now_us = max(0, self.session.peers.host.wall_us())
@@ -76,17 +79,12 @@ class Table:
 
     async def make_and_edit(self, function: Callable[[Rows], Awaitable[object]]) -> None:
         """For a directory whose key follows from another, and which is made when it is first needed."""
-
-        async def make(sections: Sections) -> None:
-            with preparing():
-                await self.file.create(b"", None, new_key=False, sections=sections)
-
         try:
             await self.edit(function)
         except DeletedError:
             raise
         except NotFoundError:
-            await overdrawing(make)
+            await making(lambda sections: self.file.create(b"", None, new_key=False, sections=sections))
             await self.edit(function)
 
     def _entry(self, key: str, raw: bytes) -> Entry:

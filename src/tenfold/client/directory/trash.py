@@ -1,30 +1,30 @@
-"""Looking through the trash of a tree, taking things out of it, and emptying it.
-
-Each directory has a trash of its own (see `trashed.py`), so whoever may write a directory finds what anyone has removed
-from it. A tree that was removed whole is one entry there. One that was removed from the bottom up is an entry for each
-name, in the trashes of directories that are now deleted, and each of those is an entry in the trash above it.
-"""
+"""Listing the trash of a tree, taking things out of it, and emptying it. `walking.py` finds what is there."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
-from typing import NamedTuple
 
+from tenfold.client.directory import moving
 from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
-from tenfold.client.directory.entry import HIDDEN, Entry, Kind
-from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, finishing, preparing
-from tenfold.client.directory.filing import ROWS_AT_ONCE, dropped, file_and_drop
+from tenfold.client.directory.entry import HIDDEN, Entry, Kind, State
+from tenfold.client.directory.errors import EntryExistsError, NoSuchEntryError, NotEmptyError, finishing, preparing
+from tenfold.client.directory.filing import ROWS_AT_ONCE, dropped, file_rows
 from tenfold.client.directory.names import fold
+from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.removing import given_up
 from tenfold.client.directory.rows import Presence, Rows, presence
 from tenfold.client.directory.session import Session
-from tenfold.client.directory.table import Listing, Table
-from tenfold.client.directory.trashed import EARLIER, KEPT_S, Label, is_bound_for_trash, trash_cap
-from tenfold.errors import ConflictError, NotFoundError, RefusedError, TenfoldError
+from tenfold.client.directory.table import Table
+from tenfold.client.directory.trashed import KEPT_S, is_bound_for_trash
+from tenfold.client.directory.unsharing import Name, call_off
+from tenfold.client.directory.walking import Item, Place, Walk, items_at, listing
+from tenfold.errors import ConflictError, NotFoundError, OutcomeUnknownError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
 from tenfold.format.statements import Header
 
@@ -44,101 +44,7 @@ class Trashed:
     """Of a tree that was removed whole, that of all its files."""
 
 
-class Place(NamedTuple):
-    """A directory and its trash. Of one that has been deleted, only the trash is left."""
-
-    directory: WriteCap | None
-    trash: WriteCap
-    names: tuple[str, ...] = ()
-    removed_us: int = 0
-    """When it, or a directory above it, was removed."""
-    since_us: int = 0
-    """The same, put right if the remover's clock was slow. Expiry counts from this."""
-
-    @classmethod
-    def of(cls, directory: WriteCap) -> "Place":
-        return cls(directory, trash_cap(directory))
-
-
-class Item(NamedTuple):
-    """An entry of a place's trash, which has a label, or of its directory."""
-
-    place: Place
-    holder: WriteCap
-    entry: Entry
-    name: str
-    label: Label | None = None
-
-    @property
-    def removed_us(self) -> int:
-        return self.label.removed_us if self.label else self.place.removed_us
-
-    @property
-    def since_us(self) -> int:
-        return max(self.label.removed_us, self.entry.ctime_ns // 1000) if self.label else self.place.since_us
-
-    @property
-    def inside(self) -> Place | None:
-        cap, names = self.entry.cap, (*self.place.names, self.name)
-        if not (isinstance(cap, WriteCap) and cap.directory):
-            return None
-        if self.label and self.label.closed:
-            return Place(None, cap, names, self.removed_us, self.since_us)
-        return Place(cap, trash_cap(cap), names, self.removed_us, self.since_us)
-
-
 # ---- Looking ----
-
-
-async def listing(session: Session, cap: WriteCap | None) -> Listing:
-    """It starts no chore and waits for none. A directory that is not there is empty."""
-    with suppress(NotFoundError):
-        if cap:
-            return await Table(session, cap).listing()
-    return Listing("", [], [])
-
-
-async def items_at(session: Session, place: Place) -> list[Item]:
-    items = []
-    if place.directory:
-        _, entries, hidden = await listing(session, place.directory)
-        with suppress(NotFoundError, RefusedError):  # What cannot be filed now must not hide the rest.
-            await file_and_drop(session, place.directory, list(filter(is_bound_for_trash, hidden)))
-        items = [Item(place, place.directory, entry, entry.name) for entry in entries]
-    return items + [item for item in await in_trash(session, place) if item.name != EARLIER]
-
-
-async def in_trash(session: Session, place: Place) -> list[Item]:
-    """Also the entries that lead to earlier trashes, and what is in those."""
-    items, trashes = [], [place.trash]
-    for trash in trashes:
-        for entry in (await listing(session, trash)).entries:
-            if parts := Label.split(entry.name):
-                items.append(Item(place, trash, entry, parts[1], parts[0]))
-                if parts[1] == EARLIER and entry.counted and entry.cap not in trashes:
-                    trashes.append(entry.write_cap)
-    return items
-
-
-async def walk(
-    session: Session, places: Iterable[Place], *, links: bool = False, skipping: type[TenfoldError] = NotFoundError
-) -> list[Item]:
-    """All that is in these places and under them, removed or not. It enters linked directories only with `links`."""
-
-    async def visit(place: Place) -> list[Item]:
-        with suppress(skipping):
-            return await items_at(session, place)
-        return []
-
-    found: list[Item] = []
-    seen: set[WriteCap] = set()
-    while level := {place.trash: place for place in places if place.trash not in seen}:
-        seen.update(level)
-        items = [item for items in await each(level.values(), visit) for item in items]
-        entered = [item for item in items if item.entry.counted or (links and not item.removed_us)]
-        places = [item.inside for item in entered if item.inside]
-        found += items
-    return found
 
 
 async def headers_of(session: Session, item: Item) -> list[tuple[Kind, Header]]:
@@ -166,9 +72,9 @@ async def contents(session: Session, directory: WriteCap) -> list[Trashed]:
         if item.entry.counted and not headers and not (item.label and item.label.closed):
             return None  # Someone has deleted it by its cap.
         size = sum(header.size for kind, header in headers if kind is Kind.FILE)
-        return Trashed("/".join([*item.place.names, item.name]), item.entry.kind, item.since_us * 1000, size)
+        return Trashed("/".join([*item.place.names, item.name]), item.entry.kind, item.removed_us * 1000, size)
 
-    items = await unexpired(session, await walk(session, [Place.of(directory)]))
+    items = await unexpired(session, (await Walk(session).through([Place.of(directory)])).items)
     found = await each([item for item in items if item.label], describe)
     return sorted(filter(None, found), key=lambda one: (one.removed_ns, one.path))
 
@@ -176,79 +82,149 @@ async def contents(session: Session, directory: WriteCap) -> list[Trashed]:
 # ---- Restoring ----
 
 
-async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]) -> Item | None:
-    """What last had a path, even if it went with a directory above it. `trail` has the directories that are there."""
-    places: list[Place] = []
-    items: list[Item] = []
+async def find(session: Session, trail: list[Cap | None], names: tuple[str, ...]) -> tuple[Item, int] | None:
+    """What last had a path, even if it went with a directory above it. `trail` has the directories that are there.
+
+    Nothing is taken out of a directory that still has another name. The answer is then that directory itself, so it
+    also says how many of the names it stands for.
+    """
+    places: dict[Place, tuple[Item, int] | None] = {}
+    found: list[tuple[Item, tuple[Item, int] | None]] = []
     for depth, name in enumerate(names):
-        places += [Place.of(cap) for cap in trail[depth : depth + 1] if isinstance(cap, WriteCap)]
-        found = await each(places, partial(items_at, session))
-        items = [item for items in found for item in items if fold(item.name) == fold(name)]
-        places = [item.inside for item in items if item.inside and item.entry.counted and item.removed_us]
-    return max((item for item in items if item.removed_us), key=lambda item: item.removed_us, default=None)
+        places |= {Place.of(cap): None for cap in trail[depth : depth + 1] if isinstance(cap, WriteCap)}
+        items = [item for items in await each(places, partial(items_at, session)) for item in items]
+        found = [(item, places[item.place]) for item in items if item.removed_us and fold(item.name) == fold(name)]
+        places = {}
+        for item, outer in found:
+            if item.inside and item.entry.counted and item.entry.cap not in trail[depth + 1 : depth + 2]:
+                is_shared = await has_other_names(session, item.entry)
+                places[item.inside] = outer or ((item, depth + 1) if is_shared else None)
+    for item, outer in sorted(found, key=lambda one: one[0].removed_us, reverse=True):
+        if not await _is_deleted(session, item):
+            return outer or (item, len(names))
+    return None
+
+
+async def _is_deleted(session: Session, item: Item) -> bool:
+    """As by its cap."""
+    if not item.entry.counted or (item.label and item.label.closed):
+        return False
+    return await presence(session.file(item.entry.write_cap)) is Presence.DELETED
 
 
 class Restoring:
-    """Of one file or tree. Each name comes back by a move, so it may be cut off at any moment, and repeated."""
+    """Of one file or tree. Each name comes back by a move, so it may be cut off at any moment, raced and repeated."""
 
     def __init__(self, session: Session, item: Item) -> None:
+        self.begun = False
+        """Some name has changed."""
         self._session, self._item = session, item
         self._since_us = item.removed_us
         self._taken: list[str] = []
-        self._begun = False
 
     async def run(self, target: Callable[[], Awaitable[Directory]]) -> None:
         """`target` finds or makes the directory that is to have the name."""
         item = self._item
+        await self._file(item)
         if item.inside and not item.inside.directory:
-            under = await walk(self._session, [item.inside])
-            times = sorted({item.removed_us, *(one.removed_us for one in under)}, reverse=True)
-            ends = (later for later, earlier in pairwise(times) if later - earlier > PAUSE_US)
-            self._since_us = next(ends, times[-1])
-        with finishing(f"only some of {item.name!r} may be restored, so repeat the command", lambda: self._begun):
+            self._since_us = item.entry.mtime_ns // 1000 or await self._note_beginning(item.inside)
+        with finishing(f"only some of {item.name!r} may be restored, so repeat the command", lambda: self.begun):
             await self._bring_back(item, await target())
         if self._taken:
             more = f" and {len(self._taken) - 1} more" * bool(self._taken[1:])
-            raise EntryExistsError(f"{self._taken[0]!r}{more} stayed in the trash, because the name is in use")
+            message = f"{self._taken[0]!r}{more} stayed in the trash, because the name is in use"
+            raise (
+                OutcomeUnknownError(f"the rest is restored, but {message}") if self.begun else EntryExistsError(message)
+            )
+
+    async def _note_beginning(self, inside: Place) -> int:
+        """When the removal of a tree from the bottom up began. A repeat could not tell from what is left."""
+        item, under = self._item, await Walk(self._session).through([inside])
+        times = sorted({item.removed_us, *(one.removed_us for one in under.items)}, reverse=True)
+        since_us = next((later for later, earlier in pairwise(times) if later - earlier > PAUSE_US), times[-1])
+
+        def noted(now: Entry | None) -> Entry | None:
+            return now and now.but(mtime_ns=now.mtime_ns or since_us * 1000)
+
+        with preparing():
+            now, _, _ = await Table(self._session, item.holder).edit(lambda rows: rows.swap(item.entry.name, noted))
+        return now.mtime_ns // 1000 if now else since_us
 
     async def _bring_back(self, item: Item, target: Directory) -> None:
-        inside, there = item.inside, await target.get(item.name)
+        if item.holder == target.cap:  # The directory that has it is back.
+            return
+        await self._file(item)
         await self._drop_row(item)
-        if there and there.names_same(item.entry) and there.counted == item.entry.counted:
-            # Another move has yet to take its last step. Without its stamp, it can no longer be undone.
-            await target.edit(partial(_unstamp, there))
-            await discard(self._session, [item])
-        elif not there and not (inside and not inside.directory):
-            await Directory(self._session, item.holder).rename(item.entry.name, target, item.name, replace=False)
-        elif inside and item.entry.counted and (not there or there.kind is Kind.DIRECTORY):
-            there = there or await target.add_empty(item.name, Kind.DIRECTORY, item.entry.mode)
-            self._begun = True
-            await self._merge(item, inside, Directory(self._session, there.write_cap))
-        else:
-            return self._taken.append("/".join([*item.place.names, item.name]))
-        self._begun = True
+        for left in reversed(range(moving.ATTEMPTS)):
+            try:
+                return await self._try(item, target)
+            except (EntryExistsError, NoSuchEntryError, NotFoundError, ConflictError):  # Another restore may be at it.
+                there = await target.get(item.name)
+                if (
+                    there
+                    and there.names_same(item.entry)
+                    and not await moving.look(self._holder(item), item.entry.name)
+                ):
+                    return None
+                if not left:
+                    raise
+
+    async def _try(self, item: Item, target: Directory) -> None:
+        inside, entry, there = item.inside, item.entry, await target.get(item.name)
+        if there and there.names_same(entry) and entry.counted >= there.counted:
+            # It is the other end of an unfinished move, or a link. The removed entry takes its place.
+            if not there.mover:
+                await moving.mark_unfinished(target, there)
+        elif there or (inside and not inside.directory):
+            if not (inside and entry.counted and await self._may_merge(entry, there)):
+                return self._taken.append("/".join([*item.place.names, item.name]))
+            if not there:
+                there = await target.make(target.new_entry(item.name, Kind.DIRECTORY, entry.mode), overdraw=True)
+                self.begun = True
+            return await self._merge(item, inside, Directory(self._session, there.write_cap))
+        if entry.next_cap:
+            await call_off(Name(self._holder(item), entry))
+        await self._holder(item).rename(entry.name, target, item.name, replace=False)
+        self.begun = True
+
+    async def _may_merge(self, entry: Entry, there: Entry | None) -> bool:
+        if there and not (isinstance(there.cap, WriteCap) and there.cap.directory):
+            return False
+        return not await has_other_names(self._session, entry)
 
     async def _merge(self, item: Item, inside: Place, target: Directory) -> None:
         items = sorted(await items_at(self._session, inside), key=lambda one: one.removed_us)
         if inside.directory:
             wanted = {one.name: one for one in items if not one.label}
         else:
-            wanted = {fold(one.name): one for one in items if one.removed_us >= self._since_us}
+            items = [one for one in items if one.removed_us >= self._since_us]
+            deleted = await each(items, partial(_is_deleted, self._session))
+            wanted = {fold(one.name): one for one, is_deleted in zip(items, deleted, strict=True) if not is_deleted}
         await each(wanted.values(), partial(self._bring_back, target=target), 16)
-        if not await items_at(self._session, inside):
-            await discard(self._session, [item])
+        if await items_at(self._session, inside):
+            return
+        if not inside.directory:
+            return await discard(self._session, [item])
+        with suppress(NoSuchEntryError, NotFoundError, NotEmptyError, ConflictError):  # Its cap may still be in use.
+            await self._holder(item).remove(item.entry.name, seen=item.entry, final=True, wait=True)
+
+    async def _file(self, item: Item) -> None:
+        """Only an entry of a trash can be moved. This raises what has kept it from getting there."""
+        if item.row and item.place.directory:
+            with preparing():
+                await file_rows(self._session, item.place.directory, [item.row])
 
     async def _drop_row(self, item: Item) -> None:
         if item.label and item.place.directory:
             table, key = Table(self._session, item.place.directory), f"{item.name}{HIDDEN}{item.label}"
             with preparing(), suppress(NotFoundError):
                 if (await table.get_each([key]))[0] != [None]:
-                    await table.edit(lambda rows: rows.swap(key, dropped))
+                    kept, _, _ = await table.edit(lambda rows: rows.swap(key, dropped))
+                    if kept:
+                        raise NoSuchEntryError(f"{item.name!r} has just been deleted for good")
 
-
-async def _unstamp(seen: Entry, rows: Rows) -> None:
-    entry = await rows.found(seen.name, seen)
-    await rows.set(entry.name, entry.but(mover=0))
+    def _holder(self, item: Item) -> Directory:
+        return Directory(self._session, item.holder)
 
 
 async def remove_unless_changed(holder: Directory, entry: Entry, version: str) -> None:
@@ -282,7 +258,9 @@ async def discard(session: Session, items: list[Item]) -> None:
 
     async def remove(batch: list[Item], rows: Rows) -> None:
         for item in batch:
-            if (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
+            if item.row:
+                await rows.swap(item.row.name, lambda now: given_up(now) if now and is_bound_for_trash(now) else now)
+            elif (now := await rows.get(item.entry.name)) and now.names_same(item.entry):
                 await rows.remove(now)
 
     async def discard_in(holder: WriteCap) -> None:
@@ -296,7 +274,7 @@ async def discard(session: Session, items: list[Item]) -> None:
 
     groups: dict[WriteCap, list[Item]] = {}
     for item in items:
-        groups.setdefault(item.holder, []).append(item)
+        groups.setdefault((item.row and item.place.directory) or item.holder, []).append(item)
     await each(groups, discard_in)
 
 
@@ -307,7 +285,9 @@ def seems_due(session: Session, since_us: int) -> bool:
 async def split_by_age(session: Session, items: list[Item]) -> tuple[list[Item], list[Item]]:
     """Those that have had their 30 days, by this device's clock and by the servers', and the rest."""
     due = [item for item in items if item.since_us and seems_due(session, item.since_us)]
-    servers_us = await session.servers_clock.now_us(due[0].holder.index) if due else None
+    servers_us = None
+    with suppress(UnavailableError):
+        servers_us = await session.servers_clock.now_us(due[0].holder.index) if due else None
     due = [item for item in due if servers_us and item.since_us + KEPT_S * 10**6 <= servers_us]
     gone = set(due)
     return due, [item for item in items if item not in gone]
@@ -321,7 +301,21 @@ async def unexpired(session: Session, items: list[Item]) -> list[Item]:
     return left
 
 
+async def finish_freeing(session: Session, rows: list[Edge]) -> None:
+    await each(rows, lambda edge: Directory(session, edge.holder).free(edge.entry))
+
+
+def half_freed(walk: Walk) -> list[Edge]:
+    """The rows that an interrupted deletion has left. A replaced file's is left to its directory's next user."""
+    return [
+        edge
+        for edge in walk.hidden
+        if edge.entry.state is State.DISCARDED and not (edge.entry.replaced_at or edge.entry.turning)
+    ]
+
+
 async def empty(session: Session, directory: WriteCap) -> None:
-    items = await walk(session, [Place.of(directory)])
+    walk = await Walk(session).through([Place.of(directory)])
     with finishing("only some of the trash may be emptied"):
-        await discard(session, [item for item in items if item.label and not item.place.removed_us])
+        await discard(session, [item for item in walk.items if item.label and not item.place.removed_us])
+        await finish_freeing(session, half_freed(walk))

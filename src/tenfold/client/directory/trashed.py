@@ -13,8 +13,8 @@ from tenfold.format.caps import WriteCap
 from tenfold.format.crypto import tagged_hash
 
 KEPT_S = 30 * 86_400
-_SLOW_US = 60 * 10**6
-"""A clock that is behind by less counts as right."""
+_LATE_US = 60 * 10**6
+"""A name that is filed sooner after its label's time counts its days from that."""
 
 EARLIER = "."
 """The name of an entry that leads to the trash which the directory had before it was unshared."""
@@ -73,9 +73,9 @@ def earlier_row(old: WriteCap, new: WriteCap, now_us: int) -> Entry:
     return row_for(Entry.for_cap(EARLIER, trash_cap(old), owned=True), Label(now_us, 0, closed=True), new)
 
 
-def entry_for(row: Entry, directory: WriteCap, slow_us: int) -> Entry:
-    """What the row becomes in the trash. If the clock is slow, `ctime_ns` gets the true time of removal."""
+def entry_for(row: Entry, directory: WriteCap, filed_us: int = 0) -> Entry:
+    """What the row becomes in the trash. Its remover's clock may have been slow, so `ctime_ns` gets a later filing."""
     name, _, label = row.name.partition(HIDDEN)
     entry = row if row.counted else Entry.parse(fold(name), row.digest, directory)
-    ctime_ns = min((int(label[:14], 16) + slow_us) * 1000, 2**63 - 1) if slow_us > _SLOW_US else 0
+    ctime_ns = min(filed_us * 1000, 2**63 - 1) if filed_us > int(label[:14], 16) + _LATE_US else 0
     return entry.but(name=label + name, state=State.NAMED, until_s=0, mover=0, ctime_ns=ctime_ns)

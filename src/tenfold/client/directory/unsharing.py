@@ -6,6 +6,9 @@
    whoever reads one of the names goes on to the copy. So no write is lost, wherever this is cut off.
 4. The names are rewritten, and the old file and its pointers are deleted.
 
+Until step 3 it can be called off, as it is when the copy has no room. That deletes a file whose key follows from the
+fresh one, and then saves the old file, so whoever is about to close it looks again and sees that.
+
 A tree goes from the top down, so that no fresh key is ever put where an old cap could read it. A `next_cap` that is
 found inside it is not fresh for that reason, so that copy is finished and then moved again.
 A directory's trash becomes an entry in the trash of its copy, and then moves like any directory inside the tree.
@@ -25,11 +28,12 @@ from tenfold.client.directory.chores import Chore
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.directory import Directory
 from tenfold.client.directory.entry import Entry, Kind, State
-from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing
+from tenfold.client.directory.errors import NoSuchEntryError, PathError, finishing, preparing
 from tenfold.client.directory.filing import file_and_drop, file_rows
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.nesting import way_down
 from tenfold.client.directory.register import Register
+from tenfold.client.directory.relinking import Relinking
 from tenfold.client.directory.rows import Presence, Rows, is_superseded, presence
 from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
@@ -38,9 +42,10 @@ from tenfold.client.read.snapshot import Snapshot, Stat
 from tenfold.client.write.copying import copy_content
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.once import rekeyed
-from tenfold.errors import ConflictError, DeletedError, NotFoundError, UnvouchedError
+from tenfold.errors import ConflictError, DeletedError, NotFoundError, RefusedError, TenfoldError, UnvouchedError
 from tenfold.format import pointer
-from tenfold.format.caps import Cap, ReadCap, WriteCap
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.format.crypto import tagged_hash
 from tenfold.format.deed import owner_of
 from tenfold.format.sections import Tag
 
@@ -70,19 +75,56 @@ async def own_aliases(aliases: Directory, alias: str, cap: WriteCap) -> list[Nam
     return [Name(aliases, entry) for entry in entries if entry.cap == cap]
 
 
+async def call_off(name: Name) -> None:
+    """Unless the entry's file is closed already, it keeps its key, and the copy is freed."""
+    holder, entry = name
+    assert entry.next_cap
+    session, new = holder.session, entry.next_cap.write_cap()
+
+    async def touch(draft: Draft) -> None:
+        draft.stand_for_base()
+
+    async def forget(rows: Rows) -> None:
+        now = await rows.get(entry.name)
+        if is_open and now and now.next_cap == new:
+            await rows.set(now.name, now.but(next_cap=None))
+            register = [Register(session, now.superseded()).file.cap] if now.register else []
+            for cap in (WriteCap(new.body), *register):  # A directory's copy lists the files of the original.
+                await rows.discard(Entry.for_cap(now.name, cap, owned=True))
+
+    is_open, freeing = False, list[Chore]()
+    with preparing():
+        await session.file(_called_off_cap(new)).delete(missing_ok=True)
+        with suppress(NotFoundError):
+            await session.file(entry.write_cap).edit(touch)
+            is_open = True
+        await holder.edit(forget, freeing=freeing)
+    for chore in freeing:
+        await asyncio.shield(chore)
+
+
+def _called_off_cap(new: WriteCap) -> WriteCap:
+    return WriteCap(tagged_hash("called-off", new.body))
+
+
+async def _is_called_off(session: Session, new: WriteCap) -> bool:
+    return await presence(session.file(_called_off_cap(new))) is Presence.DELETED
+
+
 class Unsharing:
     """Of one file or tree."""
 
-    def __init__(self, session: Session) -> None:
+    def __init__(self, session: Session, aliases: Directory | None) -> None:
         self._session = session
-        self._moved: dict[bytes, WriteCap] = {}
-        """The fresh caps, by the indexes of the files and pointers that they replace."""
-        self._links: list[Name] = []
+        self._links = Relinking(session, aliases)
 
-    async def run(self, top: list[Name], aliases: Directory | None) -> None:
+    async def run(self, top: list[Name]) -> None:
         """`top` has the names of one file. Links in the tree, and aliases, go on leading to what they led to."""
         waiting: defaultdict[Cap | None, list[Name]] = defaultdict(list)
-        with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._moved)):
+        links: list[Name] = []
+        with preparing():
+            await self._links.prepare(top[0].entry.write_cap)
+        with finishing("only some of the caps are taken back, so repeat the command", lambda: bool(self._links.moved)):
             ready = [top] if await self._are_all(top) else []
             waiting[top[0].entry.cap], move = top, partial(self._move, inside=False)
             while ready:
@@ -91,11 +133,10 @@ class Unsharing:
                 found = [name for below in await each(ready, move, _AT_ONCE) for name in below]
                 move = partial(self._move, inside=True)
                 for name in found:
-                    (waiting[name.entry.cap] if name.entry.counted else self._links).append(name)
+                    (waiting[name.entry.cap] if name.entry.counted else links).append(name)
                 caps = dict.fromkeys(name.entry.cap for name in found if name.entry.counted)
                 ready = [waiting[cap] for cap in caps if await self._are_all(waiting[cap])]
-            self._links += [Name(aliases, entry) for entry in await aliases.entries()] if aliases else []
-            await each(self._links, self._relink)
+            await self._links.finish(links)
             if left := [names[0].entry.name for names in waiting.values()]:
                 raise PathError(
                     f"{left[0]!r}{f' and {len(left) - 1} more' * bool(left[1:])} cannot be unshared without the"
@@ -117,12 +158,22 @@ class Unsharing:
         times: tuple[Stat, Stat] | None = None
         try:
             names = [Name(holder, await holder.edit(partial(_record, old, new))) for holder, old in names]
-            times = await _Copy(self._session, names, new).take_over()
+            former = [*former, *names[0].entry.caps]
+            await self._links.expect(former, new)
+            with self._session.trash.sparing(entry.write_cap):
+                times = await _Copy(self._session, names, new).take_over()
         except (NoSuchEntryError, DeletedError):
             if not await is_superseded(self._session, entry.but(next_cap=new)):
+                if await _is_called_off(self._session, new):
+                    await _call_off_each(names)
+                    raise ConflictError(f"the unsharing of {entry.name!r} was called off, so repeat it") from None
                 raise ConflictError(f"someone moved, replaced or removed {entry.name!r} meanwhile") from None
-        former = [*former, *names[0].entry.caps]
-        self._moved |= dict.fromkeys([cap.index for cap in former], new)
+            former = [*former, *entry.caps]
+        except RefusedError as refusal:
+            if refusal.reason:  # A repeat would fare no better, and the file could never be moved.
+                await _call_off_each(names)
+            raise
+        self._links.note_moved(former, new)
         freeing: list[Chore] = []
         for holder, old in names:
             await holder.edit(partial(_rewrite, old, times), freeing=freeing)
@@ -133,6 +184,7 @@ class Unsharing:
         if recorded and inside:
             names = [Name(holder, old.but(next_cap=new).superseded()) for holder, old in names]
             return await self._move(names, inside=True, former=former)
+        await self._links.relink_aliases(former)
         return await self._names_in(new) if new.directory else []
 
     async def _names_in(self, cap: WriteCap) -> list[Name]:
@@ -158,16 +210,6 @@ class Unsharing:
         now = await name.holder.get(name.entry.name)
         return bool(now and now.names_same(name.entry))
 
-    async def _relink(self, link: Name) -> None:
-        old = link.entry.cap
-        if old and (new := self._moved.get(old.index)):
-            cap = new if isinstance(old, WriteCap) else new.read_cap() if isinstance(old, ReadCap) else new.verify_cap()
-
-            def relinked(now: Entry | None) -> Entry | None:
-                return now.but(cap=cap) if now and now.cap == old else now
-
-            await link.holder.edit(lambda rows: rows.swap(link.entry.name, relinked))
-
 
 class _Copy:
     """Steps 2 and 3.
@@ -189,7 +231,8 @@ class _Copy:
     async def take_over(self) -> tuple[Stat, Stat]:
         """Returns the old file's last version, and the copy's."""
         await self._check_names()  # A name that lacks the fresh key could be the last to go, and leave the copy behind.
-        await self._new.create(b"", None, new_key=False)
+        with preparing():
+            await self._new.create(b"", None, new_key=False)
         for _ in range(_ATTEMPTS):
             self._known, self._copied = await self._new.stat(), None
             with suppress(ConflictError):
@@ -207,6 +250,8 @@ class _Copy:
         assert draft.snapshot
         await self._copy(draft.snapshot, draft.displaced)
         await self._check_names()
+        if await _is_called_off(self._session, self._cap):
+            raise NoSuchEntryError
         if self._entry.register:
             await Register(self._session, self._entry.superseded()).start(_tokens(self._names))
         return pointer.closed(self._cap)
@@ -245,6 +290,13 @@ class _Copy:
         await tree.flush(draft)
         draft.sections[Tag.ANCESTORS] = ancestry.for_copy(version.header.section(Tag.ANCESTORS), old, self._cap)
         draft.modified_us = version.header.modified_us
+
+
+async def _call_off_each(names: list[Name]) -> None:
+    with suppress(TenfoldError):
+        for name in names:
+            if name.entry.next_cap:
+                await call_off(name)
 
 
 def _tokens(names: list[Name]) -> list[int]:

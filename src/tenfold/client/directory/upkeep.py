@@ -16,7 +16,6 @@ that finds the row still expected, so one of the two fails. A wrong clock can co
 """
 
 import asyncio
-import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 from functools import partial
@@ -29,6 +28,7 @@ from tenfold.client.directory.entry import HIDDEN, Entry, State
 from tenfold.client.directory.errors import preparing
 from tenfold.client.directory.filing import dropped, file_and_drop, file_rows
 from tenfold.client.directory.mending import mended, needs_mending
+from tenfold.client.directory.overdraft import Sections
 from tenfold.client.directory.register import LastName
 from tenfold.client.directory.removing import Removal, given_up
 from tenfold.client.directory.rescuing import Rescue
@@ -48,11 +48,8 @@ from tenfold.client.directory.session import Session
 from tenfold.client.directory.table import Table
 from tenfold.client.directory.trashed import is_bound_for_trash, trash_cap
 from tenfold.client.local.source import Data
-from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.errors import NotFoundError, TenfoldError, UnavailableError
 from tenfold.format.caps import Cap, WriteCap
-from tenfold.format.deed import owner_of
-
-log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -104,7 +101,16 @@ class Upkeep:
                 await rows.swap(rider.key, rider.change)
             return await function(rows)
 
-        result, written, hidden = await self._table.edit(edit)
+        try:
+            result, written, hidden = await self._table.edit(edit)
+        except pointers.Unsettled as unsettled:
+            with suppress(TenfoldError):
+                await self.session.trash.settle_names(unsettled.entry)
+            self._chores.settling.append(unsettled.entry.cap)
+            try:
+                return await self.edit(edit, freeing=freeing)
+            finally:
+                self._chores.settling.remove(unsettled.entry.cap)
         for rider in riders:
             rider.saved = True
         for row in written:
@@ -113,7 +119,7 @@ class Upkeep:
             if row.state is State.NEW:
                 self._chores.start(self.cap, row.name, partial(self._fill_soon, row))
             elif row.state is State.DISCARDED:
-                chore = self._chores.start(self.cap, row.name, partial(self._free, row))
+                chore = self._chores.start(self.cap, row.name, partial(self.free, row))
                 if freeing is not None:
                     freeing.append(chore)
             elif is_bound_for_trash(row):
@@ -125,14 +131,17 @@ class Upkeep:
         self._watch_each(hidden)
         return result
 
-    async def fill(self, entry: Entry, data: Data = b"") -> bool:
-        """Gives the file of a new entry its first version. Returns False if it already has one."""
+    async def fill(self, entry: Entry, data: Data = b"", sections: Sections | None = None) -> bool:
+        """Gives the file of a new entry its first version. Returns False if it already has one.
+
+        With `sections`, no trash gives way for it.
+        """
         cap, chores = entry.write_cap, self._chores
         file = self.session.file(cap)
         async with chores.making.setdefault(cap, asyncio.Lock()):
             new_key = cap in chores.new_keys
             chores.new_keys.discard(cap)
-            return not file.last_seen and await file.create(data, None, new_key=new_key, shared=True)
+            return not file.last_seen and await file.create(data, None, new_key=new_key, shared=True, sections=sections)
 
     @asynccontextmanager
     async def expecting(self, entry: Entry, *, replace: bool = True) -> AsyncIterator[Arrival]:
@@ -273,7 +282,7 @@ class Upkeep:
             if not file.last_seen and (entry.cap in self._chores.new_keys or await is_unmade(file)):
                 if not writable:
                     return entry if self._shows_unmade else None
-                await self.fill(entry)
+                await self._fill_unasked(entry)
         except TenfoldError:
             return entry  # One file that is out of reach must not hide the directory.
         if writable and not self._chores.has(self.cap, entry.name):
@@ -319,8 +328,12 @@ class Upkeep:
     async def _fill_soon(self, entry: Entry) -> None:
         """Whoever named the file has a moment to give it content, which saves an empty version."""
         await self._chores.pause(self.cap, RIDE_S)
-        await self.fill(entry)
+        await self._fill_unasked(entry)
         self._mark_made(entry)
+
+    async def _fill_unasked(self, entry: Entry) -> None:
+        """A directory's maker makes room for it, if that is wanted. A restore must not."""
+        await self.fill(entry, b"", {} if entry.write_cap.directory else None)
 
     def _mark_made(self, entry: Entry) -> None:
         def made(old: Entry | None) -> Entry | None:
@@ -375,38 +388,13 @@ class Upkeep:
             async with chores.making.setdefault(trash_cap(self.cap.write_cap()), asyncio.Lock()):
                 if rows := chores.unfiled.pop(self.cap, []):
                     self.session.trash.expire_soon()
-                    await self._file(rows)
+                    await file_rows(self.session, self.cap.write_cap(), rows)  # Without room, they stay held.
+                    for filed in rows:
+                        self.later(filed.name, dropped)
 
         chores = self._chores
         chores.unfiled.setdefault(self.cap, []).append(row)
         return chores.start(self.cap, row.name, file)
-
-    async def _file(self, rows: list[Entry]) -> None:
-        """A member who is far over quota has no room for a trash, and must still be able to free space.
-
-        Other rows would free them none, and stay until someone can file them.
-        """
-
-        async def free_if_own(row: Entry) -> None:
-            with suppress(NotFoundError):
-                deed = (await self.session.file(row.write_cap).own_header()).deed
-                if owner_of(deed).key == self.session.peers.identity.admission.key:
-                    name = row.name.partition(HIDDEN)[0]
-                    log.warning("%r is deleted for good, because the quota has no room for a trash", name)
-                    await self._discard(row, partial(_given_up_if, row))
-
-        while True:
-            try:
-                await file_rows(self.session, self.cap.write_cap(), rows)
-                break
-            except RefusedError as refusal:
-                if not refusal.short_bytes:
-                    raise
-                if not await self.session.trash.make_room(refusal):
-                    await each(rows, free_if_own)
-                    return
-        for row in rows:
-            self.later(row.name, dropped)
 
     async def _watch(self, row: Entry, delay_s: float) -> None:
         """A session that is about to end cannot wait for the row's time, but a discarded row needs no waiting."""
@@ -429,9 +417,10 @@ class Upkeep:
         with suppress(NotFoundError):  # Whoever deleted the directory has freed its rows.
             now, _, _ = await self._table.edit(lambda rows: rows.swap(row.name, change))
             if now and now.state is State.DISCARDED:
-                await self._free(now)
+                await self.free(now)
 
-    async def _free(self, row: Entry) -> None:
+    async def free(self, row: Entry) -> None:
+        """Frees the file of a discarded row, and then drops the row."""
         try:
             if row.turning:  # A replaced file stays until no pointer leads to it.
                 await self._take_over_pointing(row)
@@ -452,7 +441,7 @@ class Upkeep:
 
     async def _retry(self, row: Entry) -> None:
         if await self._chores.pause(self.cap, RETRY_S):
-            await self._free(row)
+            await self.free(row)
 
     def _left_s(self, row: Entry) -> int:
         return max(0, row.until_s - self._now_s())

@@ -61,6 +61,8 @@ class Draft(ChunkDraft):
     """The twins of its base that may have been saved. Unless it is a deletion, its save keeps them as conflicts."""
     after_upload: Callable[[], Awaitable[bool]] | None = None
     """A large change asks this before it has a server commit it."""
+    take_over = False
+    """The file is to be charged to this member from now on."""
     sequence = 0
     """The number under which it will be signed."""
 

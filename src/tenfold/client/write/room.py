@@ -2,18 +2,15 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
 from tenfold.client.read.finder import Finder
 from tenfold.client.read.snapshot import Stat
 from tenfold.client.write.draft import Draft
 from tenfold.client.write.edits import Edit
-from tenfold.errors import OutcomeUnknownError, RefusedError, TenfoldError
-from tenfold.format.statements import Header
+from tenfold.errors import OutcomeUnknownError, RefusedError
 
 Save = Callable[[Edit], Awaitable[tuple[object, Stat]]]
-MakeRoom = Callable[[RefusedError, Header | None], Awaitable[bool]]
-"""It is also given the file's current version, if it has one."""
+MakeRoom = Callable[[RefusedError], Awaitable[bool]]
 
 
 class _Behind(Exception):
@@ -32,7 +29,10 @@ class Room:
         self._rooms_made = 0
 
     async def save(self, edit: Edit) -> tuple[object, Stat]:
-        """A refused first version may yet take effect, but is safe to repeat."""
+        """A refused first version may yet take effect, but is safe to repeat. Any other such edit is not.
+
+        Room is made for that one too, since the file takes no save at all while it cannot be taken over.
+        """
 
         def in_order(draft: Draft) -> Awaitable[object]:
             if self._making and not itself:
@@ -49,10 +49,12 @@ class Room:
                 if self._making:
                     await self._made.wait()
             except (RefusedError, OutcomeUnknownError) as error:
-                refusal = error if isinstance(error, RefusedError) else error.__cause__ if edit.creates else None
+                refusal = error if isinstance(error, RefusedError) else error.__cause__
                 if not (isinstance(refusal, RefusedError) and refusal.short_bytes):
                     raise
                 if not await self._has_room(refusal) or self._saved_turn > turn:  # It must not follow a later edit.
+                    raise
+                if refusal is not error and not edit.creates:
                     raise
             else:
                 self._saved_turn = max(self._saved_turn, turn)
@@ -67,17 +69,12 @@ class Room:
         await self._made.wait()
         return self._rooms_made != seen
 
-    async def _current(self) -> Header | None:
-        with suppress(TenfoldError):
-            return (await self._finder.current()).header
-        return None
-
     async def _make(self, refusal: RefusedError) -> None:
         async with self._calls:
             try:
                 if self._sent:
                     await asyncio.wait([edit.done for edit in self._sent])
-                self._rooms_made += await self._make_room(refusal, await self._current())
+                self._rooms_made += await self._make_room(refusal)
             finally:
                 self._making = None
                 self._made.set()  # The refused edits go on before those that wait for `calls`.

@@ -23,6 +23,7 @@ from tenfold.client.write.upload import Delivery, SmallUpload, Upload, wire_byte
 from tenfold.errors import NotFoundError, OverloadedError, RefusedError, TenfoldError, UnavailableError
 from tenfold.format.chunks import chunk_count
 from tenfold.format.crypto import Signer
+from tenfold.format.deed import owner_of
 from tenfold.format.refusal import Reason
 from tenfold.format.statements import NO_ID, NO_VERSION, SESSION_BYTES, Header, Version
 from tenfold.net import budget
@@ -424,6 +425,7 @@ class Saver:
                     True  # The pause fetches a newer one, under which this writer takes the file over.
                 )
                 raise UnavailableError(str(refusal))
+            refusal.owner, refusal.index = owner_of(delivery.header.deed).key, delivery.header.index
             if save.refusal or not attempt.base:
                 raise refusal
             save.refusal = refusal

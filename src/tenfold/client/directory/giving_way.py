@@ -1,0 +1,98 @@
+"""Which entries of the trash may be deleted to make room in a member's quota, and how much each frees.
+
+An entry goes whole, by one edit of its trash, so one that is restored meanwhile loses nothing. It is passed over if
+anything under it is another member's, is in use, or could not be read.
+"""
+
+from collections.abc import AsyncGenerator, Set
+from contextlib import suppress
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.register import Register
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.walking import Item, Walk
+from tenfold.errors import NotFoundError, TenfoldError
+from tenfold.format.caps import Cap
+from tenfold.format.chunks import CHUNK_BYTES
+from tenfold.format.deed import owner_of
+from tenfold.protocol.file.accounting import file_bytes
+from tenfold.protocol.file.state import FILE_OVERHEAD_BYTES
+
+_WEIGHED_AT_ONCE = 64
+_HEADER_BYTES = file_bytes(FILE_OVERHEAD_BYTES)
+
+
+class _StaysError(TenfoldError):
+    pass
+
+
+class GivingWay:
+    def __init__(self, session: Session, walk: Walk, member: bytes, in_use: Set[bytes]) -> None:
+        """`in_use` has indexes. A directory into which a file is being saved is in use too."""
+        self._session, self._walk, self._member = session, walk, member
+        now_s = session.peers.host.wall_us() // 10**6
+        expected = [edge for edge in walk.hidden if edge.entry.state is State.EXPECTED]
+        self._in_use = in_use | {
+            holder.index for holder, row in expected if row.until_s > now_s or row.write_cap.index in in_use
+        }
+        self._bytes: dict[Cap | None, int] = {}
+        self._tokens: dict[Cap | None, set[int]] = {}
+        """For a file with a register, the names that keep it alive."""
+
+    async def oldest_first(self) -> AsyncGenerator[tuple[Item, int]]:
+        """Each with what it frees once those before it have gone."""
+        items = sorted((item for item in self._walk.items if item.label), key=lambda item: item.removed_us)
+        waiting: dict[Cap | None, list[Item]] = {}
+        for start in range(0, len(items), _WEIGHED_AT_ONCE):
+            batch = items[start : start + _WEIGHED_AT_ONCE]
+            for item, entries in zip(batch, await each(batch, self._weigh), strict=True):
+                freed_bytes, earlier = 0, []
+                for entry in entries:
+                    (tokens := self._tokens.get(entry.cap, set())).discard(entry.token)
+                    if tokens:  # It frees this file only together with a later entry, if at all.
+                        waiting.setdefault(entry.cap, []).append(item)
+                    else:
+                        freed_bytes, self._bytes[entry.cap] = freed_bytes + self._bytes[entry.cap], 0
+                        earlier += waiting.pop(entry.cap, [])
+                for one in earlier:
+                    yield one, 0
+                if freed_bytes:
+                    yield item, freed_bytes
+
+    async def _weigh(self, item: Item) -> list[Entry]:
+        """The entries that go with it, or none if it is passed over."""
+        with suppress(TenfoldError):
+            entries = self._under(item)
+            await each(entries, self._ask)
+            return entries
+        return []
+
+    def _under(self, top: Item) -> list[Entry]:
+        items, entered = [top], set()
+        for item in items:
+            if item.entry.counted and (inside := item.inside):
+                if inside.trash in entered or inside.trash not in self._walk.places:
+                    raise _StaysError
+                entered.add(inside.trash)
+                items += self._walk.places[inside.trash]
+        entries = [item.entry for item in items if item.entry.counted]
+        if any(cap.index in self._in_use for entry in entries for cap in entry.caps):
+            raise _StaysError
+        return entries
+
+    async def _ask(self, entry: Entry) -> None:
+        if entry.cap in self._bytes:
+            return
+        size = 0
+        if entry.register:
+            tokens = await Register(self._session, entry).tokens()
+            if entry.write_cap.directory and tokens != [entry.token]:
+                raise _StaysError
+            self._tokens.setdefault(entry.cap, set(tokens))
+        with suppress(NotFoundError):
+            header = await self._session.file(entry.write_cap).own_header()
+            if owner_of(header.deed).key != self._member:
+                raise _StaysError
+            size = header.chunks * CHUNK_BYTES + _HEADER_BYTES
+        self._bytes.setdefault(entry.cap, size)

@@ -1,0 +1,163 @@
+"""Finding all that is in a tree and in its trashes.
+
+Each directory has a trash of its own (see `trashed.py`), so whoever may write a directory finds what anyone has removed
+from it. A tree that was removed whole is one entry there. One that was removed from the bottom up is an entry for each
+name, in the trashes of directories that are now deleted, and each of those is an entry in the trash above it.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+from typing import NamedTuple
+
+from tenfold.client.directory.concurrency import each
+from tenfold.client.directory.entry import Entry, State
+from tenfold.client.directory.filing import file_and_drop
+from tenfold.client.directory.nesting import Edge
+from tenfold.client.directory.register import has_other_names
+from tenfold.client.directory.removing import settle
+from tenfold.client.directory.rows import Presence, is_superseded, presence
+from tenfold.client.directory.session import Session
+from tenfold.client.directory.table import Listing, Table
+from tenfold.client.directory.trashed import EARLIER, Label, entry_for, is_bound_for_trash, trash_cap
+from tenfold.errors import NotFoundError, RefusedError, TenfoldError, UnavailableError
+from tenfold.format.caps import WriteCap
+
+
+class Place(NamedTuple):
+    """A directory and its trash. Of one that has been deleted, only the trash is left."""
+
+    directory: WriteCap | None
+    trash: WriteCap
+    names: tuple[str, ...] = ()
+    removed_us: int = 0
+    """When it, or a directory above it, was removed."""
+    since_us: int = 0
+    """When its 30 days began."""
+
+    @classmethod
+    def of(cls, directory: WriteCap) -> "Place":
+        return cls(directory, trash_cap(directory))
+
+
+class Item(NamedTuple):
+    """An entry of a place's trash, which has a label, or of its directory."""
+
+    place: Place
+    holder: WriteCap
+    entry: Entry
+    name: str
+    label: Label | None = None
+    row: Entry | None = None
+    """The hidden row that stands for it, if it could not be filed yet. Its 30 days have then not begun."""
+
+    @property
+    def removed_us(self) -> int:
+        return self.label.removed_us if self.label else self.place.removed_us
+
+    @property
+    def since_us(self) -> int:
+        if not self.label:
+            return self.place.since_us
+        return 0 if self.row else max(self.label.removed_us, self.entry.ctime_ns // 1000)
+
+    @property
+    def inside(self) -> Place | None:
+        cap, names = self.entry.cap, (*self.place.names, self.name)
+        if not (isinstance(cap, WriteCap) and cap.directory):
+            return None
+        if self.label and self.label.closed:
+            return Place(None, cap, names, self.removed_us, self.since_us)
+        return Place(cap, trash_cap(cap), names, self.removed_us, self.since_us)
+
+
+async def listing(session: Session, cap: WriteCap | None) -> Listing:
+    """It starts no chore and waits for none. A directory that is not there is empty."""
+
+    async def is_closed(entry: Entry) -> bool:
+        return await presence(session.file(entry.write_cap)) is Presence.DELETED
+
+    async def current(entry: Entry) -> Entry:
+        return entry.superseded() if await is_superseded(session, entry) else entry
+
+    with suppress(NotFoundError):
+        if cap:
+            found = await (table := Table(session, cap)).listing()
+            if closed := [one for one in found.entries if one.state is State.CLOSING and await is_closed(one)]:
+                await table.edit(partial(settle, closed))
+                found = await table.listing()
+            return found._replace(entries=[await current(entry) for entry in found.entries])
+    return Listing("", [], [])
+
+
+class Walk:
+    """It enters linked directories only with `links`, and a removed directory only if that has no other name."""
+
+    def __init__(self, session: Session, *, links: bool = False, skipping: type[TenfoldError] = NotFoundError) -> None:
+        self.places: dict[WriteCap, list[Item]] = {}
+        """What each place has, by its trash."""
+        self.hidden: list[Edge] = []
+        """The hidden rows that are no items."""
+        self._session, self._links, self._skipping = session, links, skipping
+        self._seen: set[WriteCap] = set()
+
+    @property
+    def items(self) -> list[Item]:
+        return [item for items in self.places.values() for item in items]
+
+    async def through(self, places: Iterable[Place]) -> "Walk":
+        """Adds all that is in these places and under them, removed or not."""
+
+        async def visit(place: Place) -> list[Item]:
+            with suppress(self._skipping):
+                self.places[place.trash] = items = await self.items_at(place)
+                return [item for item in items if item.inside and await self._enters(item)]
+            return []
+
+        while level := {place.trash: place for place in places if place.trash not in self._seen}:
+            self._seen.update(level)
+            places = [item.inside for items in await each(level.values(), visit) for item in items if item.inside]
+        return self
+
+    async def items_at(self, place: Place) -> list[Item]:
+        items: list[Item] = []
+        unfiled: list[Item] = []
+        if directory := place.directory:
+            _, entries, hidden = await listing(self._session, directory)
+            self.hidden += [Edge(directory, row) for row in hidden if not is_bound_for_trash(row)]
+            items = [Item(place, directory, entry, entry.name) for entry in entries]
+            rows = list(filter(is_bound_for_trash, hidden))
+            try:
+                await file_and_drop(self._session, directory, rows)
+            except (RefusedError, UnavailableError):
+                unfiled = [one for row in rows if (one := _item(place, place.trash, entry_for(row, directory), row))]
+        filed = await self.in_trash(place)
+        names = {item.entry.name for item in filed}
+        unfiled = [item for item in unfiled if item.entry.name not in names]
+        return items + [item for item in filed + unfiled if item.name != EARLIER]
+
+    async def in_trash(self, place: Place) -> list[Item]:
+        """Also the entries that lead to earlier trashes, and what is in those."""
+        items, trashes = [], [place.trash]
+        for trash in trashes:
+            _, entries, hidden = await listing(self._session, trash)
+            self.hidden += [Edge(trash, row) for row in hidden]
+            for item in filter(None, (_item(place, trash, entry) for entry in entries)):
+                items.append(item)
+                if item.name == EARLIER and item.entry.counted and item.entry.cap not in trashes:
+                    trashes.append(item.entry.write_cap)
+        return items
+
+    async def _enters(self, item: Item) -> bool:
+        if not item.removed_us:
+            return item.entry.counted or self._links
+        return item.entry.counted and not await has_other_names(self._session, item.entry)
+
+
+async def items_at(session: Session, place: Place) -> list[Item]:
+    return await Walk(session).items_at(place)
+
+
+def _item(place: Place, trash: WriteCap, entry: Entry, row: Entry | None = None) -> Item | None:
+    parts = Label.split(entry.name)
+    return parts and Item(place, trash, entry, parts[1], parts[0], row)

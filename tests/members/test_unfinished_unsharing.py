@@ -1,0 +1,50 @@
+"""An unsharing that was refused or cut off blocks nothing, and a repeat finishes it."""
+
+import pytest
+
+from tenfold.errors import RefusedError
+from tests.members.household import Household, at_each_step, cut_off
+
+
+async def test_a_file_whose_copy_had_no_room_can_be_moved_and_takes_no_more_space():
+    home = await Household.make("fill film 2000000", "mkdir d")
+    used = home.world.used_bytes("ann")
+    home.world.quotas["ann"] = 3_000_000
+    assert isinstance(await home.run("unshare film"), RefusedError)
+    assert home.world.used_bytes("ann") == used
+    await home.do("mv film d/film")
+
+
+@pytest.mark.parametrize("name", ["d/f", "d"])
+async def test_what_was_being_unshared_can_be_restored_and_unshared_again(name):
+    async for home in cut_off(["mkdir d", "put d/f text"], f"unshare {name}"):
+        await home.do(f"rm-r {name}", f"restore {name}")
+        cap = await home.cap("d/f")
+        await home.do(f"unshare {name}")
+        assert (await home.files(), await home.shown(cap)) == ({"d/f": "text"}, None)
+
+
+async def test_an_unsharing_that_wakes_after_a_restore_loses_nothing():
+    async def remove_and_restore(home):
+        await home.do("rm f", "restore f", "put f later")
+
+    async for home, _, _ in at_each_step(["put f text"], "unshare f", remove_and_restore):
+        assert await home.files() == {"f": "later"}
+
+
+async def test_a_file_in_the_trash_does_not_give_way_to_its_own_copy():
+    home = await Household.make("mkdir d", "fill d/film 2000000", "rm d/film")
+    home.world.quotas["ann"] = 3_000_000
+    assert await home.run("unshare d")
+    await home.do("restore d/film")
+
+
+async def test_a_repeat_mends_the_aliases_and_links():
+    first = ["mkdir club/books", "put club/books/f draft", "save club/books/f text", "alias club club"]
+    first += ["alias books club/books", "alias note club/books/f", "ln books: club/money"]
+    async for home in cut_off(first, "unshare club"):
+        await home.do("unshare club")
+        grid = home.session()
+        for way in ("club:books/f", "books:f", "note:", "club/money/f"):
+            assert await (await home.path(grid, way).open()).read() == b"text"
+        await grid.chores.close()
