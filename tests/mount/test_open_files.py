@@ -83,6 +83,17 @@ def test_a_path_leads_into_the_directory_that_has_just_taken_its_name(here, root
     assert [entry.name for entry in (root / "old/sub").entries()] == ["page"]
 
 
+def test_a_failure_that_only_a_child_was_told_makes_the_command_fail(here, root):
+    stored = (root / "file").create(b"old")
+    descriptor = os.open(here / "file", os.O_RDWR)
+    stored.replace(b"theirs")
+    os.write(descriptor, b"mine")
+    sh("true", "/")  # The child closes its copy of the descriptor.
+    assert (here.stop(), "changes to 'file' are lost" in here.log) == (1, True)
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
+
+
 def test_a_program_goes_on_working_in_a_directory_that_another_device_has_moved(here, root):
     (root / "work").mkdir()
     (root / "work/a").create(b"a")

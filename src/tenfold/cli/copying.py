@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import errno
 import os
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext
 from typing import NamedTuple
@@ -31,6 +32,7 @@ BATCH_FILES = 32
 LARGE_AT_ONCE = 1
 """A file longer than a window takes several windows of memory, and fills the link by itself."""
 SKIPPED_SHOWN = 10
+_IN_THE_WAY = "it would replace another source, which has not been copied"
 PROBLEMS_OF_ALL_FILES = (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EMFILE, errno.ENOMEM)
 
 
@@ -80,8 +82,16 @@ class Job(NamedTuple):
     """Only the content is copied, into a directory that keeps its own mode."""
 
 
-Small = tuple[End, Item, Upload]
+Small = tuple[End, GridEnd, Item, Upload]
 Sourced = tuple[End, Item]
+
+
+class Step(NamedTuple):
+    job: Job
+    item: Item
+    progress: Progress
+    ends: object = None
+    """The identity of another source, which loses its name by this step."""
 
 
 async def _differ(first: Sourced, second: Sourced) -> bool:
@@ -103,6 +113,8 @@ class Copy:
         self._files: list[tuple[Job, Item]] = []
         self._symlinks: list[tuple[Job, Item]] = []
         self._levels: list[list[tuple[Job, Item]]] = []
+        self._unread: Counter[object] = Counter()
+        """By identity, the sources that have not been copied yet."""
         self._small: dict[Directory, list[Small]] = {}
         self._copied = 0
         self._changes_grid = False
@@ -122,8 +134,7 @@ class Copy:
         while jobs:
             self._levels.append([])
             jobs = [job for found in await each(jobs, self._visit, FILES_AT_ONCE) for job in found]
-        await each(await self._kept_apart(), self._copy, FILES_AT_ONCE)
-        await self._upload_small_files()
+        await self._copy_files(await self._kept_apart())
         # Symlinks come late, so that nothing is written through one. A directory's time is set after its content.
         for late in (self._symlinks, *reversed(self._levels)):
             await each(late, self._finish, FILES_AT_ONCE)
@@ -145,40 +156,53 @@ class Copy:
             (self._symlinks if item.kind is Kind.SYMLINK else self._files).append((job, item))
         return []
 
-    async def _kept_apart(self) -> list[tuple[Job, Item, Progress]]:
+    async def _kept_apart(self) -> list[Step]:
         """The files to copy, such that no two contents go to one name, or to hard links of one file.
 
         A local target is always a new file. One on the grid is changed in place, so it may be another target or source.
         """
         slots: dict[object, Sourced] = {}
         contents: dict[object, Sourced] = {item.identity: (job.source, item) for job, item in self._files}
-        files = []
+        sources, steps = set(contents), []
+        targets = [job.target for job, _ in self._files if isinstance(job.target, GridEnd)]
+        shown_now = dict(zip(targets, await each(targets, GridEnd.file_identity, FILES_AT_ONCE), strict=True))
         for job, item in sorted(self._files, key=lambda file: file[0].source.label):
             with self._skipping(job.source):
-                own, target = (job.source, item), job.target
+                own, target, ends = (job.source, item), job.target, None
                 if (first := slots.setdefault(target.slot, own)) is not own:
                     if await _differ(first, own):
                         raise PathError(f"{shown(first[0].label)} is copied to the same place")
                     continue
-                if isinstance(target, GridEnd) and target.file_identity:
-                    first = contents.setdefault(target.file_identity, own)
+                if isinstance(target, GridEnd) and (identity := shown_now[target]):
+                    first = contents.setdefault(identity, own)
                     if await _differ(first, own):
                         target.leave_file()
-                files.append((job, item, self._count(item.size)))
-        return files
+                        ends = identity if identity in sources else None
+                self._unread[item.identity] += 1
+                steps.append(Step(job, item, self._count(item.size), ends))
+        return steps
 
-    async def _copy(self, file: tuple[Job, Item, Progress]) -> None:
-        job, item, progress = file
+    async def _copy_files(self, steps: list[Step]) -> None:
+        """A source that is also a target is replaced only once it has been copied."""
+        while ready := [step for step in steps if not self._unread[step.ends]]:
+            steps = [step for step in steps if self._unread[step.ends]]
+            await each(ready, self._copy, FILES_AT_ONCE)
+            await self._upload_small_files()
+        self._skipped += [(step.job.source, PathError(_IN_THE_WAY)) for step in steps]
+
+    async def _copy(self, step: Step) -> None:
+        job, item, progress, _ = step
         with self._skipping(job.source):
             if isinstance(job.target, GridEnd) and job.target.new_in and item.size <= SMALL_BYTES:
                 upload = await job.target.upload_of(job.source, item, progress)
-                self._small.setdefault(job.target.new_in, []).append((job.source, item, upload))
+                self._small.setdefault(job.target.new_in, []).append((job.source, job.target, item, upload))
                 return
             if not await job.target.is_copy_of(job.source, item):
                 async with self._large if item.size > WINDOW_BYTES else nullcontext():
                     await job.target.make_file(job.source, item, progress)
             progress(item.size, item.size)
             self._copied += 1
+            self._unread[item.identity] -= 1
 
     async def _upload_small_files(self) -> None:
         under_way, ended = 0, asyncio.Condition()
@@ -200,20 +224,24 @@ class Copy:
             for directory, files in self._small.items()
             for at in range(0, len(files), BATCH_FILES)
         ]
+        self._small = {}
         await each(batches, upload, FILES_AT_ONCE)
 
     async def _upload(self, directory: Directory, files: list[Small]) -> None:
         if self._failure:
             return
         try:
-            outcomes = await directory.create_each([upload for _, _, upload in files], replace=True)
+            await files[0][1].check_place()
+            outcomes = await directory.create_each([upload for *_, upload in files], replace=True)
         except TenfoldError as error:
             outcomes = [error] * len(files)
         self._copied += sum(not isinstance(outcome, Exception) for outcome in outcomes)
-        for (source, item, upload), outcome in zip(files, outcomes, strict=True):
+        for (source, target, item, upload), outcome in zip(files, outcomes, strict=True):
             with self._skipping(source):
                 if isinstance(outcome, Exception):
                     raise outcome
+                self._unread[item.identity] -= 1
+                await target.check_digest(source, item, outcome)
                 if upload.progress:
                     upload.progress(item.size, item.size)
 
@@ -235,6 +263,11 @@ class Copy:
     async def _finish(self, late: tuple[Job, Item]) -> None:
         job, item = late
         with self._skipping(job.source):
+            replaces = (
+                item.kind is Kind.SYMLINK and isinstance(job.target, GridEnd) and await job.target.file_identity()
+            )
+            if replaces and self._unread[replaces]:
+                raise PathError(_IN_THE_WAY)
             await (job.target.make_symlink(item) if item.kind is Kind.SYMLINK else job.target.finish(item))
 
     def _count(self, size: int) -> Progress:

@@ -4,11 +4,11 @@ import asyncio
 import hashlib
 import os
 import stat
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass, field
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import dataclass, field, replace
 from functools import cache, cached_property
-from typing import IO, NamedTuple
+from typing import IO, NamedTuple, TypeVar
 
 from tenfold.base import system
 from tenfold.client.api.file import File
@@ -21,9 +21,14 @@ from tenfold.client.directory.resuming import create_resumably
 from tenfold.client.local.source import WINDOW_BYTES, Progress
 from tenfold.client.local.tickets import RESUMABLE_BYTES
 from tenfold.client.read.snapshot import Stat
+from tenfold.errors import NotFoundError
 from tenfold.format.caps import Cap
+from tenfold.frontends.links import content_index
 from tenfold.frontends.local import open_output, pour
 from tenfold.frontends.local_names import LocalNames
+from tenfold.frontends.replaced import by_name, info_of
+
+T = TypeVar("T")
 
 _KINDS = {file_type: kind for kind, file_type in FILE_TYPES.items()}
 
@@ -37,6 +42,8 @@ class Item(NamedTuple):
     identity: object
     digest: bytes = b""
     """What stands for the content, where that is known without reading it."""
+    stamp: object = None
+    """It differs after any change, even one that is undone."""
 
 
 @dataclass(eq=False)
@@ -67,7 +74,13 @@ class LocalEnd:
         if kind is None:
             raise PathError("not a file, a directory or a symlink")
         target = os.readlink(self.label) if kind is Kind.SYMLINK else ""
-        return Item(kind, system.mode_of(found), found.st_mtime_ns, found.st_size, target, (found.st_dev, found.st_ino))
+        item = Item(kind, system.mode_of(found), found.st_mtime_ns, found.st_size, target, (found.st_dev, found.st_ino))
+        return item._replace(stamp=found.st_ctime_ns)
+
+    async def has_changed(self, item: Item) -> bool:
+        with suppress(OSError):
+            return await self.item() != item
+        return True
 
     async def children(self) -> list["LocalEnd"]:
         return [LocalEnd(os.path.join(self.label, name)) for name in sorted(os.listdir(self.label))]
@@ -98,14 +111,18 @@ class LocalEnd:
     async def make_directory(self, item: Item) -> object:
         self._prepare()
         if not os.path.isdir(self.label):
-            os.mkdir(self.label, 0o700)
+            os.mkdir(self.label, item.mode & 0o777 | 0o700)  # A repeat of the copy leaves this mode as it finds it.
         return (await self.item()).identity
 
     async def make_file(self, source: "End", item: Item, progress: Progress) -> None:
         assert isinstance(source, GridEnd)
+
+        async def fetch(file: File) -> None:
+            with open_output(self.label, mode=item.mode & 0o777) as out:
+                await pour(file.stream(progress=progress), out)
+
         self._prepare()
-        with open_output(self.label, mode=item.mode & 0o777) as out:
-            await pour(source.file.stream(progress=progress), out)
+        await source.with_file(fetch)
         if os.path.isfile(self.label):
             await self.finish(item)
 
@@ -128,13 +145,19 @@ class LocalEnd:
         self.existed = os.path.exists(self.label)
 
 
+class _MovedError(Exception):
+    """A target's name no longer leads to the file that it was listed with."""
+
+
 class GridEnd:
-    """Remembers what a listing has shown, so that nothing under it is looked up again."""
+    """Remembers what a listing has shown. It is looked up again only before a file is overwritten."""
 
     def __init__(self, path: GridPath, label: str, entry: Entry | None, holder: Directory | None = None) -> None:
         self.label = label
         self.name = entry.name if entry and entry.name else path.name
         self._path = path
+        self._whole_path = path
+        """From the place that the user named."""
         self._entry = entry
         self._holder = holder
         """The directory that has this name, if it is known."""
@@ -158,10 +181,10 @@ class GridEnd:
     def slot(self) -> object:
         return (self._holder.cap.index, fold(self.name)) if self._holder else self.label
 
-    @property
-    def file_identity(self) -> object:
-        """That of the file which has this name now, and would take the new content. None if there is none."""
-        return self._cap.index if self._entry and self._entry.kind is Kind.FILE else None
+    async def file_identity(self) -> object:
+        """That of the file which this name shows now, and which would take the new content. None if there is none."""
+        entry = self._entry
+        return await content_index(self._path.grid, entry) if entry and entry.kind is Kind.FILE else None
 
     def leave_file(self) -> None:
         """The name is to get a file of its own, so that other names of its present one are not changed."""
@@ -173,11 +196,25 @@ class GridEnd:
     async def item(self) -> Item:
         if not self._entry:
             raise NoSuchEntryError(f"{self.label} does not exist")
-        entry, file = self._entry, self._entry.cap and self.file
-        info = await self._path.info(entry)
+        info = await info_of(self._path, self._entry)
+        entry = self._entry = info.entry
+        file = self.file if entry.cap else None
         digest = entry.digest_at(file.last_seen) if file and file.last_seen else b""
-        item = Item(entry.kind, entry.mode, info.mtime_ns, info.size, entry.target, entry.cap and entry.cap.index)
-        return item._replace(digest=digest or bytes.fromhex(info.version)[:DIGEST_BYTES])
+        item = Item(entry.kind, entry.mode, info.mtime_ns, info.size, entry.target, file and file.content_cap.index)
+        return item._replace(digest=digest or bytes.fromhex(info.version)[:DIGEST_BYTES], stamp=info.version)
+
+    async def has_changed(self, item: Item) -> bool:
+        """As far as reading it has shown."""
+        return not (seen := self.file.last_seen) or seen.version != item.stamp
+
+    async def with_file(self, use: Callable[[File], Awaitable[T]]) -> T:
+        async def find() -> File:
+            self._entry = await self._path.entry()
+            if self._entry.kind is not Kind.FILE:
+                raise PathError("it is no longer a file")
+            return self.file
+
+        return await by_name(find, use, self.file)
 
     async def digest(self, item: Item) -> bytes:
         return item.digest
@@ -199,15 +236,18 @@ class GridEnd:
 
     @asynccontextmanager
     async def opened(self) -> AsyncIterator[IO[bytes]]:
-        async with self._path.grid.path(self._cap).downloaded() as copy:
-            yield copy
+        async with AsyncExitStack() as stack:
+            grid = self._path.grid
+            yield await self.with_file(lambda file: stack.enter_async_context(grid.path(file.cap).downloaded()))
 
     async def is_copy_of(self, source: "End", item: Item) -> bool:
         """Whether an earlier copy left this very content here, with this mode and time, and nothing has changed it."""
         entry = self._entry
         if not (entry and entry.digest and (entry.mode, entry.mtime_ns) == (item.mode & MODE_BITS, item.mtime_ns)):
             return False
-        return entry.digest_at(await self.file.stat()) == await source.digest(item)
+        with suppress(NotFoundError):
+            return entry.digest_at(await self.file.stat()) == await source.digest(item)
+        return False
 
     async def make_directory(self, item: Item) -> object:
         if not await self.is_directory():
@@ -217,23 +257,46 @@ class GridEnd:
         return self._cap.index
 
     async def make_file(self, source: "End", item: Item, progress: Progress) -> None:
-        if await self.is_directory():
-            raise IsDirectoryError(f"{self.label} is a directory")
         upload = await self.upload_of(source, item, progress)
-        if self._entry and self._entry.cap:
-            async with source.opened() as data:
-                stat = await self.file.replace(data, progress=progress)
-            with finishing(f"{self.label} has the new content, but may have its old mode and time"):
-                await self._set_attributes(item, stat, upload.digest)
-        elif item.size > RESUMABLE_BYTES and self._path.grid.folder:
-            await create_resumably(await self._above(), upload, self._path.grid.folder)
+        while self._entry and self._entry.cap:
+            if await self.is_directory():
+                raise IsDirectoryError(f"{self.label} is a directory")
+            with suppress(_MovedError):
+                async with source.opened() as data:
+                    await self.check_place()
+                    stat = await self.file.replace(data, progress=progress, after_upload=self.check_place)
+                with finishing(f"{self.label} has the new content, but may have its old mode and time"):
+                    await self._set_attributes(item, stat, b"" if await source.has_changed(item) else upload.digest)
+                return
+        await self.check_place()
+        if item.size > RESUMABLE_BYTES and self._path.grid.folder:
+            made = await create_resumably(await self._above(), upload, self._path.grid.folder)
         else:
-            for outcome in await (await self._above()).create_each([upload], replace=True):
-                if isinstance(outcome, Exception):
-                    raise outcome
+            made = await (await self._above()).create_one(upload, replace=True)
+        await self.check_digest(source, item, made)
+
+    async def check_place(self) -> None:
+        """The listing may be hours old. A file or directory that has been moved away since must not be written to."""
+        path, listed = self._whole_path, self._entry
+        if not (path.names and (listed or self._holder)):
+            return
+        trail = await path.known_trail()
+        if len(trail) < len(path.names) or (self._holder and trail[len(path.names) - 1].cap != self._holder.cap):
+            raise PathError("its directory has been moved or removed meanwhile")
+        now = trail[-1] if len(trail) > len(path.names) else None
+        if listed and listed.cap and not (now and now.names_same(listed)):
+            # A file with other names may be another of this copy's.
+            self._entry = now if now and now.sole_name else None
+            raise _MovedError
+
+    async def check_digest(self, source: "End", item: Item, made: Entry) -> None:
+        """It was taken in a reading of its own, and so may not be that of the bytes that were sent."""
+        if await source.has_changed(item):
+            self._entry = made
+            with finishing(f"{self.label} is copied, but changed meanwhile"), suppress(NoSuchEntryError):
+                await self._set_attributes(item, self.file.last_seen or await self.file.stat())
 
     async def upload_of(self, source: "End", item: Item, progress: Progress) -> Upload:
-        """A source that changes after its digest is taken has a later time than `item`, so it is copied again."""
         return Upload(self.name, source.opened, item.mode, item.mtime_ns, await source.digest(item), progress)
 
     async def make_symlink(self, item: Item) -> None:
@@ -272,7 +335,9 @@ class GridEnd:
 
     def _child(self, name: str, entry: Entry | None) -> "GridEnd":
         label = f"{self.label}{'' if self.label.endswith(':') else '/'}{name}"
-        return GridEnd(GridPath(self._path.grid, self._cap, (name,)), label, entry, self._directory)
+        child = GridEnd(GridPath(self._path.grid, self._cap, (name,)), label, entry, self._directory)
+        child._whole_path = replace(self._whole_path, names=(*self._whole_path.names, name))
+        return child
 
 
 End = LocalEnd | GridEnd

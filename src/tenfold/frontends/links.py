@@ -6,7 +6,7 @@ from itertools import pairwise
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.entry import Entry
 from tenfold.client.directory.session import Session
-from tenfold.errors import NotFoundError
+from tenfold.errors import NotFoundError, RefusedError
 
 
 async def content_index(session: Session, entry: Entry) -> bytes:
@@ -14,7 +14,7 @@ async def content_index(session: Session, entry: Entry) -> bytes:
     assert entry.cap
     file = session.file(entry.cap)
     if not entry.counted:
-        with suppress(NotFoundError):
+        with suppress(NotFoundError, RefusedError):
             await file.stat()
     return file.content_cap.index
 

@@ -57,17 +57,16 @@ class Reader(Positioned):
             self._snapshot.thread.loop.call_soon_threadsafe(self._ahead.close)
 
 
-def reader_at(place: GridPath, make: Callable[[File], R]) -> R:
+def reader_at(place: GridPath, make: Callable[[File], R], file: File | None = None) -> R:
     """Another device's save by renaming may delete the file between finding and reading it."""
-    gone = None
+    file = file or place.open()
     while True:
-        file = place.open()
         try:
             return make(file)
         except NotFoundError:
-            if file.cap == gone:
+            gone, file = file, place.open()
+            if file.cap == gone.cap:
                 raise
-            gone = file.cap
 
 
 class Editor(Positioned):

@@ -9,10 +9,12 @@ import signal
 import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import IO
+
+from tenfold.base.system import attributes
 
 # Linux's monotonic clock stops while the machine is suspended; macOS has no CLOCK_BOOTTIME and its clock goes on.
 _CLOCK = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
@@ -63,10 +65,7 @@ def command_to_make_private(folder: Path) -> str:
 
 def copy_permissions(source: str, target: str, descriptor: int) -> None:
     """As far as this user may. `descriptor` has `target` open."""
-    found = os.stat(source)
-    with suppress(PermissionError):
-        os.fchown(descriptor, found.st_uid, found.st_gid)
-    os.fchmod(descriptor, found.st_mode & 0o777)
+    attributes.take_over(descriptor, source)
 
 
 def replace(source: str | Path, target: str | Path) -> None:

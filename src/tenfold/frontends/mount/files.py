@@ -31,6 +31,8 @@ IDLE_SAVE_S = 5.0
 APPEND_SAVE_S = 1.0
 _RETRY_S = 10.0
 """How long the kernel is given to repeat an open."""
+_RELEASE_S = 2.0
+"""How long it is given to release a handle whose last descriptor has been closed."""
 
 
 class _Retry(NamedTuple):
@@ -199,13 +201,21 @@ class Files:
         length = len(data) if data and start == offset else 0
         await self.pages.note_change(handle, start, length, wait=not mapped)
 
-    async def save(self, handle: Handle) -> None:
+    async def save(self, handle: Handle, *, closing: bool = False) -> None:
         async with handle.shared.turn:
             try:
                 await self._save(handle.node, handle.view, handle.shared)
             except FAILURES:
+                handle.unheard = closing and (handle.unheard or handle.view.unreported)
+                asyncio.get_running_loop().call_later(_RELEASE_S, self.note_still_open, handle)
                 handle.view.reported_ns = handle.view.changed_ns
                 raise
+
+    def note_still_open(self, handle: Handle) -> None:
+        """A failed `close` that leaves the handle open was that of a copy, such as a child's. Nobody has heard it."""
+        if handle.unheard and handle.id in self.handles:
+            handle.unheard, handle.view.reported_ns = False, 0
+            self._save_later(handle.shared, APPEND_SAVE_S)
 
     async def save_all_of(self, node: Node) -> None:
         """With what has been written to mappings."""

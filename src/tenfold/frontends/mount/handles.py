@@ -71,3 +71,5 @@ class Handle:
     ahead: ReadAhead | None = None
     process: int = 0
     """The one that opened it."""
+    unheard: bool = False
+    """A save has failed in a `close` that may not have been the program's own."""

@@ -226,14 +226,16 @@ class Operations:
         handle = self.files.handles[number]
         try:
             if handle.writes:
-                await self.files.save(handle)
+                await self.files.save(handle, closing=True)
         finally:
             self._locking.unlock(handle, Lock(number, owner))
 
     async def release(self, request: Request) -> None:
-        await self.close(self._handle(request))
+        (handle := self._handle(request)).unheard = False
+        await self.close(handle)
 
     async def close(self, handle: Handle) -> None:
+        self.files.note_still_open(handle)
         await self._locking.close(handle)
         await self.files.close(handle)
 

@@ -19,6 +19,7 @@ from typing import IO, cast
 from msgspec.structs import replace
 
 from tenfold.base import system
+from tenfold.base.system import attributes
 from tenfold.base.waiting import together
 from tenfold.client.directory.directory import Upload
 from tenfold.client.directory.entry import Entry, Kind
@@ -30,7 +31,7 @@ from tenfold.client.read.reuse import stream_like
 from tenfold.client.read.snapshot import Snapshot
 from tenfold.errors import RefusedError, UnavailableError
 from tenfold.format.sections import Tag
-from tenfold.frontends.sync import attributes, databases
+from tenfold.frontends.sync import databases
 from tenfold.frontends.sync.checks import Checks
 from tenfold.frontends.sync.content import ChangedError, Checked, digest_of, open_file, stamp_of
 from tenfold.frontends.sync.folder import Folder

@@ -15,6 +15,7 @@ from tenfold.frontends.webdav.resource import Resource
 
 CREATED = "tenfold.created"
 """The key that says whether a MOVE or COPY has made its destination."""
+DESTINATION = "tenfold.destination"
 
 
 class Arrangeable(Resource):
@@ -73,8 +74,11 @@ class Arrangeable(Resource):
             raise failure(HTTPStatus.FORBIDDEN, "the destination lies inside the source")
         if old and self._goes_with(old.entry):
             raise failure(HTTPStatus.FORBIDDEN, "the destination is the source, or contains it")
-        self.environ[CREATED] = not old
-        self.provider.locked.forget(path)
+        self.environ[CREATED], self.environ[DESTINATION] = not old, destination
+        if old:
+            old.check_seen()
+        if moving and self.entry.kind is Kind.FILE:  # An editor moves the old file aside, and then deletes it.
+            self.check_seen()
         return old, self.provider.grid.path(holder.cap) / path.rpartition("/")[2]
 
     def _goes_with(self, other: Entry) -> bool:
@@ -110,5 +114,4 @@ class Arrangeable(Resource):
         return True
 
     def _unlock(self) -> None:
-        self.provider.locked.forget(self.path)
         self.provider.lock_manager.remove_all_locks_from_url(self.get_ref_url(), recursive=True)

@@ -4,9 +4,11 @@ from collections.abc import Callable
 
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
+from tenfold.client.directory.errors import PathError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.format.caps import Cap
+from tenfold.frontends.replaced import by_name
 
 FILES_AT_ONCE = 8
 
@@ -25,18 +27,24 @@ async def copy(
     old = await target.find() if replace else None
     if old and not (old.sole_name and old.kind is entry.kind) and Kind.DIRECTORY in (old.kind, entry.kind):
         await target.remove(recursive=True)
-    source = grid.path(entry.cap)
-    if entry.kind is Kind.FILE:
-        mtime_ns = (await source.info(entry)).mtime_ns
-        async with source.downloaded() as data:
+
+    async def copy_file(entry: Entry) -> None:
+        if not entry.cap:
+            raise PathError(f"{entry.name!r} is no longer a file")
+        mtime_ns = (await grid.path(entry.cap).info(entry)).mtime_ns
+        async with grid.path(entry.cap).downloaded() as data:
             if old and old.kind is Kind.FILE and not await (await target.holder()).has_other_names(old):
                 file = await target.put(data)
                 await target.set_attributes(mode=entry.mode, mtime_ns=mtime_ns)
             else:
                 file = await target.create(data, mode=entry.mode, mtime_ns=mtime_ns, replace=replace)
         on_copied(entry.cap, file.cap)
-        return
 
+    if entry.kind is Kind.FILE:
+        assert trail[-2].cap
+        return await by_name(GridPath(grid, trail[-2].cap, (entry.name,)).entry, copy_file, entry)
+
+    source = grid.path(entry.cap)
     cap = await target.mkdir(mode=entry.mode, exist_ok=replace)
     inside, entered = grid.path(cap), {cap.index, *(above.cap.index for above in trail if above.cap)}
     on_copied(entry.cap, cap)

@@ -12,7 +12,9 @@ from wsgiref.types import StartResponse, WSGIEnvironment
 
 from wsgidav.dc.base_dc import BaseDomainController
 
+from tenfold.client.directory.names import split_path
 from tenfold.client.local.source import WINDOW_BYTES
+from tenfold.errors import BadInputError
 from tenfold.format.chunks import MAX_FILE_BYTES
 from tenfold.frontends.webdav.times import parse_seconds
 
@@ -23,6 +25,8 @@ LENGTHS = "tenfold.lengths"
 """The key of the set of lengths that the request announces for its body."""
 MTIME_NS = "tenfold.mtime_ns"
 """The key of the time that the request gives to what it makes, or None."""
+REFUSAL = "tenfold.refusal"
+"""The key of the status that an upload is to get, once its password has been checked. See `uploads.py`."""
 MAX_XML_BYTES = 1 << 20
 
 
@@ -48,11 +52,15 @@ class Gate:
         self._application = application
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+        status, is_upload = None, False
         try:
+            split_path(_path(environ["PATH_INFO"]))
+            is_upload = environ["REQUEST_METHOD"] == "PUT"
             status = _check(environ)
-        except ValueError:
+        except (ValueError, BadInputError):
             status = HTTPStatus.BAD_REQUEST
-        if status:
+        environ[REFUSAL] = status
+        if status and not is_upload:
             _drain(environ)
             start_response(f"{status.value} {status.phrase}", [("Content-Length", "0")])
             return
@@ -84,7 +92,6 @@ def _check(environ: WSGIEnvironment) -> HTTPStatus | None:
         return HTTPStatus.LENGTH_REQUIRED
     seconds = environ.get("HTTP_X_OC_MTIME")
     environ[MTIME_NS] = None if seconds is None else parse_seconds(seconds)
-    _path(environ["PATH_INFO"])
     if destination := environ.get("HTTP_DESTINATION"):
         url = urlsplit(destination, allow_fragments=False)
         # WsgiDAV unquotes before it parses, which would cut the name "a?b" down to "a" and overwrite that file.

@@ -1,27 +1,63 @@
 """Keeping a client that holds a lock from overwriting what another device has saved.
 
-A lock stops only the clients of this process. So a PUT under a lock is made conditional on the version that those
-clients last saw: when the lock was granted, or at a later GET or PUT.
+A lock stops only the clients of this process. So a change under a lock is made conditional on the version that the
+lock's holder last saw: when the lock was granted, or at its own later GET or change.
 """
 
+from collections.abc import Callable
+from dataclasses import dataclass
 from wsgiref.types import WSGIEnvironment
 
-from tenfold.frontends.webdav.uploads import Key, key_of
+from tenfold.frontends.webdav.uploads import Key
+
+Versions = dict[Key, str]
+
+
+@dataclass
+class _Lock:
+    top: Key
+    deep: bool
+    client: object
+    seen: Versions
+
+    def covers(self, key: Key) -> bool:
+        return key == self.top or (self.deep and _is_under(key, self.top))
 
 
 class LockedVersions:
     def __init__(self) -> None:
-        self._versions: dict[Key, str] = {}
+        self._locks: dict[str, _Lock] = {}
+        """By token."""
 
-    def lock(self, path: str, version: str) -> None:
-        self._versions[key_of(path)] = version
+    def lock(self, token: str, top: Key, environ: WSGIEnvironment) -> None:
+        self._locks[token] = _Lock(top, environ.get("HTTP_DEPTH") != "0", _client(environ), {})
 
-    def see(self, path: str, version: str) -> None:
-        if key_of(path) in self._versions:
-            self.lock(path, version)
+    def keep_only(self, is_held: Callable[[str], object]) -> None:
+        for token in list(self._locks):
+            if not is_held(token):
+                self._locks.pop(token, None)
 
-    def forget(self, path: str) -> None:
-        self._versions.pop(key_of(path), None)
+    def concerns(self, top: Key, environ: WSGIEnvironment) -> bool:
+        """Whether the request shows a lock on this place, or on something in it."""
+        return any(lock.covers(top) or _is_under(lock.top, top) for lock in self._shown_by(environ))
 
-    def expected_by(self, environ: WSGIEnvironment) -> str | None:
-        return self._versions.get(key_of(environ["PATH_INFO"])) if environ.get("wsgidav.ifLockTokenList") else None
+    def see(self, versions: Versions, environ: WSGIEnvironment) -> None:
+        """A GET seldom has a token. Another program's, such as a thumbnailer's, shows the holder nothing."""
+        reader = _client(environ) if environ["REQUEST_METHOD"] == "GET" else None
+        for lock in [*self._shown_by(environ), *(lock for lock in list(self._locks.values()) if lock.client == reader)]:
+            lock.seen |= {key: version for key, version in versions.items() if lock.covers(key)}
+
+    def has_seen(self, versions: Versions, environ: WSGIEnvironment) -> bool:
+        locks = self._shown_by(environ)
+        return all(lock.seen.get(key) == now for key, now in versions.items() for lock in locks if lock.covers(key))
+
+    def _shown_by(self, environ: WSGIEnvironment) -> list[_Lock]:
+        return list(filter(None, map(self._locks.get, environ.get("wsgidav.ifLockTokenList", ()))))
+
+
+def _client(environ: WSGIEnvironment) -> object:
+    return tuple(map(environ.get, ("REMOTE_ADDR", "wsgidav.user_name", "HTTP_USER_AGENT")))
+
+
+def _is_under(key: Key, top: Key) -> bool:
+    return key[: len(top)] == top

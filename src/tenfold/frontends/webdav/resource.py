@@ -4,6 +4,7 @@ import re
 import time
 from collections.abc import Callable
 from functools import cached_property
+from http import HTTPStatus
 from urllib.parse import quote
 from wsgiref.types import WSGIEnvironment
 
@@ -12,17 +13,19 @@ from wsgidav.dav_provider import DAVProvider
 from tenfold.client.api.blocking import Grid, GridPath
 from tenfold.client.api.usage import Usage, own_usage
 from tenfold.client.directory.entry import Entry
+from tenfold.client.directory.errors import NoSuchEntryError
 from tenfold.client.directory.names import fold, split_path
 from tenfold.client.directory.path import Info
 from tenfold.errors import NotFoundError
-from tenfold.format.caps import Cap
+from tenfold.format.caps import Cap, WriteCap
+from tenfold.frontends.replaced import info_of
 from tenfold.frontends.webdav.custom import Custom, CustomProperties
-from tenfold.frontends.webdav.errors import translated
+from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.history import History
-from tenfold.frontends.webdav.locking import LockedVersions
+from tenfold.frontends.webdav.locking import LockedVersions, Versions
 from tenfold.frontends.webdav.lookup import Lookup
 from tenfold.frontends.webdav.properties import Properties
-from tenfold.frontends.webdav.uploads import Uploads
+from tenfold.frontends.webdav.uploads import Uploads, key_of
 
 _NOT_IN_XML = re.compile("[\0-\x1f\ufffe\uffff]")
 
@@ -34,6 +37,7 @@ class Served(DAVProvider):  # type: ignore[misc]
         super().__init__()
         self.grid = grid
         self.root = grid.path(cap)
+        self.writable = isinstance(cap, WriteCap)
         self.uploads = Uploads(grid.twin.folder)
         self.history = History()
         self.lookup = Lookup(grid.twin, cap)
@@ -85,9 +89,25 @@ class Resource(Properties):
     async def describe(self) -> Info:
         """A name whose file is gone must still be there to list and remove."""
         try:
-            return await self.place.twin.info(self.entry)
-        except NotFoundError:
+            info = await info_of(self.place.twin, self.entry)
+        except (NotFoundError, NoSuchEntryError):
             return Info(self.entry, 0, 0, "")
+        if info.entry.kind is self.entry.kind:
+            self.entry = self.trail[-1] = info.entry
+        return info
+
+    def versions(self) -> Versions:
+        """Of the files that are here, or anywhere under here."""
+        return {key_of(self.path): self.info.version}
+
+    def check_seen(self) -> bool:
+        """For a change that would lose what is here. Says whether the request is bound by a lock on it."""
+        locked = self.provider.locked
+        if (bound := locked.concerns(key_of(self.path), self.environ)) and not locked.has_seen(
+            self.versions(), self.environ
+        ):
+            raise failure(HTTPStatus.PRECONDITION_FAILED, "another device has saved the file since it was read")
+        return bound
 
     def get_display_name(self) -> str:
         return _NOT_IN_XML.sub("\ufffd", self.name)

@@ -3,25 +3,32 @@
 import io
 import re
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import cached_property
 from http import HTTPStatus
 from typing import IO, Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
+from wsgidav.dav_error import DAVError
 from wsgidav.dav_provider import DAVCollection, DAVNonCollection
 
 from tenfold.client.api.blocking import GridPath
+from tenfold.client.api.file import File
 from tenfold.client.directory.concurrency import each
 from tenfold.client.directory.entry import Entry, Kind
 from tenfold.client.directory.errors import EntryExistsError
 from tenfold.client.directory.names import split_path
 from tenfold.client.directory.path import Info
-from tenfold.errors import ConflictError
+from tenfold.client.read.snapshot import Stat
+from tenfold.errors import ConflictError, TenfoldError
 from tenfold.format.caps import Cap
-from tenfold.frontends.streams import Reader
-from tenfold.frontends.webdav.arranging import CREATED, Arrangeable
+from tenfold.frontends.replaced import by_name
+from tenfold.frontends.streams import Reader, reader_at
+from tenfold.frontends.webdav.arranging import CREATED, DESTINATION, Arrangeable
+from tenfold.frontends.webdav.conditions import check_if_header
 from tenfold.frontends.webdav.errors import failure, translated
 from tenfold.frontends.webdav.gate import CLEANUP, MTIME_NS, reveal
+from tenfold.frontends.webdav.locking import Versions
 from tenfold.frontends.webdav.resource import Resource, Served
 from tenfold.frontends.webdav.uploads import key_of
 
@@ -62,28 +69,38 @@ class Provider(Served):
             if status.startswith("2") and environ[MTIME_NS] is not None:
                 headers = [*headers, ("X-OC-Mtime", "accepted")]
             if status.startswith("2"):
-                self._note_version(environ, status, dict(headers))
+                with suppress(DAVError, TenfoldError):  # The holder must then read the file before it saves.
+                    self._note_versions(environ, status, dict(headers))
             return start_response(status, headers, error)
 
         with translated():
-            if environ["REQUEST_METHOD"] == "DELETE":  # Before the lookup, which an upload may hold up until it ends.
+            if environ["REQUEST_METHOD"] == "DELETE" and self.writable:
+                # Before the lookup, which an upload may hold up until it ends.
                 self.uploads.check_deletable(key_of(environ["PATH_INFO"]))
             if environ["REQUEST_METHOD"] != "PUT":
+                check_if_header(self, environ)
                 yield from handler(environ, respond)
                 return
             with self.uploads.receive(key_of(environ["PATH_INFO"]), environ) as environ[_CONTENT]:
+                check_if_header(self, environ)
                 answer = list(handler(environ, respond))  # It is sent only once the next upload may begin.
             yield from answer
 
-    def _note_version(self, environ: WSGIEnvironment, status: str, headers: dict[str, str]) -> None:
+    def _note_versions(self, environ: WSGIEnvironment, status: str, headers: dict[str, str]) -> None:
         method, path = environ["REQUEST_METHOD"], environ["PATH_INFO"]
-        if method == "UNLOCK":
-            self.locked.forget(path)
-        elif isinstance(found := environ.get(_FOUND, {}).get(split_path(path)), Document):
-            if method == "LOCK" and "Lock-Token" in headers:  # One that only renews a lock gives no token.
-                self.locked.lock(path, found.info.version)
-            elif method == "PUT" or (method == "GET" and status.startswith("200")):
-                self.locked.see(path, found.info.version)
+        found = environ.get(_FOUND, {}).get(split_path(path))
+        if method in ("LOCK", "UNLOCK"):
+            self.locked.keep_only(self.lock_manager.get_lock)
+        if method == "LOCK" and "Lock-Token" in headers:  # One that only renews a lock gives no token.
+            self.locked.lock(token := headers["Lock-Token"].strip("<>"), key_of(path), environ)
+            if found and (isinstance(found, Document) or environ.get("HTTP_DEPTH") != "0"):
+                self.locked.see(found.versions(), environ | {"wsgidav.ifLockTokenList": [token]})
+        elif method in ("MOVE", "COPY") and self.locked.concerns(key_of(reveal(environ[DESTINATION])), environ):
+            environ[_FOUND] = {}
+            if made := self.get_resource_inst(environ[DESTINATION], environ):
+                self.locked.see(made.versions(), environ)
+        elif isinstance(found, Document) and (method == "PUT" or (method == "GET" and status.startswith("200"))):
+            self.locked.see(found.versions(), environ)
 
 
 def resource(path: str, environ: WSGIEnvironment, trail: list[Entry]) -> "Resource | None":
@@ -106,6 +123,9 @@ class Folder(Arrangeable, DAVCollection):  # type: ignore[misc]
         for member, info in zip(members, infos, strict=True):
             member.info = info
         return members
+
+    def versions(self) -> Versions:
+        return {key: version for member in self.get_member_list() for key, version in member.versions().items()}
 
     def create_collection(self, name: str) -> None:
         try:
@@ -152,8 +172,8 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
     def _reader(self) -> Reader:
         wanted = _RANGE.match(self.environ.get("HTTP_RANGE", ""))
         first, last = map(int, wanted.groups()) if wanted else (0, _SMALL_BYTES - 1)
-        file = self.provider.grid.open(self.cap)
-        reader = Reader(file, (first, max(0, last + 1 - first)))
+        near = first, max(0, last + 1 - first)
+        reader = reader_at(self.place, lambda file: Reader(file, near), self.provider.grid.open(self.cap))
         self.environ[CLEANUP].callback(reader.close)
         return reader
 
@@ -183,11 +203,11 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
     def end_write(self, *, with_errors: bool) -> None:
         if with_errors:
             return
-        data, mtime_ns = self.environ[_CONTENT], self.environ[MTIME_NS]
+        mtime_ns = self.environ[MTIME_NS]
         if self.entry.cap:
-            file = self.provider.grid.open(self.entry.cap)
-            expected = self.info.version if self._names_a_version() else self.provider.locked.expected_by(self.environ)
-            stat = file.replace(data, if_version=expected or None)
+            bound = self._names_a_version() or self.check_seen()
+            expected = self.info.version if bound else ""
+            stat = self.provider.grid.thread.run(lambda: self._replace(expected))
             if mtime_ns is not None:
                 self.set_time(mtime_ns)
         else:
@@ -196,8 +216,16 @@ class Document(Arrangeable, DAVNonCollection):  # type: ignore[misc]
             stat = file.twin.last_seen or file.stat()
         self.info = Info(self.entry, stat.size, stat.modified_ns, stat.last_change)
 
+    async def _replace(self, expected: str) -> Stat:
+        async def replace(file: File) -> Stat:
+            self.environ[_CONTENT].seek(0)
+            return await file.replace(self.environ[_CONTENT], if_version=expected or None)
+
+        return await by_name(self.place.twin.open, replace, self.provider.grid.twin.file(self.cap))
+
     async def _create(self) -> Cap:
-        holder, replace = self.trail[-2].write_cap, "HTTP_IF_NONE_MATCH" not in self.environ
+        locked = self.provider.locked.concerns(key_of(self.path), self.environ)
+        holder, replace = self.trail[-2].write_cap, not (locked or "HTTP_IF_NONE_MATCH" in self.environ)
         try:
             entry = await self.provider.grid.twin.directory(holder).create(
                 self.entry.name, self.environ[_CONTENT], mtime_ns=self.environ[MTIME_NS], replace=replace

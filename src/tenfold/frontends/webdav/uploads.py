@@ -23,10 +23,12 @@ from tenfold.client.directory.names import fold, split_path
 from tenfold.client.local.scratch import scratch_file
 from tenfold.client.local.source import WINDOW_BYTES, check_size
 from tenfold.frontends.webdav.errors import failure, translated
-from tenfold.frontends.webdav.gate import LENGTHS
+from tenfold.frontends.webdav.gate import LENGTHS, REFUSAL
 from tenfold.frontends.webdav.listener import HAS_HUNG_UP
 
 TRICKLE_BYTES_S = 256 * 1024
+_NOT_RCLONES = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.LOCKED)
+"""Clients that use conditions and locks do not delete what they have failed to replace."""
 
 Key = tuple[str, ...]
 
@@ -65,6 +67,8 @@ class Uploads:
                 raise failure(HTTPStatus.CONFLICT, "an upload failed and left this file whole; ask again to delete it")
 
     def _read(self, key: Key, environ: WSGIEnvironment, content: IO[bytes]) -> None:
+        if status := environ[REFUSAL]:
+            raise failure(status, status.description)
         while True:
             with self._changed:
                 free = self._changed.wait_for(lambda: key not in self._saving, 1)
@@ -89,7 +93,7 @@ class Uploads:
             yield
             (self._unconfirmed.add if environ[HAS_HUNG_UP]() else self._unconfirmed.discard)(key)
         except Exception as error:
-            if not isinstance(error, DAVError) or error.value >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            if not isinstance(error, DAVError) or error.value not in _NOT_RCLONES:
                 self._unconfirmed.add(key)
             raise
         finally:

@@ -1,4 +1,4 @@
-"""What a fetched file has besides its content. It is written in another directory, so none of that comes by itself."""
+"""What a local file has besides its content. One that is written beside it and renamed gets none of that by itself."""
 
 import os
 import stat
@@ -9,7 +9,7 @@ _ACL, _DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
 _FOR_OLD_CONTENT = "security.capability", "security.ima", "security.evm"
 
 
-def take_over(place: str, old: str) -> None:
+def take_over(place: str | int, old: str) -> None:
     """The owner, group, mode and extended attributes of the file that it replaces, as far as this user may give them.
 
     Privileges are not passed on, since someone else wrote the content. Nor does another group get the old one's rights.
@@ -18,7 +18,7 @@ def take_over(place: str, old: str) -> None:
     mode = stat.S_IMODE(found.st_mode) & ~(stat.S_ISUID | stat.S_ISGID)
     _set_attributes(place, {name: value for name, value in _attributes(old).items() if name not in _FOR_OLD_CONTENT})
     _set_owner(place, -1, found.st_gid)
-    if os.lstat(place).st_gid != found.st_gid:
+    if os.stat(place).st_gid != found.st_gid:
         mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
     with suppress(OSError):  # Not every disk holds modes.
         os.chmod(place, mode)
@@ -35,7 +35,7 @@ def inherit(place: str, directory: str, mode: int) -> None:
         os.chmod(place, os.lstat(place).st_mode & mode)
 
 
-def _set_owner(place: str, user: int, group: int) -> None:
+def _set_owner(place: str | int, user: int, group: int) -> None:
     if sys.platform != "win32":
         with suppress(OSError):
             os.chown(place, user, group)
@@ -48,7 +48,7 @@ def _attributes(place: str) -> dict[str, bytes]:
     return {}
 
 
-def _set_attributes(place: str, attributes: dict[str, bytes]) -> None:
+def _set_attributes(place: str | int, attributes: dict[str, bytes]) -> None:
     if sys.platform == "linux":
         with suppress(OSError):
             os.removexattr(place, _ACL)

@@ -1,0 +1,42 @@
+"""The parts of an `If` header that WsgiDAV passes over: those that name a URL, and those about a missing file."""
+
+from http import HTTPStatus
+from urllib.parse import quote, unquote, urlsplit
+from wsgiref.types import WSGIEnvironment
+
+from wsgidav.util import parse_if_header_dict
+
+from tenfold.frontends.webdav.errors import failure
+from tenfold.frontends.webdav.resource import Served
+from tenfold.frontends.webdav.uploads import key_of
+
+Condition = tuple[bool, str, str]
+"""Whether it must be true or false, "entity" or "locktoken", and the value."""
+
+
+def check_if_header(provider: Served, environ: WSGIEnvironment) -> None:
+    """Of the lists that are given for each URL, one must hold."""
+    parse_if_header_dict(environ)
+    lists: dict[str, list[list[Condition]]] = environ["wsgidav.conditions.if"] or {}
+    for tag, choices in lists.items():
+        path = environ["PATH_INFO"] if tag == "*" else _path_of(tag)
+        found = provider.get_resource_inst(path, environ)
+        if tag == "*" and found:
+            continue
+        key, locks = key_of(path), provider.lock_manager
+        # A new name is added under its directory's lock, whatever the depth of that.
+        urls = [quote("/" + "/".join(names)) for names in ([key] if found else [key, key[:-1]])]
+        true = {("locktoken", lock["token"]) for url in urls for lock in locks.get_indirect_url_lock_list(url)}
+        true |= {("entity", found.get_etag())} if found else set()
+        if not any(all(((kind, value) in true) == wanted for wanted, kind, value in choice) for choice in choices):
+            raise failure(HTTPStatus.PRECONDITION_FAILED, "the condition in the If header does not hold")
+
+
+def _path_of(url: str) -> str:
+    try:
+        path = unquote(urlsplit(url, allow_fragments=False).path, "latin-1").encode("latin-1").decode()
+    except ValueError:
+        path = "\0"
+    if "\0" in path:
+        raise failure(HTTPStatus.BAD_REQUEST, "the If header has a malformed URL")
+    return path

@@ -1,0 +1,92 @@
+"""WebDAV overwrites a colleague's save only for a client that has set no condition and holds no lock."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.mount.test_webdav import dav, start_dav  # noqa: F401
+
+WISH = b'<lockinfo xmlns="DAV:"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>'
+
+
+@pytest.fixture
+def server(dav):  # noqa: F811
+    return dav
+
+
+def lock(server, path):
+    token = server("LOCK", path, WISH, User_Agent="editor").headers["Lock-Token"].strip("<>")
+    return {"If": f"<{server.url}{path}> (<{token}>)", "User_Agent": "editor"}
+
+
+@pytest.mark.parametrize("locked", ["d", "d/doc"])
+@pytest.mark.parametrize("method", ["PUT", "MOVE", "COPY"])
+def test_a_locks_holder_must_itself_read_a_colleagues_save(server, root, locked, method):
+    def save(text):
+        if method == "PUT":
+            return server("PUT", "d/doc", text, **held).status
+        server("PUT", "tmp", text)
+        return server(method, "tmp", Destination=f"{server.url}d/doc", **held).status
+
+    (root / "d").mkdir()
+    stored = (root / "d/doc").create(b"old")
+    held = lock(server, locked)
+    assert [save(b"one"), save(b"two")] == [204, 204]
+    stored.replace(b"theirs")
+    assert server("GET", "d/doc", User_Agent="thumbnailer").body == b"theirs"
+    assert (save(b"three"), stored.read()) == (412, b"theirs")
+    server("GET", "d/doc", User_Agent="editor")
+    assert (save(b"merged"), stored.read()) == (204, b"merged")
+
+
+def test_a_directorys_lock_covers_new_files(server, root):
+    (root / "d").mkdir()
+    held = lock(server, "d")
+    theirs = (root / "d/theirs").create(b"theirs")
+    assert [server("PUT", f"d/{name}", b"x", **held).status for name in ("mine", "mine", "theirs")] == [201, 204, 412]
+    assert theirs.read() == b"theirs"
+
+
+def test_a_locked_file_that_a_colleague_has_saved_is_not_moved_aside(server, root):
+    stored = (root / "doc").create(b"old")
+    held = lock(server, "doc")
+    stored.replace(b"theirs")
+    assert server("MOVE", "doc", Destination=f"{server.url}doc~", **held).status == 412
+
+
+@pytest.mark.parametrize("tag", ["", "</a%20b> ", "<{url}a%20b> "])
+def test_an_if_header_holds_in_each_of_its_forms(server, root, tag):
+    def put(condition):
+        return server("PUT", "a b", b"mine", If=f"{tag.format(url=server.url)}({condition})").status
+
+    etag = server("PUT", "a b", b"first").headers["ETag"]
+    (root / "a b").put(b"theirs")
+    assert [put(f"[{etag}]"), put("<opaquelocktoken:gone>")] == [412, 412]
+    assert put(f"[{server('HEAD', 'a b').headers['ETag']}]") == 204
+    (root / "a b").remove()
+    assert (put(f"[{etag}]"), root.entries()) == (412, [])
+
+
+@pytest.mark.parametrize("headers", [{"X_Expected_Entity_Length": str(5 << 30)}, {"X_OC_Mtime": "soon"}])
+def test_the_first_delete_after_a_refused_upload_is_refused_too(server, root, headers):
+    (root / "mail").create(b"last night's")
+    assert server("PUT", "mail", b"x", **headers).status in (400, 413)
+    assert [server("DELETE", "mail").status for _ in range(2)] == [409, 204]
+
+
+def test_a_file_that_keeps_being_replaced_is_always_there(server, root):
+    def replace():
+        for _ in range(40):
+            (root / "notes").create(b"nine long", replace=True)
+
+    (root / "notes").create(b"nine long")
+    with ThreadPoolExecutor(1) as pool:
+        replacing = pool.submit(replace)
+        while not replacing.done():
+            assert server("GET", "notes").body == b"nine long"
+            assert b"getcontentlength>9<" in server("PROPFIND", "", Depth="1").body
+        replacing.result()
+
+
+def test_a_path_that_leads_out_gets_a_whole_answer(server):
+    assert server("GET", "../x").status == 400
