@@ -34,6 +34,19 @@ def test_writes_to_a_file_that_was_replaced_here_go_with_it(here, root):
     assert [entry.name for entry in root.entries()] == ["note"]
 
 
+@pytest.mark.parametrize("script", ["printf third > new; mv new log", "rm log"])
+def test_another_devices_saves_to_a_file_that_is_kept_only_for_a_reader_here_are_not_lost(here, grid, root, script):
+    sh("printf first > log" if script == "rm log" else "printf 1 > log; printf first > new; mv new log", here.path)
+    stored = grid.open((root / "log").entry().cap)
+    with open(here / "log", "rb"):
+        sh(script, here.path)
+        stored.append(b" and theirs")
+    assert here.stop() == 0
+    if root.trash():  # It was removed only after some seconds.
+        (root / "log").restore()
+    assert b"first and theirs" in [(root / entry.name).open().read() for entry in root.entries()]
+
+
 def test_a_link_that_is_open_leads_to_the_file_that_has_replaced_its_own(here, root, grid):
     (root / "todo").create(b"old\n")
     (root / "shortcut").link(grid.path((root / "todo").cap()))

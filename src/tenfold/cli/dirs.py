@@ -13,10 +13,11 @@ from tenfold.cli.unprinted import create_and_print
 from tenfold.client.api.grid import Grid
 from tenfold.client.directory.concurrency import AT_ONCE, each
 from tenfold.client.directory.entry import FILE_TYPES, Entry, Kind
-from tenfold.client.directory.errors import NotDirectoryError, NotEmptyError
+from tenfold.client.directory.errors import NoSuchEntryError, NotDirectoryError, NotEmptyError
 from tenfold.client.directory.names import fold
 from tenfold.client.directory.path import GridPath
 from tenfold.errors import BadInputError, TenfoldError, UnavailableError
+from tenfold.frontends.replaced import info_of
 
 
 def add_mkdir(parser: argparse.ArgumentParser) -> None:
@@ -47,7 +48,8 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
     path = grid.path(arguments.path)
     entry = await path.entry()
     errors: list[TenfoldError] = []
-    if not (entry.cap and entry.cap.directory):
+    is_directory = entry.kind is Kind.DIRECTORY
+    if not (entry.cap and is_directory):
         found = [(entry.name or str(path), entry)]
     elif arguments.recursive:
         under = grid.path(entry.cap).walk(on_error=lambda _, error: errors.append(error))
@@ -62,9 +64,9 @@ async def _ls(grid: Grid, arguments: argparse.Namespace) -> None:
             row["target"] = entry.target
         if arguments.long:
             try:
-                info = await path.info(entry)
+                info = await info_of(path / name if is_directory else path, entry)
                 row |= {"size": info.size, "mtime_ns": info.mtime_ns}
-            except UnavailableError as error:
+            except (UnavailableError, NoSuchEntryError) as error:
                 row["error"] = str(error)
                 errors.append(error)
         return row

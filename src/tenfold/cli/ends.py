@@ -159,6 +159,8 @@ class GridEnd:
         self._whole_path = path
         """From the place that the user named."""
         self._entry = entry
+        self._was_free = entry is None
+        """If someone gives the name to a file meanwhile, that file's caps go on to the copy."""
         self._holder = holder
         """The directory that has this name, if it is known."""
         self._listing: dict[str, Entry] = {}
@@ -297,7 +299,8 @@ class GridEnd:
                 await self._set_attributes(item, self.file.last_seen or await self.file.stat())
 
     async def upload_of(self, source: "End", item: Item, progress: Progress) -> Upload:
-        return Upload(self.name, source.opened, item.mode, item.mtime_ns, await source.digest(item), progress)
+        digest = await source.digest(item)
+        return Upload(self.name, source.opened, item.mode, item.mtime_ns, digest, progress, keep_cap=self._was_free)
 
     async def make_symlink(self, item: Item) -> None:
         if not (self._entry and (self._entry.target, self._entry.mtime_ns) == (item.target, item.mtime_ns)):

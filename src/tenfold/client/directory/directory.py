@@ -317,7 +317,10 @@ class Directory(Upkeep):
             if rest and not ends and await self._is_worth_keeping(entry):
                 await rows.trash(entry if rest is entry else entry.without_caps())
             elif rest:
-                await rows.discard(rest, hold=entry.kind is Kind.FILE and in_use(rest))
+                hold = entry.kind is Kind.FILE and in_use(rest)
+                if hold and not ends and rest.sole_name and (last := self.session.file(rest.write_cap).last_seen):
+                    rest = rest.but(replaced_at=(last.sequence,))  # Other devices can go on saving to it.
+                await rows.discard(rest, hold=hold)
             return entry, heir
 
         self.cap.write_cap()

@@ -201,9 +201,7 @@ class Upkeep:
         """Frees the file of a row that this session holds, unless it has been given a name."""
 
         def released(now: Entry | None) -> Entry | None:
-            now = now if pointers else now and now.without_caps()
-            # What a program writes to a file that it has kept open is meant to go with that file.
-            return given_up(now.but(replaced_at=()) if now and now.state is State.HELD else now)
+            return given_up(now if pointers else now and now.without_caps())
 
         self.let_go(row)
         return self._chores.start(self.cap, row.name, partial(self._discard, row, released))
